@@ -1,0 +1,215 @@
+//! What one entry of the replicated log tells a bucket store.
+//!
+//! A batch is never undone. Its ops and events stay invisible until a batch, the same or a later one,
+//! publishes a checkpoint. A large transaction is therefore many batches of which only the last publishes,
+//! and a new leader continues an unfinished run where it stopped.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Malformed, Reader, put_bytes, put_varint};
+use crate::{Catalog, Change, Digest, Op, OpId, Replaced, Row};
+
+const FORMAT: u8 = 1;
+const INSERT: u8 = 0;
+const UPDATE: u8 = 1;
+const REMOVE: u8 = 2;
+
+/// A change to something other than a bucket's ops. It takes effect with the next checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// Serve by this config. Nothing is served before the first one.
+    Activate(Catalog),
+    /// Forget every bucket with this name prefix. No later op may name one.
+    DropBuckets { prefix: String },
+    /// Ids and data are now ahead of anything published before the cold start with this number.
+    Vouch { incarnation: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// Ops are numbered from the id after this one. It is the previous batch's [`Batch::last_id`], or the
+    /// start of a later era.
+    pub after: OpId,
+    pub op_count: u32,
+    /// Whether the batch ends with a checkpoint, which takes an id of its own.
+    pub publishes: bool,
+    /// The leader's clock, in milliseconds since 1970. Only policies and metrics use it.
+    pub time_ms: u64,
+    pub events: Vec<Event>,
+    ops: Bytes,
+}
+
+impl Batch {
+    pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        if reader.u8()? != FORMAT {
+            return Err(Malformed("a log entry has an unknown format"));
+        }
+        let batch = Self {
+            after: OpId(reader.varint()?),
+            op_count: reader.varint32()?,
+            publishes: reader.u8()? != 0,
+            time_ms: reader.varint()?,
+            events: serde_json::from_slice(reader.bytes()?).map_err(|_| Malformed("an event is unknown"))?,
+            ops: bytes.slice_ref(reader.0),
+        };
+        if batch.after > OpId::MAX || batch.last_id() > OpId::MAX {
+            return Err(Malformed("op ids have run out"));
+        }
+        Ok(batch)
+    }
+
+    /// The highest id that the batch uses: its checkpoint, if it publishes one.
+    pub fn last_id(&self) -> OpId {
+        self.after.plus(u64::from(self.op_count) + u64::from(self.publishes))
+    }
+
+    /// The buffer that every [`Op::row`] points into.
+    pub fn buffer(&self) -> &Bytes {
+        &self.ops
+    }
+
+    pub fn ops(&self) -> impl Iterator<Item = Result<Op<'_>, Malformed>> {
+        let mut reader = Reader(&self.ops);
+        (1..=u64::from(self.op_count)).map(move |nth| read_op(&mut reader, self.after.plus(nth)))
+    }
+}
+
+fn read_op<'a>(reader: &mut Reader<'a>, id: OpId) -> Result<Op<'a>, Malformed> {
+    let earlier = |reader: &mut Reader| match reader.varint()? {
+        distance if (1..id.0).contains(&distance) => Ok(OpId(id.0 - distance)),
+        _ => Err(Malformed("an op names one that is not before it")),
+    };
+    let replaced = |reader: &mut Reader| {
+        Ok(Replaced { id: earlier(reader)?, digest: Digest(reader.u64()?), size: reader.varint32()? })
+    };
+    let change = match reader.u8()? {
+        INSERT => Change::Put { replaces: None },
+        UPDATE => Change::Put { replaces: Some(replaced(reader)?) },
+        REMOVE => Change::Remove { replaces: replaced(reader)?, born: earlier(reader)? },
+        _ => return Err(Malformed("an op has an unknown kind")),
+    };
+    Ok(Op { id, change, bucket: reader.str()?, digest: Digest(reader.u64()?), row: reader.bytes()? })
+}
+
+/// Numbers ops and encodes them as a [`Batch`].
+#[derive(Debug)]
+pub struct BatchBuilder {
+    after: OpId,
+    op_count: u32,
+    events: Vec<Event>,
+    ops: Vec<u8>,
+}
+
+impl BatchBuilder {
+    /// See [`Batch::after`].
+    pub fn new(after: OpId) -> Self {
+        Self { after, op_count: 0, events: Vec::new(), ops: Vec::new() }
+    }
+
+    /// Appends an op and returns its id. `digest` is the row's, which callers work out in parallel.
+    pub fn push(&mut self, bucket: &str, change: Change, row: &Row, digest: Digest) -> OpId {
+        self.op_count += 1;
+        let (id, out) = (self.last_id(), &mut self.ops);
+        out.push(match change {
+            Change::Put { replaces: None } => INSERT,
+            Change::Put { .. } => UPDATE,
+            Change::Remove { .. } => REMOVE,
+        });
+        if let Some(replaced) = change.replaces() {
+            put_varint(out, id.0 - replaced.id.0);
+            out.extend_from_slice(&replaced.digest.0.to_le_bytes());
+            put_varint(out, replaced.size.into());
+        }
+        if let Change::Remove { born, .. } = change {
+            put_varint(out, id.0 - born.0);
+        }
+        put_bytes(out, bucket.as_bytes());
+        out.extend_from_slice(&digest.0.to_le_bytes());
+        put_varint(out, row.size().into());
+        row.encode(out);
+        id
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    /// The id of the last op pushed.
+    pub fn last_id(&self) -> OpId {
+        self.after.plus(self.op_count.into())
+    }
+
+    pub fn op_count(&self) -> u32 {
+        self.op_count
+    }
+
+    pub fn size(&self) -> usize {
+        self.ops.len()
+    }
+
+    /// Returns the encoded batch and its [`Batch::last_id`], or nothing once op ids have run out.
+    pub fn finish(self, publishes: bool, time_ms: u64) -> Option<(Bytes, OpId)> {
+        let last_id = Some(self.last_id().plus(publishes.into())).filter(|id| *id <= OpId::MAX)?;
+        let mut out = Vec::with_capacity(self.ops.len() + 32);
+        out.push(FORMAT);
+        put_varint(&mut out, self.after.0);
+        put_varint(&mut out, self.op_count.into());
+        out.push(publishes.into());
+        put_varint(&mut out, time_ms);
+        put_bytes(&mut out, &serde_json::to_vec(&self.events).expect("events are plain data"));
+        out.extend_from_slice(&self.ops);
+        Some((out.into(), last_id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Era;
+
+    fn sample() -> (Bytes, Change, Row<'static>) {
+        let row = Row { object_type: "todos", object_id: "é", subkey: "k", data: "{}" };
+        let mut builder = BatchBuilder::new(Era::FIRST.start());
+        let id = builder.push("a[]", Change::Put { replaces: None }, &row, row.digest());
+        let remove =
+            Change::Remove { replaces: Replaced { id, digest: row.digest(), size: row.size() }, born: id };
+        builder.push("a[]", remove, &row, row.digest());
+        builder.event(Event::Vouch { incarnation: 7 });
+        (builder.finish(true, 5).unwrap().0, remove, row)
+    }
+
+    #[test]
+    fn a_batch_reads_back_as_it_was_built() {
+        let (bytes, remove, row) = sample();
+        let batch = Batch::decode(&bytes).unwrap();
+        let last = batch.ops().last().unwrap().unwrap();
+        assert_eq!((last.id, last.bucket, last.change), (Era::FIRST.start().plus(2), "a[]", remove));
+        assert_eq!(Row::decode(last.row), Ok(row));
+        assert_eq!(batch.last_id(), Era::FIRST.start().plus(3));
+        assert_eq!(batch.events, [Event::Vouch { incarnation: 7 }]);
+    }
+
+    #[test]
+    fn no_batch_is_built_past_the_last_id() {
+        assert!(BatchBuilder::new(OpId(OpId::MAX.0 - 1)).finish(true, 0).is_some());
+        assert!(BatchBuilder::new(OpId::MAX).finish(true, 0).is_none());
+    }
+
+    proptest! {
+        #[test]
+        fn a_damaged_batch_is_refused_or_stays_in_range(at: prop::sample::Index, byte: u8) {
+            let mut bytes = sample().0.to_vec();
+            *at.get_mut(&mut bytes) = byte;
+            if let Ok(batch) = Batch::decode(&bytes.into()) {
+                for op in batch.ops().map_while(Result::ok) {
+                    prop_assert!(op.id <= batch.last_id());
+                    prop_assert!(op.change.replaces().is_none_or(|replaced| replaced.id < op.id));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The active sync config, and how buckets are named under it.
+//!
+//! A bucket's name is a prefix, which holds no `[`, and then a JSON array of parameter values. A prefix
+//! stands for one definition in one history, and is never reused for other contents.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies what a definition puts in its buckets. Equal fingerprints mean equal contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub u64);
+
+/// What every node serves by. The replicated log decides it, never a node's own file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Rises by one with each deploy.
+    pub version: u64,
+    /// The sync config's text.
+    pub config: String,
+    /// The name prefix of each of its definitions, lookups included.
+    pub prefixes: BTreeMap<Fingerprint, String>,
+}
+
+pub const WRITE_CHECKPOINT_PREFIX: &str = "!write";
+
+/// The bucket whose one live row holds a client's write checkpoint, as decimal text in its `data`.
+pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
+    format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([user_id, client_id]))
+}
+
+pub fn bucket_prefix(name: &str) -> &str {
+    name.split_once('[').map_or(name, |(prefix, _)| prefix)
+}

@@ -1,0 +1,88 @@
+//! One operation on one bucket.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::codec::{Malformed, Reader, put_bytes};
+use crate::{Digest, OpId};
+
+/// A row as a tablet stores it. Its key within a bucket is (`object_type`, `object_id`, `subkey`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Row<'a> {
+    pub object_type: &'a str,
+    pub object_id: &'a str,
+    pub subkey: &'a str,
+    /// JSON text. Empty in a REMOVE.
+    pub data: &'a str,
+}
+
+impl<'a> Row<'a> {
+    fn fields(&self) -> [&'a str; 4] {
+        [self.object_type, self.object_id, self.subkey, self.data]
+    }
+
+    /// XXH3-64 of each field in turn, seeded with the result so far, starting from 0.
+    pub fn digest(&self) -> Digest {
+        Digest(self.fields().iter().fold(0, |seed, field| xxh3_64_with_seed(field.as_bytes(), seed)))
+    }
+
+    /// The length of what [`Row::encode`] appends.
+    pub fn size(&self) -> u32 {
+        let varint_len = |len: usize| (len | 1).ilog2() / 7 + 1;
+        self.fields().iter().map(|field| varint_len(field.len()) + field.len() as u32).sum()
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        for field in self.fields() {
+            put_bytes(out, field.as_bytes());
+        }
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        Ok(Self {
+            object_type: reader.str()?,
+            object_id: reader.str()?,
+            subkey: reader.str()?,
+            data: reader.str()?,
+        })
+    }
+}
+
+/// The live PUT that an op supersedes. Naming it lets every node update the bucket's head, and count its
+/// garbage exactly, without reading anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replaced {
+    pub id: OpId,
+    /// Its [`Row::digest`].
+    pub digest: Digest,
+    /// Its [`Row::size`].
+    pub size: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// `replaces` is the live PUT of the same key in the same bucket, if there is one.
+    Put { replaces: Option<Replaced> },
+    /// `born` is the PUT that last brought the key into the bucket. A tablet from before it never had the row.
+    Remove { replaces: Replaced, born: OpId },
+}
+
+impl Change {
+    pub fn replaces(&self) -> Option<Replaced> {
+        match *self {
+            Self::Put { replaces } => replaces,
+            Self::Remove { replaces, .. } => Some(replaces),
+        }
+    }
+}
+
+/// An op as it is read from a [`Batch`](crate::Batch).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Op<'a> {
+    pub id: OpId,
+    pub bucket: &'a str,
+    pub change: Change,
+    pub digest: Digest,
+    /// For [`Row::decode`].
+    pub row: &'a [u8],
+}
