@@ -1,0 +1,47 @@
+//! What the log carries, and the state that it is applied to.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+
+/// The most that an entry's two parts may hold together.
+pub const MAX_ENTRY_BYTES: usize = 64 << 20;
+
+/// One entry of the replicated log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Entry {
+    /// Reaches every node.
+    pub shared: Bytes,
+    /// Reaches voters. A read replica sees it empty.
+    pub voters_only: Bytes,
+}
+
+/// The state that committed entries are applied to. Every method may block.
+///
+/// The log is the machine's write-ahead log, so `apply` need not sync. After a restart or an import
+/// the machine is given entries that it may already have, and skips them by index. Indexes ascend,
+/// with gaps where the log holds the cluster's own records.
+///
+/// An error from `apply` or `flush` stops the node: see [`crate::Cluster::failed`].
+pub trait Machine: Send + Sync + 'static {
+    /// Applies a committed entry, unless the machine already has `index`.
+    fn apply(&self, index: u64, entry: &Entry) -> io::Result<()>;
+
+    /// The highest index that any part of the machine holds, or 0 if it is empty.
+    fn applied(&self) -> u64;
+
+    /// The highest index that every part of the machine would still hold after a power cut.
+    fn durable(&self) -> u64;
+
+    /// Makes all that was applied before the call durable. May run beside `apply`.
+    fn flush(&self) -> io::Result<()>;
+
+    /// Writes a copy for a peer, while `apply` goes on. Returns an index that every part of the copy
+    /// has reached, which is no lower than the last one applied before the call.
+    fn export(&self, with_voter_part: bool, out: &mut dyn Write) -> io::Result<u64>;
+
+    /// Replaces the whole state, durably, with what a peer's `export` wrote, and returns that export's
+    /// index. `input` ends where the export ended. Never runs beside `apply`. If it fails part way, the
+    /// cluster applies nothing until a later import has succeeded.
+    fn import(&self, input: &mut dyn Read) -> io::Result<u64>;
+}

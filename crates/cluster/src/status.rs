@@ -1,0 +1,51 @@
+//! What a node reports about itself and its peers.
+
+use serde::{Deserialize, Serialize};
+
+/// The part that a node plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Looking for its peers, or waiting for them.
+    Starting,
+    /// A voter that may not vote until it has caught up.
+    CatchingUp,
+    Follower,
+    Leader,
+    Replica,
+}
+
+/// One node, as it sees itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The `host:port` at which peers reach it, or `local` in a cluster of one.
+    pub name: String,
+    pub role: Role,
+    pub term: u64,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    /// The random id under which the cluster was founded, in hex.
+    pub history: Option<String>,
+    pub in_touch: bool,
+    /// The index of the last entry applied here.
+    pub applied: u64,
+    /// The size of the log on disk.
+    pub log_bytes: u64,
+    /// The peer that feeds this read replica.
+    pub upstream: Option<String>,
+    /// What the node is waiting for, in words for an operator.
+    pub waiting_for: Option<String>,
+    /// Copies of the machine taken from peers since the process started.
+    pub snapshots_received: u64,
+}
+
+/// One node, as the node that was asked sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub voter: bool,
+    /// `None` if the node did not answer.
+    pub status: Option<NodeStatus>,
+    /// Entries by which it trails the most advanced node.
+    pub lag: Option<u64>,
+}
