@@ -1,0 +1,150 @@
+//! What can be asked of the leader. Everything here is plain data, so that other nodes can forward it.
+
+use bucketsync_model::{Era, OpId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Status;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Records a client's write checkpoint, after everything that the source has committed so far.
+    /// Answered with [`Reply::WriteCheckpoint`] once that is published.
+    WriteCheckpoint {
+        user_id: String,
+        client_id: String,
+        /// The client's own number, in a checkpoint request. Without one, the next number is taken.
+        requested: Option<u64>,
+    },
+    /// Publishes a checkpoint in a later era. Answered with [`Reply::Era`].
+    OpenEra,
+    /// Starts to deploy a sync config, in place of any unfinished deploy. Answered with [`Reply::Deploy`]
+    /// once it is recorded. [`Status::deploy`] then shows progress until [`Status::config_version`]
+    /// reaches its version.
+    Deploy { config: String },
+    /// Offers the config file that a node started with. Answered with [`Reply::Deploy`].
+    ///
+    /// It is deployed if there is no config yet, or if it is an edit that the cluster has not acted on.
+    OfferConfig {
+        config: String,
+        /// The [`config_hash`] of the file at that node's previous start, if it had one.
+        previous: Option<u64>,
+    },
+    /// Compares every row with a snapshot of the source. Answered with [`Reply::Verify`] when done.
+    Verify { repair: bool },
+    /// Finds a source row's buckets. Answered with [`Reply::Row`].
+    ExplainRow {
+        /// `table` or `schema.table`.
+        table: String,
+        /// The values of its primary key or replica identity, as Postgres prints them.
+        key: Vec<String>,
+    },
+    /// Answered with [`Reply::Status`].
+    Status,
+    /// Stops replicating and drops our slots from the source, until the next cold start or deploy.
+    /// Answered with [`Reply::TornDown`].
+    Teardown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    WriteCheckpoint(u64),
+    /// The era that is now open, and a published checkpoint in it.
+    Era {
+        era: Era,
+        checkpoint: OpId,
+    },
+    Deploy(DeployReply),
+    Verify(VerifyReport),
+    Row(RowReport),
+    Status(Box<Status>),
+    TornDown {
+        dropped_slots: Vec<String>,
+    },
+}
+
+/// Why a request was not carried out, sorted by what the caller should do next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request is wrong, and will be refused again.
+    #[error("{0}")]
+    Invalid(String),
+    /// The source is out of reach, or there is too much waiting already. Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Ask the next leader.
+    #[error("this node no longer leads the cluster")]
+    NotLeader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeployReply {
+    /// The version that the config has, or will have. For an ignored offer, the newest version.
+    pub version: u64,
+    /// False if the config is active or on its way already, or if an offer was ignored.
+    pub started: bool,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyReport {
+    pub rows_checked: u64,
+    pub rows_differing: u64,
+    /// The first of the differences.
+    pub differences: Vec<Difference>,
+    pub repaired: bool,
+    /// A published checkpoint that matched the source, apart from the differences left unrepaired.
+    pub checkpoint: OpId,
+    /// What each definition's buckets must add up to at that checkpoint, on every node.
+    pub totals: Vec<DefinitionTotal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Difference {
+    pub table: String,
+    pub bucket: String,
+    pub object_type: String,
+    pub object_id: String,
+    pub kind: DifferenceKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DifferenceKind {
+    /// The source has the row, and the bucket lacks it.
+    Missing,
+    /// The bucket has other data for the row than the source.
+    Stale,
+    /// The bucket has a row that the source does not give it.
+    Extra,
+}
+
+/// The live rows of all buckets with one name prefix.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DefinitionTotal {
+    pub prefix: String,
+    pub live_rows: u64,
+    pub digest: bucketsync_model::Digest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowReport {
+    pub table: String,
+    pub key_columns: Vec<String>,
+    /// Empty if there is no such row, or if no query puts it in a bucket.
+    pub buckets: Vec<RowInBucket>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowInBucket {
+    pub bucket: String,
+    pub object_type: String,
+    pub object_id: String,
+    /// The op that holds the row's current data.
+    pub op: OpId,
+}
+
+/// Identifies a config file's text, for [`Request::OfferConfig`].
+pub fn config_hash(config: &str) -> u64 {
+    xxh3_64(config.as_bytes())
+}

@@ -1,0 +1,83 @@
+//! What ingest is doing, for operators.
+
+use bucketsync_model::OpId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    #[default]
+    Connecting,
+    /// No sync config has been deployed yet.
+    AwaitingConfig,
+    /// Copying tables whose buckets cannot be published until that is done.
+    Copying,
+    Streaming,
+    /// See [`Status::stopped_because`]. Ingest keeps trying, unless it was torn down.
+    Stopped,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    /// Why no checkpoint is being published, if none is.
+    pub stopped_because: Option<String>,
+    /// What is wrong with the source or its rows, short of stopping us.
+    pub warnings: Vec<String>,
+    pub term: u64,
+    pub slot: Option<String>,
+    /// The version of the active sync config, or 0 before the first.
+    pub config_version: u64,
+    pub deploy: Option<DeployStatus>,
+    pub copy: Option<CopyStatus>,
+    /// The last checkpoint that this leader published.
+    pub checkpoint: OpId,
+    /// The source position that the log holds, as a number of WAL bytes.
+    pub committed_lsn: u64,
+    /// How much WAL the source has written beyond that.
+    pub lag_bytes: Option<u64>,
+    /// How much WAL the source keeps for our slot.
+    pub retained_wal_bytes: Option<u64>,
+    /// How much more it can write before the slot is lost, if it has a limit.
+    pub safe_wal_bytes: Option<u64>,
+    /// How long the last heartbeat took from the source to a published checkpoint.
+    pub heartbeat_latency_ms: Option<f64>,
+    /// The published checkpoint holds all that the source had committed this long ago.
+    pub staleness_ms: Option<u64>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeployStatus {
+    pub version: u64,
+    /// How many definitions are new or changed, and so need a copy.
+    pub new_definitions: usize,
+    pub kept_definitions: usize,
+    /// Why it is not getting on, if it is not.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub reason: String,
+    pub tables: Vec<String>,
+    pub rows_copied: u64,
+    /// From the source's statistics, so it may be far off.
+    pub rows_estimated: u64,
+}
+
+/// Totals for this term of leadership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub transactions: u64,
+    pub changes: u64,
+    pub rows_copied: u64,
+    pub ops: u64,
+    pub entries: u64,
+    pub entry_bytes: u64,
+    pub checkpoints: u64,
+    pub write_checkpoints: u64,
+    /// Rows that were left out of their buckets because they were too large or a query failed on them.
+    pub poison_rows: u64,
+    pub reconnects: u64,
+}
