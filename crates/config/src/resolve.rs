@@ -1,0 +1,178 @@
+//! Every section but `replication`: checks and defaults.
+
+use std::time::Duration;
+
+use serde_json::{Map, Value};
+use serde_saphyr::{Location, Spanned};
+
+use crate::file::{self, Field, File};
+use crate::reader::Reader;
+use crate::{ClientAuth, Config, Identity, Limits, LogFormat, Logging, PeerTls, Secret, SyncConfig, Tuning};
+
+const DEFAULT_MAX_BUCKETS: usize = 10_000;
+const MAX_COUNT: u64 = 100_000_000;
+
+impl Reader<'_> {
+    /// `sync_text` is a sync config from the environment, which wins over the file's.
+    pub fn config(&mut self, file: File, sync_text: Option<(String, String)>) -> Option<Config> {
+        for (key, value, why) in [
+            ("storage", &file.storage, "each node keeps the buckets in its own data directory"),
+            ("telemetry", &file.telemetry, "nothing is reported, and /metrics is on the client port"),
+            ("healthcheck", &file.healthcheck, "the probes are always served over HTTP"),
+            ("migrations", &file.migrations, "there is no storage database to migrate"),
+            ("metadata", &file.metadata, "nothing reads it"),
+            ("parameters", &file.parameters, "nothing reads it"),
+            ("dev", &file.dev, "use `bucketsync token` for a development token"),
+        ] {
+            self.unused(key, value, why);
+        }
+        if let (Some(_), Some(old)) = (&file.sync_config, &file.sync_rules) {
+            self.error::<()>(old.referenced, "`sync_rules` is the old name of `sync_config`; keep one");
+        }
+        let api = file.api.unwrap_or_default();
+        let source = self.source(file.replication);
+        Some(Config {
+            port: self.number(&file.port, 0..=65_535).unwrap_or(8080),
+            sync_config: self.sync_config(file.sync_config.or(file.sync_rules), sync_text),
+            client_auth: self.client_auth(file.client_auth.unwrap_or_default()),
+            admin_tokens: self.admin_tokens(api.tokens.unwrap_or_default()),
+            limits: self.limits(api.parameters.unwrap_or_default()),
+            logging: self.logging(file.system.and_then(|system| system.logging).unwrap_or_default()),
+            tls: file.tls.and_then(|Spanned { value, referenced, .. }| {
+                self.identity(&value.certificate_file, &value.private_key_file, referenced)
+            }),
+            peer_tls: file.peer_tls.and_then(|Spanned { value, referenced, .. }| {
+                let identity = self.identity(&value.certificate_file, &value.private_key_file, referenced);
+                let ca_certificate = self.required_file("ca_file", &value.ca_file, referenced)?;
+                Some(PeerTls { identity: identity?, ca_certificate })
+            }),
+            tuning: self.tuning(file.tuning.unwrap_or_default()),
+            source: source?,
+        })
+    }
+
+    fn sync_config(
+        &mut self,
+        section: Option<Spanned<file::SyncConfig>>,
+        sync_text: Option<(String, String)>,
+    ) -> Option<SyncConfig> {
+        let exit_on_error =
+            section.as_ref().and_then(|section| self.flag(&section.value.exit_on_error)).unwrap_or(true);
+        let (origin, text) = sync_text.or_else(|| {
+            let Spanned { value: keys, referenced: at, .. } = section?;
+            match (&keys.path, &keys.content) {
+                (Some(_), None) => self.file(&keys.path),
+                (None, Some(_)) => Some(("sync_config.content".into(), self.text(&keys.content)?)),
+                _ => self.error(at, "`sync_config` takes either `path` or `content`"),
+            }
+        })?;
+        Some(SyncConfig { origin, text, exit_on_error })
+    }
+
+    fn client_auth(&mut self, keys: file::ClientAuth) -> ClientAuth {
+        let mut jwks_reject_ip_ranges = self.list(&keys.jwks_reject_ip_ranges);
+        if self.flag(&keys.block_local_jwks) == Some(true) {
+            jwks_reject_ip_ranges.push("local".into());
+        }
+        let inline = keys.jwks.and_then(|jwks| jwks.keys).unwrap_or_default();
+        let auth = ClientAuth {
+            audience: self.one_or_many(&keys.audience),
+            keys: inline.iter().map(|key| self.jwk(key)).collect(),
+            jwks_uris: self.one_or_many(&keys.jwks_uri),
+            jwks_reject_ip_ranges,
+            supabase: self.flag(&keys.supabase).unwrap_or(false),
+            supabase_jwt_secret: self.text(&keys.supabase_jwt_secret).map(Secret),
+        };
+        if !auth.supabase && auth.supabase_jwt_secret.is_none() {
+            if auth.keys.is_empty() && auth.jwks_uris.is_empty() {
+                self.notice(None, "`client_auth` has no key, so every client will be refused");
+            } else if auth.audience.is_empty() {
+                self.notice(None, "`client_auth.audience` is empty, so every client will be refused");
+            }
+        }
+        auth
+    }
+
+    fn jwk(&mut self, key: &file::Jwk) -> Secret {
+        let file::Jwk { kty, kid, alg, r#use, k, n, e, crv, x, y, key_ops, .. } = key;
+        let names = ["kty", "kid", "alg", "use", "k", "n", "e", "crv", "x", "y"];
+        let members = names.into_iter().zip([kty, kid, alg, r#use, k, n, e, crv, x, y]);
+        let mut json: Map<_, _> =
+            members.filter_map(|(name, field)| Some((name.to_owned(), self.text(field)?.into()))).collect();
+        if key_ops.is_some() {
+            json.insert("key_ops".into(), self.list(key_ops).into());
+        }
+        for (name, value) in [("ext", &key.ext), ("x5c", &key.x5c), ("x5t", &key.x5t), ("x5u", &key.x5u)] {
+            self.unused(name, value, "only the key itself is used");
+        }
+        Secret(Value::Object(json).to_string())
+    }
+
+    fn admin_tokens(&mut self, tokens: Vec<file::Scalar>) -> Vec<Secret> {
+        let token = |text: &str| match text.trim() {
+            "" => Err("an admin token cannot be empty".to_owned()),
+            text => Ok(Secret(text.to_owned())),
+        };
+        tokens.into_iter().filter_map(|scalar| self.with(&Some(scalar), token)).collect()
+    }
+
+    fn limits(&mut self, keys: file::ApiParameters) -> Limits {
+        for (key, value, why) in [
+            ("max_data_fetch_concurrency", &keys.max_data_fetch_concurrency, "reads are local"),
+            (
+                "checkpoint_request_retention_minutes",
+                &keys.checkpoint_request_retention_minutes,
+                "they are kept",
+            ),
+            ("bucket_count_cache_ttl_minutes", &keys.bucket_count_cache_ttl_minutes, "counts are stored"),
+        ] {
+            self.unused(key, value, why);
+        }
+        let mut count = |field| self.number(field, 1..=MAX_COUNT);
+        let max_buckets = count(&keys.max_buckets_per_connection).unwrap_or(DEFAULT_MAX_BUCKETS);
+        Limits {
+            max_connections: count(&keys.max_concurrent_connections),
+            max_buckets,
+            max_parameter_results: count(&keys.max_parameter_query_results)
+                .unwrap_or(max_buckets.max(DEFAULT_MAX_BUCKETS)),
+        }
+    }
+
+    fn logging(&mut self, keys: file::Logging) -> Logging {
+        // With the three further names that PowerSync Service has.
+        let levels = [
+            ("error", "error"),
+            ("warn", "warn"),
+            ("info", "info"),
+            ("http", "info"),
+            ("verbose", "debug"),
+            ("debug", "debug"),
+            ("trace", "trace"),
+            ("silly", "trace"),
+        ];
+        let formats = [("text", LogFormat::Text), ("json", LogFormat::Json)];
+        Logging {
+            level: self.choice(&keys.level, &levels).unwrap_or("info"),
+            format: self.choice(&keys.format, &formats).unwrap_or(LogFormat::Text),
+        }
+    }
+
+    fn identity(&mut self, certificate: &Field, private_key: &Field, at: Location) -> Option<Identity> {
+        let certificate = self.required_file("certificate_file", certificate, at);
+        let private_key = Secret(self.required_file("private_key_file", private_key, at)?);
+        Some(Identity { certificate: certificate?, private_key })
+    }
+
+    fn tuning(&mut self, keys: file::Tuning) -> Tuning {
+        let mut megabytes = |field| self.number::<usize>(field, 1..=1 << 20).map(|mb| mb << 20);
+        Tuning {
+            page_cache_bytes: megabytes(&keys.page_cache_mb),
+            row_index_cache_bytes: megabytes(&keys.row_index_cache_mb),
+            compaction_enabled: self.flag(&keys.compaction).unwrap_or(true),
+            scrub_interval: Duration::from_hours(
+                self.number(&keys.scrub_interval_hours, 1..=8760).unwrap_or(24),
+            ),
+            drain: Duration::from_secs(self.number(&keys.drain_seconds, 0..=3600).unwrap_or(20)),
+        }
+    }
+}
