@@ -1,0 +1,13 @@
+//! Real processes for tests and the demo.
+//!
+//! Everything listens on loopback, on ports that parallel tests do not share, and keeps its files
+//! in a temporary directory. It all ends when its owner is dropped, or the owning process is killed.
+
+mod certificates;
+mod port;
+mod postgres;
+mod process;
+
+pub use certificates::Certificates;
+pub use port::Port;
+pub use postgres::{Postgres, PostgresBuilder};
