@@ -1,0 +1,123 @@
+//! BSON, with the same shape as the JSON: op ids and row data are still strings.
+
+use bytes::Bytes;
+
+use crate::document::{Document, Key};
+
+const STRING: u8 = 0x02;
+const OBJECT: u8 = 0x03;
+const ARRAY: u8 = 0x04;
+const BOOLEAN: u8 = 0x08;
+const INT32: u8 = 0x10;
+const INT64: u8 = 0x12;
+
+pub struct Bson<'a>(&'a mut Vec<u8>);
+
+impl<'a> Bson<'a> {
+    pub fn line(out: &'a mut Vec<u8>, fields: impl FnOnce(&mut Self)) {
+        Self(out).nested(fields);
+    }
+
+    #[inline(always)]
+    fn put(&mut self, bytes: impl AsRef<[u8]>) {
+        self.0.extend_from_slice(bytes.as_ref());
+    }
+
+    #[inline(always)]
+    fn field(&mut self, kind: u8, key: Key) {
+        self.0.push(kind);
+        self.put(key.bson);
+    }
+
+    #[inline(always)]
+    fn item(&mut self, kind: u8, index: usize) {
+        self.0.push(kind);
+        self.put(itoa::Buffer::new().format(index));
+        self.0.push(0);
+    }
+
+    #[inline(always)]
+    fn nested(&mut self, contents: impl FnOnce(&mut Self)) {
+        let start = self.0.len();
+        self.put([0; 4]);
+        contents(self);
+        self.0.push(0);
+        let len = (self.0.len() - start) as u32;
+        self.0[start..start + 4].copy_from_slice(&len.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn string(&mut self, value: &[u8]) {
+        self.put((value.len() as u32 + 1).to_le_bytes());
+        self.put(value);
+        self.0.push(0);
+    }
+}
+
+impl Document for Bson<'_> {
+    #[inline(always)]
+    fn text(&mut self, key: Key, value: &str) {
+        self.word(key, value);
+    }
+
+    #[inline(always)]
+    fn word(&mut self, key: Key, value: impl AsRef<[u8]>) {
+        self.field(STRING, key);
+        self.string(value.as_ref());
+    }
+
+    #[inline(always)]
+    fn integer(&mut self, key: Key, value: i64) {
+        if let Ok(small) = i32::try_from(value) {
+            self.field(INT32, key);
+            self.put(small.to_le_bytes());
+        } else {
+            self.field(INT64, key);
+            self.put(value.to_le_bytes());
+        }
+    }
+
+    #[inline(always)]
+    fn boolean(&mut self, key: Key, value: bool) {
+        self.field(BOOLEAN, key);
+        self.0.push(value.into());
+    }
+
+    #[inline(always)]
+    fn object(&mut self, key: Key, fields: impl FnOnce(&mut Self)) {
+        self.field(OBJECT, key);
+        self.nested(fields);
+    }
+
+    #[inline(always)]
+    fn objects<T>(&mut self, key: Key, items: &[T], mut fields: impl FnMut(&mut Self, &T)) {
+        self.field(ARRAY, key);
+        self.nested(|bson| {
+            for (index, item) in items.iter().enumerate() {
+                bson.item(OBJECT, index);
+                bson.nested(|bson| fields(bson, item));
+            }
+        });
+    }
+
+    fn texts(&mut self, key: Key, items: &[&str]) {
+        self.field(ARRAY, key);
+        self.nested(|bson| {
+            for (index, item) in items.iter().enumerate() {
+                bson.item(STRING, index);
+                bson.string(item.as_bytes());
+            }
+        });
+    }
+}
+
+/// Splits a chunk of an uncompressed BSON [`Body`](crate::Body) into its lines, without copying.
+///
+/// # Panics
+/// If the chunk came from anywhere else and ends inside a document.
+pub fn split_documents(mut chunk: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || {
+        let len = u32::from_le_bytes(*chunk.first_chunk()?);
+        Some(chunk.split_to(len as usize))
+    })
+}

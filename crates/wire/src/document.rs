@@ -1,0 +1,33 @@
+//! What a line needs from a format. Implementations are inlined, so each field's name becomes a constant copy.
+
+/// A field's name, as each format spells it.
+#[derive(Clone, Copy)]
+pub struct Key {
+    pub json: &'static str,
+    pub bson: &'static str,
+}
+
+macro_rules! key {
+    ($name:literal) => {
+        Key { json: concat!("\"", $name, "\":"), bson: concat!($name, "\0") }
+    };
+}
+pub(crate) use key;
+
+/// An object that is being written. Each method appends one field.
+pub trait Document {
+    fn text(&mut self, key: Key, value: &str);
+    /// A string of ASCII letters and digits, which needs no escaping.
+    fn word(&mut self, key: Key, value: impl AsRef<[u8]>);
+    fn integer(&mut self, key: Key, value: i64);
+    fn boolean(&mut self, key: Key, value: bool);
+    fn object(&mut self, key: Key, fields: impl FnOnce(&mut Self));
+    fn objects<T>(&mut self, key: Key, items: &[T], fields: impl FnMut(&mut Self, &T));
+    fn texts(&mut self, key: Key, items: &[&str]);
+
+    /// A number as a string, since JavaScript's numbers stop at 2^53.
+    #[inline(always)]
+    fn decimal(&mut self, key: Key, value: u64) {
+        self.word(key, itoa::Buffer::new().format(value));
+    }
+}

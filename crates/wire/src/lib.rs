@@ -1,0 +1,57 @@
+//! What tablets send and receive, with no I/O.
+//!
+//! A [`Line`] that many tablets want is encoded and compressed once, as a [`Block`]. A connection's [`Body`]
+//! strings blocks and lines of its own into one valid response, in any order, and keeps no compressor.
+
+mod body;
+mod bson;
+mod compress;
+mod document;
+mod json;
+mod line;
+mod request;
+
+pub use body::{Block, Body};
+pub use bson::split_documents;
+pub use line::{BucketEntry, Line, LiveRows, Reason, StreamEntry, StreamError, WireOp};
+pub use request::{BucketPosition, StreamRequest, Streams, Subscription};
+
+/// How lines are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Format {
+    #[default]
+    Ndjson,
+    Bson,
+}
+
+impl Format {
+    /// Clients compare this exactly, so it takes no `charset`.
+    pub const fn content_type(self) -> &'static str {
+        match self {
+            Self::Ndjson => "application/x-ndjson",
+            Self::Bson => "application/vnd.powersync.bson-stream",
+        }
+    }
+}
+
+/// How a response is compressed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Encoding {
+    #[default]
+    Identity,
+    /// One member, made of deflate blocks that refer to nothing before them. Chromium stalls on a second member.
+    Gzip,
+    /// A run of frames.
+    Zstd,
+}
+
+impl Encoding {
+    /// Its name in `Accept-Encoding` and `Content-Encoding`.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Identity => "identity",
+            Self::Gzip => "gzip",
+            Self::Zstd => "zstd",
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The writers, judged by independent decoders.
+
+use std::io::{Read, Write};
+
+use bucketsync_model::{Checksum, Digest, Row, WireId};
+use bucketsync_wire::*;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const FORMATS: [Format; 2] = [Format::Ndjson, Format::Bson];
+
+fn parse(format: Format, plain: Vec<u8>) -> Vec<Value> {
+    match format {
+        Format::Ndjson => {
+            let text = String::from_utf8(plain).unwrap();
+            assert!(text.is_empty() || text.ends_with('\n'));
+            text.split_terminator('\n').map(|line| serde_json::from_str(line).unwrap()).collect()
+        }
+        Format::Bson => split_documents(plain.into()).map(|line| bson::from_slice(&line).unwrap()).collect(),
+    }
+}
+
+fn assert_written_as(line: Line<'_>, expected: Value) {
+    for format in FORMATS {
+        let mut out = Vec::new();
+        line.write(format, &mut out);
+        assert_eq!(parse(format, out), std::slice::from_ref(&expected), "{format:?}");
+    }
+}
+
+#[test]
+fn every_line_has_the_protocols_shape() {
+    let last_op_id = WireId(i64::MAX as u64);
+    let id = "9223372036854775807";
+    let buckets = &[BucketEntry {
+        bucket: r#"mine["u1"]"#,
+        checksum: Checksum(3_266_335_066),
+        count: 1 << 40,
+        priority: 3,
+        subscriptions: &[Reason::Default(0), Reason::Subscription(2)],
+        live: Some(LiveRows { rows: 7, digest: Digest(0x0123_4567_89ab_cdef) }),
+    }];
+    let entries = json!([{"bucket": "mine[\"u1\"]", "checksum": -1_028_632_230, "count": 1u64 << 40, "priority": 3,
+        "subscriptions": [{"default": 0}, {"sub": 2}], "live_rows": 7, "live_digest": "0123456789abcdef"}]);
+    let errors = &[
+        StreamError { subscription: None, message: "a" },
+        StreamError { subscription: Some(1), message: "b" },
+    ];
+    let streams = &[StreamEntry { name: "mine", is_default: true, errors }];
+    assert_written_as(
+        Line::Checkpoint { last_op_id, write_checkpoint: None, buckets, streams },
+        json!({"checkpoint": {"last_op_id": id, "buckets": entries, "streams": [{"name": "mine", "is_default": true,
+            "errors": [{"subscription": "default", "message": "a"}, {"subscription": 1, "message": "b"}]}]}}),
+    );
+    assert_written_as(
+        Line::CheckpointDiff { last_op_id, write_checkpoint: Some(4), updated: &[], removed: &["a", "b,"] },
+        json!({"checkpoint_diff":
+            {"last_op_id": id, "write_checkpoint": "4", "updated_buckets": [], "removed_buckets": ["a", "b,"]}}),
+    );
+    let (checksum, row) =
+        (Checksum(u32::MAX), Row { object_type: "t", object_id: "1", subkey: "", data: "{}" });
+    let ops = &[
+        WireOp::Clear { id: WireId(1), checksum },
+        WireOp::Put { id: WireId(2), checksum, row },
+        WireOp::Remove { id: WireId(3), checksum, row },
+        WireOp::Move { id: WireId(4), checksum: Checksum(0) },
+    ];
+    assert_written_as(
+        Line::Data { bucket: "b", after: WireId(0), has_more: true, ops },
+        json!({"data": {"bucket": "b", "after": "0", "next_after": "4", "has_more": true, "data": [
+            {"op_id": "1", "op": "CLEAR", "checksum": u32::MAX},
+            {"op_id": "2", "op": "PUT", "checksum": u32::MAX, "object_type": "t", "object_id": "1", "subkey": "",
+                "data": "{}"},
+            {"op_id": "3", "op": "REMOVE", "checksum": u32::MAX, "object_type": "t", "object_id": "1", "subkey": ""},
+            {"op_id": "4", "op": "MOVE", "checksum": 0}]}}),
+    );
+    assert_written_as(Line::Complete { last_op_id }, json!({"checkpoint_complete": {"last_op_id": id}}));
+    assert_written_as(
+        Line::PartialComplete { last_op_id, priority: 1 },
+        json!({"partial_checkpoint_complete": {"last_op_id": id, "priority": 1}}),
+    );
+    assert_written_as(Line::TokenExpiresIn(0), json!({"token_expires_in": 0}));
+}
+
+#[test]
+fn requests_take_nulls_and_unknown_fields_but_no_bad_position() {
+    let parse = |body: Value| serde_json::from_value::<StreamRequest>(body);
+    let nulls = json!({"parameters": null, "client_id": null, "streams": null, "buckets": null, "only": 1});
+    assert_eq!(parse(nulls).unwrap(), StreamRequest::default());
+    assert!(StreamRequest::default().streams.include_defaults);
+
+    let request =
+        parse(json!({"buckets": [{"name": "a[]", "after": "103"}], "streams": {"include_defaults": false,
+        "subscriptions": [{"stream": "list", "parameters": null, "override_priority": 1}]}}))
+        .unwrap();
+    assert_eq!(request.buckets, [BucketPosition { name: "a[]".into(), after: WireId(103) }]);
+    assert_eq!(request.streams.subscriptions[0].override_priority, Some(1));
+    assert!(!request.streams.include_defaults);
+
+    for after in [json!("-1"), json!("9223372036854775808"), json!("1.5"), json!(""), json!(7), json!(null)] {
+        assert!(parse(json!({"buckets": [{"name": "a", "after": after}]})).is_err(), "{after}");
+    }
+}
+
+/// What a client has decoded of a response that is still open.
+fn decode_so_far(encoding: Encoding, sent: &[u8]) -> Vec<u8> {
+    match encoding {
+        Encoding::Identity => sent.to_vec(),
+        Encoding::Gzip => {
+            let mut decoder = flate2::write::GzDecoder::new(Vec::new());
+            decoder.write_all(sent).and_then(|()| decoder.flush()).unwrap();
+            decoder.get_ref().clone()
+        }
+        Encoding::Zstd => zstd::decode_all(sent).unwrap(),
+    }
+}
+
+fn any_text() -> impl Strategy<Value = String> {
+    let piece = prop_oneof![r#"["\\a-c]{0,300}"#, r"[\x00-\x7f]{0,300}", r"\PC{0,900}", r#""{100,300}"#];
+    (piece, prop_oneof![Just(1), 1..200usize]).prop_map(|(piece, times)| piece.repeat(times))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_mix_of_lines_and_blocks_decodes_after_each_take(
+        steps in prop::collection::vec((any_text(), any::<bool>(), any::<bool>()), 1..8),
+    ) {
+        for (format, encoding) in FORMATS.into_iter().flat_map(|format| {
+            [Encoding::Identity, Encoding::Gzip, Encoding::Zstd].map(|encoding| (format, encoding))
+        }) {
+            let (mut body, mut sent, mut plain) = (Body::new(format, encoding), Vec::new(), Vec::new());
+            for (text, shared, take) in &steps {
+                let row = Row { data: text, ..Row::default() };
+                let ops = &[WireOp::Put { id: WireId(1), checksum: Checksum(1), row }];
+                let line = Line::Data { bucket: "b", after: WireId(0), has_more: false, ops };
+                line.write(format, &mut plain);
+                if *shared { body.block(&Block::encode(&line, format, encoding)) } else { body.line(&line) }
+                if *take {
+                    sent.extend(body.take().concat());
+                    prop_assert!(body.is_empty());
+                    prop_assert_eq!(&decode_so_far(encoding, &sent), &plain);
+                }
+            }
+            body.finish();
+            sent.extend(body.take().concat());
+            let mut whole = Vec::new();
+            match encoding {
+                // This decoder checks the trailer's CRC and length.
+                Encoding::Gzip => drop(flate2::read::GzDecoder::new(&sent[..]).read_to_end(&mut whole).unwrap()),
+                _ => whole = decode_so_far(encoding, &sent),
+            }
+            let lines = parse(format, whole);
+            let texts: Vec<_> = lines.iter().map(|line| line["data"]["data"][0]["data"].as_str().unwrap()).collect();
+            prop_assert_eq!(texts, steps.iter().map(|(text, ..)| text.as_str()).collect::<Vec<_>>());
+        }
+    }
+}
