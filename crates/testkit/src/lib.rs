@@ -4,10 +4,18 @@
 //! in a temporary directory. It all ends when its owner is dropped, or the owning process is killed.
 
 mod certificates;
+mod cluster;
 mod port;
 mod postgres;
 mod process;
+mod proxy;
+mod token;
+mod wait;
 
 pub use certificates::Certificates;
+pub use cluster::{Cluster, ClusterBuilder, Node};
 pub use port::Port;
 pub use postgres::{Postgres, PostgresBuilder};
+pub use proxy::Proxy;
+pub use token::TokenSigner;
+pub use wait::wait_for;

@@ -1,0 +1,254 @@
+//! A cluster of real `bucketsync serve` processes, driven only as an operator would drive it.
+
+mod node;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+pub use self::node::Node;
+use crate::process::Scratch;
+use crate::token::random_secret;
+use crate::{Port, Postgres, TokenSigner, wait_for};
+
+const LOG_TAIL_LINES: usize = 40;
+
+#[derive(Debug)]
+pub struct ClusterBuilder {
+    binary: PathBuf,
+    voters: usize,
+    replicas: usize,
+    config: Value,
+    sync_config: String,
+    signer: TokenSigner,
+    admin_token: String,
+    env: Vec<(String, String)>,
+    args: Vec<String>,
+}
+
+impl ClusterBuilder {
+    /// Three by default. One voter with no replicas runs without `--peers`.
+    pub fn voters(self, voters: usize) -> Self {
+        Self { voters, ..self }
+    }
+
+    pub fn replicas(self, replicas: usize) -> Self {
+        Self { replicas, ..self }
+    }
+
+    /// Edits `service.yaml`, for example `|config| config["api"]["parameters"] = json!(..)`.
+    pub fn configure(mut self, edit: impl FnOnce(&mut Value)) -> Self {
+        edit(&mut self.config);
+        self
+    }
+
+    /// Reaches Postgres by another URL, such as a [`Proxy`](crate::Proxy)'s.
+    pub fn source_url(self, url: &str) -> Self {
+        self.configure(|config| config["replication"]["connections"][0]["uri"] = url.into())
+    }
+
+    /// Sets a variable for every node and admin command.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.env.push((name.to_owned(), value.to_owned()));
+        self
+    }
+
+    /// Adds arguments to every node's `serve`.
+    pub fn args(mut self, args: &[&str]) -> Self {
+        self.args.extend(args.iter().map(|&arg| arg.to_owned()));
+        self
+    }
+
+    /// Writes the config files, and starts nothing.
+    pub fn build(self) -> Result<Cluster> {
+        let count = self.voters + self.replicas;
+        let peer_ports = (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>()?;
+        let voters: Vec<_> =
+            peer_ports[..self.voters].iter().map(|port| port.address().to_string()).collect();
+        let shared = Arc::new(Shared {
+            dir: Scratch::new("bucketsync-cluster-")?,
+            binary: self.binary,
+            peers: (count > 1).then(|| voters.join(",")),
+            cluster_secret: random_secret(),
+            admin_token: self.admin_token,
+            env: self.env,
+            args: self.args,
+        });
+        fs::write(shared.config_path(), serde_json::to_string_pretty(&self.config)?)?;
+        let nodes =
+            peer_ports.into_iter().enumerate().map(|(index, port)| Node::new(shared.clone(), index, port));
+        let cluster = Cluster { nodes: nodes.collect::<Result<_>>()?, shared, signer: self.signer };
+        fs::write(cluster.sync_config_path(), self.sync_config)?;
+        Ok(cluster)
+    }
+
+    /// Returns once every node is ready.
+    pub async fn start(self) -> Result<Cluster> {
+        let cluster = self.build()?;
+        cluster.nodes.iter().try_for_each(Node::start)?;
+        cluster.wait_ready().await?;
+        Ok(cluster)
+    }
+}
+
+/// What all nodes of a cluster have in common.
+#[derive(Debug)]
+struct Shared {
+    dir: Scratch,
+    binary: PathBuf,
+    peers: Option<String>,
+    cluster_secret: String,
+    admin_token: String,
+    env: Vec<(String, String)>,
+    args: Vec<String>,
+}
+
+impl Shared {
+    fn config_path(&self) -> PathBuf {
+        self.dir.path().join("service.yaml")
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.env("BUCKETSYNC_CLUSTER_SECRET", &self.cluster_secret).env("NO_COLOR", "1");
+        command.envs(self.env.iter().cloned());
+        command
+    }
+}
+
+/// Killed and deleted on drop. If a panic drops it, the nodes' logs are kept and their ends printed,
+/// so tests should `unwrap` rather than return errors.
+#[derive(Debug)]
+pub struct Cluster {
+    nodes: Vec<Node>,
+    shared: Arc<Shared>,
+    signer: TokenSigner,
+}
+
+impl Cluster {
+    /// `postgres` needs the tables that `sync_config` reads, in a publication named `powersync`.
+    pub fn builder(binary: impl AsRef<Path>, postgres: &Postgres, sync_config: &str) -> ClusterBuilder {
+        let mut source = json!({ "type": "postgresql", "uri": postgres.url(), "sslmode": "disable" });
+        if let Some(certificates) = postgres.certificates() {
+            source["sslmode"] = "verify-full".into();
+            source["cacert"] = certificates.authority.as_str().into();
+        }
+        let (signer, admin_token) = (TokenSigner::random(), random_secret());
+        ClusterBuilder {
+            binary: binary.as_ref().to_owned(),
+            voters: 3,
+            replicas: 0,
+            config: json!({
+                "replication": { "connections": [source] },
+                "sync_config": { "path": "sync-config.yaml" },
+                "client_auth": signer.client_auth(),
+                "api": { "tokens": [admin_token] },
+            }),
+            sync_config: sync_config.to_owned(),
+            signer,
+            admin_token,
+            env: Vec::new(),
+            args: Vec::new(),
+        }
+    }
+
+    /// The first voters, then the read replicas.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn node(&self, index: usize) -> &Node {
+        &self.nodes[index]
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.iter().map(Node::url).collect()
+    }
+
+    pub fn signer(&self) -> &TokenSigner {
+        &self.signer
+    }
+
+    /// A client token for `user`.
+    pub fn token(&self, user: &str) -> String {
+        self.signer.token(user)
+    }
+
+    pub fn admin_token(&self) -> &str {
+        &self.shared.admin_token
+    }
+
+    /// The `service.yaml` that every node reads at its start. It is written as JSON.
+    pub fn config_path(&self) -> PathBuf {
+        self.shared.config_path()
+    }
+
+    pub fn sync_config_path(&self) -> PathBuf {
+        self.shared.dir.path().join("sync-config.yaml")
+    }
+
+    /// Starts one more read replica, without waiting for it to be ready.
+    pub fn add_replica(&mut self) -> Result<&Node> {
+        ensure!(self.shared.peers.is_some(), "a lone node has no peer port for a replica to join");
+        let index = self.nodes.len();
+        self.nodes.push(Node::new(self.shared.clone(), index, Port::reserve()?)?);
+        self.nodes[index].start()?;
+        Ok(&self.nodes[index])
+    }
+
+    /// Waits for every node that is up.
+    pub async fn wait_ready(&self) -> Result<()> {
+        for node in self.nodes.iter().filter(|node| node.is_up()) {
+            node.wait_ready().await.with_context(|| self.log_tails())?;
+        }
+        Ok(())
+    }
+
+    /// Waits until exactly one node that is up calls itself the leader.
+    pub async fn leader(&self) -> Result<&Node> {
+        let sole_leader = async || {
+            let mut leaders = Vec::new();
+            for node in &self.nodes {
+                if node.is_leader().await {
+                    leaders.push(node);
+                }
+            }
+            (leaders.len() == 1).then(|| leaders[0])
+        };
+        wait_for("a leader", sole_leader).await.with_context(|| self.log_tails())
+    }
+
+    /// The end of each node's log.
+    pub fn log_tails(&self) -> String {
+        let tail = |node: &Node| {
+            let log = node.log();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+            format!("\n--- node {} ({}) ---\n{tail}\n", node.index(), node.address())
+        };
+        self.nodes.iter().map(tail).collect()
+    }
+
+    /// Copies the logs to a directory that outlives the cluster.
+    pub fn keep_logs(&self) -> Result<PathBuf> {
+        let kept = tempfile::Builder::new().prefix("bucketsync-logs-").tempdir()?.keep();
+        for node in &self.nodes {
+            fs::write(kept.join(format!("node{}.log", node.index())), node.log())?;
+        }
+        Ok(kept)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking()
+            && let Ok(kept) = self.keep_logs()
+        {
+            eprintln!("{}\nThe whole logs are in {}", self.log_tails(), kept.display());
+        }
+    }
+}

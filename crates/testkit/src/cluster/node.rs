@@ -1,0 +1,222 @@
+//! One `bucketsync serve` process.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Output};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use http_body_util::BodyExt;
+use hyper::Request;
+use hyper::header::AUTHORIZATION;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use nix::sys::signal::Signal;
+use parking_lot::Mutex;
+use serde_json::Value;
+
+use super::Shared;
+use crate::process::Process;
+use crate::{Port, wait_for};
+
+/// A paused node accepts connections and never answers.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Running {
+    process: Process,
+    paused: bool,
+}
+
+/// A node keeps its ports, data directory and command line across restarts.
+#[derive(Debug)]
+pub struct Node {
+    running: Mutex<Option<Running>>,
+    shared: Arc<Shared>,
+    index: usize,
+    port: Port,
+    peer_port: Port,
+}
+
+impl Node {
+    pub(super) fn new(shared: Arc<Shared>, index: usize, peer_port: Port) -> Result<Self> {
+        Ok(Self { running: Mutex::new(None), shared, index, port: Port::reserve()?, peer_port })
+    }
+
+    /// This node's place in [`Cluster::nodes`](super::Cluster::nodes).
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.port.address()
+    }
+
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer_port.address()
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address())
+    }
+
+    pub fn data_dir(&self) -> PathBuf {
+        self.shared.dir.path().join(format!("node{}", self.index))
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.data_dir().with_extension("log")
+    }
+
+    /// Everything that the node has printed, over all of its runs.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
+    }
+
+    pub fn process_id(&self) -> Option<u32> {
+        self.running.lock().as_ref().map(|running| running.process.id())
+    }
+
+    /// Starts the process, without waiting for it to be ready.
+    pub fn start(&self) -> Result<()> {
+        let mut running = self.running.lock();
+        ensure!(running.is_none(), "node {} is already running", self.index);
+        let mut serve = self.shared.command();
+        serve.arg("serve").arg("--config").arg(self.shared.config_path());
+        serve.arg("--data-dir").arg(self.data_dir()).args(["--listen", &self.address().to_string()]);
+        if let Some(peers) = &self.shared.peers {
+            serve.args(["--peer-listen", &self.peer_address().to_string(), "--peers", peers]);
+        }
+        let process = Process::spawn(serve.args(&self.shared.args), &self.log_path(), Signal::SIGKILL)?;
+        *running = Some(Running { process, paused: false });
+        Ok(())
+    }
+
+    /// `kill -9`. Returns once the process is gone.
+    pub fn kill(&self) {
+        self.running.lock().take();
+    }
+
+    /// Sends SIGTERM, and waits for the node to drain and exit.
+    pub async fn stop(&self) -> Result<ExitStatus> {
+        self.signal(Signal::SIGTERM)?;
+        self.resume()?;
+        let status = wait_for(&format!("node {} to exit", self.index), async || self.exit_status()).await;
+        self.kill();
+        status
+    }
+
+    /// Kills the node if it is running, and starts it again.
+    pub fn restart(&self) -> Result<()> {
+        self.kill();
+        self.start()
+    }
+
+    /// Kills the node and deletes its data. It stays down.
+    pub fn wipe(&self) -> Result<()> {
+        self.kill();
+        Ok(fs::remove_dir_all(self.data_dir())?)
+    }
+
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::SIGSTOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::SIGCONT)
+    }
+
+    /// Started, and not since killed, stopped or paused.
+    pub fn is_up(&self) -> bool {
+        self.running.lock().as_ref().is_some_and(|running| !running.paused)
+    }
+
+    /// How the process ended, if it did so by itself.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.running.lock().as_mut()?.process.exit_status()
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.get("/probes/readiness").await.is_ok()
+    }
+
+    /// Fails at once if the process exits.
+    pub async fn wait_ready(&self) -> Result<()> {
+        let outcome = async || match self.exit_status() {
+            Some(status) => Some(Err(anyhow!("node {} ended with {status}", self.index))),
+            None => self.is_ready().await.then_some(Ok(())),
+        };
+        wait_for(&format!("node {} to be ready", self.index), outcome).await?
+    }
+
+    /// The body of a successful `GET` with the admin token.
+    pub async fn get(&self, path: &str) -> Result<String> {
+        let authorization = format!("Bearer {}", self.shared.admin_token);
+        let request =
+            Request::get(self.url() + path).header(AUTHORIZATION, authorization).body(String::new())?;
+        let exchange = async {
+            let response = Client::builder(TokioExecutor::new()).build_http().request(request).await?;
+            let status = response.status();
+            let body = String::from_utf8(response.collect().await?.to_bytes().into())?;
+            ensure!(status.is_success(), "GET {path} gave {status}: {body}");
+            Ok(body)
+        };
+        tokio::time::timeout(PROBE_TIMEOUT, exchange).await?
+    }
+
+    /// What `bucketsync status --json` prints.
+    pub async fn status(&self) -> Result<Value> {
+        Ok(serde_json::from_str(&self.get("/admin/status").await?)?)
+    }
+
+    pub async fn is_leader(&self) -> bool {
+        self.is_up() && self.status().await.is_ok_and(|status| status["cluster"]["role"] == "leader")
+    }
+
+    /// The sum of a Prometheus metric over its labels.
+    pub async fn metric(&self, name: &str) -> Result<f64> {
+        let text = self.get("/metrics").await?;
+        let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        let values = samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+        values.reduce(|a, b| a + b).with_context(|| format!("there is no metric {name}"))
+    }
+
+    /// Runs `bucketsync ARGS --url THIS_NODE` with the admin token, and returns what it printed.
+    pub async fn admin(&self, args: &[&str]) -> Result<String> {
+        let Output { status, stdout, stderr } = self.admin_output(args).await?;
+        let stdout = String::from_utf8(stdout)?;
+        ensure!(
+            status.success(),
+            "{args:?} ended with {status}: {stdout}{}",
+            String::from_utf8_lossy(&stderr)
+        );
+        Ok(stdout)
+    }
+
+    /// Like [`admin`](Self::admin), for a command that is expected to fail.
+    pub async fn admin_output(&self, args: &[&str]) -> Result<Output> {
+        let mut command = tokio::process::Command::from(self.shared.command());
+        command
+            .args(args)
+            .args(["--url", &self.url()])
+            .env("BUCKETSYNC_ADMIN_TOKEN", &self.shared.admin_token);
+        Ok(command.kill_on_drop(true).output().await?)
+    }
+
+    /// `bucketsync deploy` of this sync config.
+    pub async fn deploy(&self, sync_config: &str) -> Result<String> {
+        let file = tempfile::Builder::new().suffix(".yaml").tempfile_in(self.shared.dir.path())?;
+        fs::write(&file, sync_config)?;
+        self.admin(&["deploy", &file.path().to_string_lossy()]).await
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let mut running = self.running.lock();
+        let running = running.as_mut().with_context(|| format!("node {} is not running", self.index))?;
+        running.process.signal(signal);
+        running.paused = signal == Signal::SIGSTOP;
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! A TCP proxy that misbehaves on request.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
+
+#[derive(Clone, Copy, Debug)]
+struct Conditions {
+    target: SocketAddr,
+    /// A connection ends when this changes.
+    cuts: u64,
+    refusing: bool,
+    stalled: bool,
+    bytes_per_second: Option<u64>,
+    cut_after: Option<u64>,
+}
+
+/// Forwards loopback connections to a target. Dropping it closes them all.
+#[derive(Debug)]
+pub struct Proxy {
+    address: SocketAddr,
+    conditions: watch::Sender<Conditions>,
+    downloaded: Arc<AtomicU64>,
+    acceptor: JoinHandle<()>,
+}
+
+impl Proxy {
+    pub async fn start(target: SocketAddr) -> io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let address = listener.local_addr()?;
+        let (conditions, watched) = watch::channel(Conditions {
+            target,
+            cuts: 0,
+            refusing: false,
+            stalled: false,
+            bytes_per_second: None,
+            cut_after: None,
+        });
+        let downloaded = Arc::default();
+        let acceptor =
+            tokio::spawn(accept(listener, Link { conditions: watched, downloaded: Arc::clone(&downloaded) }));
+        Ok(Self { address, conditions, downloaded, acceptor })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Bytes passed from the target to clients so far.
+    pub fn downloaded(&self) -> u64 {
+        self.downloaded.load(Ordering::Relaxed)
+    }
+
+    /// Closes the open connections. New ones are accepted.
+    pub fn cut(&self) {
+        self.conditions.send_modify(|now| now.cuts += 1);
+    }
+
+    /// Closes each new connection once it has passed this many bytes to its client.
+    pub fn cut_after(&self, bytes: Option<u64>) {
+        self.conditions.send_modify(|now| now.cut_after = bytes);
+    }
+
+    /// While set, connections are closed, both the open ones and new ones.
+    pub fn refuse(&self, refusing: bool) {
+        self.conditions.send_modify(|now| now.refusing = refusing);
+    }
+
+    /// While set, connections stay open and nothing passes in either direction.
+    pub fn stall(&self, stalled: bool) {
+        self.conditions.send_modify(|now| now.stalled = stalled);
+    }
+
+    /// Limits each direction of each connection.
+    pub fn throttle(&self, bytes_per_second: Option<u64>) {
+        self.conditions.send_modify(|now| now.bytes_per_second = bytes_per_second);
+    }
+
+    /// Sends new connections elsewhere, as a load balancer would.
+    pub fn retarget(&self, target: SocketAddr) {
+        self.conditions.send_modify(|now| now.target = target);
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.acceptor.abort();
+    }
+}
+
+async fn accept(listener: TcpListener, link: Link) {
+    let mut connections = JoinSet::new();
+    while let Ok((client, _)) = listener.accept().await {
+        while connections.try_join_next().is_some() {}
+        connections.spawn(link.clone().carry(client));
+    }
+}
+
+/// A connection's view of its proxy.
+#[derive(Clone)]
+struct Link {
+    conditions: watch::Receiver<Conditions>,
+    downloaded: Arc<AtomicU64>,
+}
+
+impl Link {
+    async fn carry(self, mut client: TcpStream) -> io::Result<()> {
+        let start = *self.conditions.borrow();
+        let forward = async {
+            let mut server = TcpStream::connect(start.target).await?;
+            client.set_nodelay(true)?;
+            server.set_nodelay(true)?;
+            let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+            tokio::try_join!(
+                self.pump(from_client, to_server, None, None),
+                self.pump(from_server, to_client, start.cut_after, Some(&self.downloaded)),
+            )
+        };
+        let mut conditions = self.conditions.clone();
+        tokio::select! {
+            biased;
+            _ = conditions.wait_for(|now| now.refusing || now.cuts != start.cuts) => Ok(()),
+            result = forward => result.map(drop),
+        }
+    }
+
+    async fn pump(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        cut_after: Option<u64>,
+        counter: Option<&AtomicU64>,
+    ) -> io::Result<()> {
+        let mut conditions = self.conditions.clone();
+        let mut buffer = vec![0; 16 * 1024];
+        let mut remaining = cut_after.unwrap_or(u64::MAX);
+        while remaining > 0 {
+            // A throttled link passes a twentieth of a second's worth at a time.
+            let slice =
+                conditions.borrow().bytes_per_second.map_or(u64::MAX, |rate| rate.div_ceil(20).max(1));
+            let length = (&mut from).take(remaining.min(slice)).read(&mut buffer).await?;
+            let now = *conditions.wait_for(|now| !now.stalled).await.map_err(io::Error::other)?;
+            if length == 0 {
+                return to.shutdown().await;
+            }
+            if let Some(rate) = now.bytes_per_second {
+                tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate.max(1) as f64)).await;
+            }
+            if let Some(counter) = counter {
+                counter.fetch_add(length as u64, Ordering::Relaxed);
+            }
+            to.write_all(&buffer[..length]).await?;
+            remaining -= length as u64;
+        }
+        Err(io::ErrorKind::ConnectionAborted.into())
+    }
+}
