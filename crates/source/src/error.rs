@@ -1,0 +1,87 @@
+//! What can go wrong, sorted by the caller's next move.
+
+use crate::{Lsn, TableName};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The options, credentials or server settings are wrong, and someone has to change them.
+    #[error("{0}")]
+    Config(String),
+    /// The connection could not be made, broke or fell silent. Connect again.
+    #[error("connection to Postgres failed: {0}")]
+    Connection(String),
+    /// Another connection holds the slot. Wait, or [fence](crate::Source::fence) it.
+    #[error("{0}")]
+    SlotInUse(String),
+    /// The slot cannot deliver every change after our position: it is missing, invalidated or further on, or it
+    /// is older than the publication. Copy again from a new slot.
+    #[error("slot {slot} cannot resume from {position}: {reason}")]
+    Gap { slot: String, position: Lsn, reason: String },
+    /// The table is not as described, or its rows are not visible to the snapshot. Describe it again, and take a
+    /// new snapshot.
+    #[error("table {0} changed while its snapshot was being taken")]
+    TableChanged(TableName),
+    /// Any other error that Postgres reported.
+    #[error("Postgres reported: {message} (SQLSTATE {code})")]
+    Server { code: String, message: String },
+    /// Postgres, or something that stands in for it, sent bytes that make no sense.
+    #[error("unexpected data from Postgres: {0}")]
+    Protocol(String),
+}
+
+impl Error {
+    /// Whether the same call may succeed later with no one's help.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Connection(_) | Self::SlotInUse(_) | Self::TableChanged(_) => true,
+            Self::Config(_) | Self::Gap { .. } | Self::Protocol(_) => false,
+            // Connection trouble, rollbacks, lack of resources, lock timeouts, shutdowns and cancellations.
+            Self::Server { code, .. } => {
+                ["08", "40", "53", "55P03", "57"].iter().any(|c| code.starts_with(c))
+            }
+        }
+    }
+
+    pub(crate) fn protocol(what: impl Into<String>) -> Self {
+        Self::Protocol(what.into())
+    }
+
+    /// Sorts an error response by its SQLSTATE.
+    pub(crate) fn server(code: &str, message: &str, detail: Option<&str>, hint: Option<&str>) -> Self {
+        let message = [Some(message), detail, hint].into_iter().flatten().collect::<Vec<_>>().join(". ");
+        match code {
+            "55006" => Self::SlotInUse(message),
+            "28000" | "28P01" | "3D000" | "42501" => Self::Config(format!("Postgres refused: {message}")),
+            _ => Self::Server { code: code.to_owned(), message },
+        }
+    }
+
+    pub(crate) fn has_code(&self, wanted: &str) -> bool {
+        matches!(self, Self::Server { code, .. } if code == wanted)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Connection(error.to_string())
+    }
+}
+
+impl From<bytes::TryGetError> for Error {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self::protocol("a message ends too early")
+    }
+}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        use std::error::Error as _;
+        match (error.as_db_error(), error.source()) {
+            (Some(db), _) => Self::server(db.code().code(), db.message(), db.detail(), db.hint()),
+            (None, Some(cause)) => Self::Connection(format!("{error}: {cause}")),
+            (None, None) => Self::Connection(error.to_string()),
+        }
+    }
+}
