@@ -1,0 +1,29 @@
+//! What the server needs from the node around it.
+
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+/// Why the node cannot do something now. Clients see the text, also without a token, and try again later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+/// The server puts a timeout on each of these futures, and may drop one at any point.
+pub trait Backend: Send + Sync + 'static {
+    /// Whether the node may serve. While it may not, the readiness probe fails and requests are refused;
+    /// when it stops, every open stream is closed.
+    fn readiness(&self) -> watch::Receiver<Result<(), Unavailable>>;
+
+    /// Resolves once the local store holds every checkpoint that any node published before the call.
+    /// It is called for each new stream, so concurrent calls should share their round trips.
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
+
+    /// Records a client's write checkpoint after all that the source has committed so far, and returns
+    /// the number that now stands. `requested` is the client's own number, in a checkpoint request.
+    fn write_checkpoint(
+        &self,
+        user_id: String,
+        client_id: String,
+        requested: Option<u64>,
+    ) -> BoxFuture<'_, Result<u64, Unavailable>>;
+}

@@ -1,0 +1,109 @@
+//! How a server is set up. Types that hold secrets have no `Debug`.
+
+use std::time::Duration;
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub auth: AuthOptions,
+    /// With this, the port speaks only TLS.
+    pub tls: Option<TlsOptions>,
+    pub limits: Limits,
+    pub timeouts: Timeouts,
+}
+
+#[derive(Clone, Default)]
+pub struct AuthOptions {
+    /// A token's `aud` must contain one of these.
+    pub audience: Vec<String>,
+    /// Each is the JSON of one JWK.
+    pub keys: Vec<String>,
+    pub jwks_uris: Vec<String>,
+    /// Addresses or CIDR ranges that a JWKS URL may not resolve to. `local` stands for all that are not public.
+    pub jwks_reject_ip_ranges: Vec<String>,
+    /// Supabase's shared secret, as plain text.
+    pub supabase_jwt_secret: Option<String>,
+    /// Where Supabase publishes the project's keys: see [`supabase_jwks_uri`](crate::supabase_jwks_uri).
+    pub supabase_jwks_uri: Option<String>,
+}
+
+/// Both are PEM.
+#[derive(Clone)]
+pub struct TlsOptions {
+    pub certificate_chain: String,
+    pub private_key: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Open streams. The process's limit on open files caps this, and decides it if it is absent.
+    pub max_streams: Option<usize>,
+    /// A request's body, or one WebSocket message.
+    pub max_request_bytes: usize,
+    /// What all sockets together may have waiting to be written, before stalled readers are dropped early.
+    pub max_unsent_bytes: usize,
+    /// Above this many live updates a second, the busiest tablets get theirs less often and in larger steps.
+    pub live_writes_per_second: u32,
+    /// Threads that read and encode history for tablets that are behind.
+    pub catch_up_threads: usize,
+    /// Ended connections that are remembered, over all users.
+    pub remembered_connections: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            max_streams: None,
+            // 10,000 buckets with names of 350 bytes.
+            max_request_bytes: 4 << 20,
+            max_unsent_bytes: 512 << 20,
+            // Four cores that do nothing else manage 48,000 small socket writes a second.
+            live_writes_per_second: 10_000 * cores as u32,
+            catch_up_threads: cores,
+            remembered_connections: 32_768,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Timeouts {
+    /// For each of: a TLS handshake, a request's head, its body, and RSocket's opening frames.
+    pub request: Duration,
+    /// For a read barrier or a write checkpoint.
+    pub backend: Duration,
+    /// Between `token_expires_in` lines, give or take a tenth.
+    pub keepalive: Duration,
+    /// A reader that takes nothing for this long no longer holds compaction back.
+    pub stalled: Duration,
+    /// A reader that takes nothing for this long is dropped.
+    pub abandoned: Duration,
+    /// The same, while [`Limits::max_unsent_bytes`] is exceeded.
+    pub abandoned_under_pressure: Duration,
+    /// A JWKS that is older is fetched again when it is next used.
+    pub jwks_refresh: Duration,
+    /// The least time between two fetches of one JWKS.
+    pub jwks_retry: Duration,
+    /// A JWKS that could not be fetched for this long is no longer trusted.
+    pub jwks_expiry: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            request: Duration::from_secs(30),
+            backend: Duration::from_secs(20),
+            keepalive: Duration::from_secs(20),
+            stalled: Duration::from_secs(30),
+            abandoned: Duration::from_secs(600),
+            abandoned_under_pressure: Duration::from_secs(10),
+            jwks_refresh: Duration::from_secs(300),
+            jwks_retry: Duration::from_secs(3),
+            jwks_expiry: Duration::from_secs(3600),
+        }
+    }
+}
+
+/// An option that cannot be used. The text names it and says what is wrong.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidOptions(pub String);
