@@ -54,8 +54,19 @@ impl Error {
         match code {
             "55006" => Self::SlotInUse(message),
             "28000" | "28P01" | "3D000" | "42501" => Self::Config(format!("Postgres refused: {message}")),
+            "08P01" if message.contains("unsupported startup parameter") => Self::pooler(&message),
             _ => Self::Server { code: code.to_owned(), message },
         }
+    }
+
+    pub(crate) fn pooler(symptom: &str) -> Self {
+        Self::Config(format!(
+            "this looks like a connection pooler, not Postgres ({symptom}); use the database's direct host and port"
+        ))
+    }
+
+    pub(crate) fn no_password() -> Self {
+        Self::Config("Postgres asks for a password, and none is set".into())
     }
 
     pub(crate) fn has_code(&self, wanted: &str) -> bool {
@@ -80,6 +91,7 @@ impl From<tokio_postgres::Error> for Error {
         use std::error::Error as _;
         match (error.as_db_error(), error.source()) {
             (Some(db), _) => Self::server(db.code().code(), db.message(), db.detail(), db.hint()),
+            (None, Some(cause)) if cause.to_string() == "password missing" => Self::no_password(),
             (None, Some(cause)) => Self::Connection(format!("{error}: {cause}")),
             (None, None) => Self::Connection(error.to_string()),
         }

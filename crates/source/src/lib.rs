@@ -11,21 +11,31 @@
 //! Nothing here reconnects or retries. After an [`Error`] that [is transient](Error::is_transient), the caller
 //! connects again, because only it knows from where to resume.
 
-#![allow(unused, clippy::todo)]
-mod api;
 mod catalog;
 mod error;
 mod lsn;
+mod net;
 mod options;
 mod pgoutput;
+mod replication;
+mod slot;
+mod snapshot;
+mod sql;
+mod stream;
 mod tuple;
+mod validate;
 mod value;
 
-pub use api::*;
 pub use catalog::{Column, Drift, Heap, Identity, Oid, Publication, Table, TableName, Unstreamed};
 pub use error::{Error, Result};
 pub use lsn::Lsn;
 pub use options::{ConnectOptions, Secret, SslMode};
 pub use pgoutput::{Message, OldTuple, Relation, RelationColumn};
+pub use replication::{Continuity, Lineage, Replication};
+pub use slot::{Blocker, Fence, SlotName, SlotStatus};
+pub use snapshot::{ExportedSnapshot, Snapshot, TableCopy};
+pub use sql::Source;
+pub use stream::{Acknowledger, Stream, StreamOptions};
 pub use tuple::{Field, Fields, Tuple};
+pub use validate::{Finding, Severity};
 pub use value::{Precision, Type, ValueOptions};

@@ -5,6 +5,9 @@
 //! when [`Table::drift_from`] says so. Descriptions include row versions of the catalog, so a change that is undone
 //! between two polls is still seen.
 
+mod describe;
+mod types;
+
 use std::fmt;
 
 use postgres_protocol::escape::escape_identifier;

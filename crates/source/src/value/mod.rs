@@ -1,5 +1,15 @@
+//! From the text that Postgres prints to the value that sync rules see.
+//!
+//! There is one decoder, and copy and stream both give it text printed under the same session settings, so a value
+//! cannot depend on how it arrived. Structured values become JSON in a string, and that JSON is always valid.
+
+mod datetime;
+mod structured;
+
 use bucketsync_model::Value;
 use serde::{Deserialize, Serialize};
+
+use crate::catalog::pairwise;
 
 /// A Postgres type, reduced to what decides how its text is decoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,11 +57,50 @@ pub enum Precision {
 }
 
 impl Type {
-    /// Never fails: text that does not fit the type stays text.
+    /// Never fails: text that does not fit the type stays text. As in SQLite, NaN is NULL.
+    #[inline]
     pub fn decode<'a>(&self, text: &'a str, options: ValueOptions) -> Value<'a> {
-        todo!()
+        let decoded = match self {
+            Self::Text | Self::Json | Self::Enum(_) => None,
+            Self::Bool => match text {
+                "t" => Some(Value::Integer(1)),
+                "f" => Some(Value::Integer(0)),
+                _ => None,
+            },
+            Self::Integer => text.parse().ok().map(Value::Integer),
+            // Adding zero turns -0 into 0.
+            Self::Float => {
+                text.parse().ok().map(|x: f64| if x.is_nan() { Value::Null } else { Value::Real(x + 0.0) })
+            }
+            Self::Bytea => {
+                text.strip_prefix("\\x").and_then(|x| hex::decode(x).ok()).map(|x| Value::Blob(x.into()))
+            }
+            Self::Date => datetime::date(text),
+            Self::Time => datetime::time(text, options),
+            Self::Timestamp => Some(datetime::timestamp(text, false, options)),
+            Self::TimestampTz => Some(datetime::timestamp(text, true, options)),
+            Self::Domain(base) => return base.decode(text, options),
+            Self::Range(_) if text == "empty" => None,
+            Self::Array { .. } | Self::Composite(_) | Self::Range(_) | Self::Multirange(_) => {
+                structured::to_json(self, text, options).map(|json| Value::Text(json.into()))
+            }
+        };
+        decoded.unwrap_or(Value::Text(text.into()))
     }
+
+    /// Whether every value of `earlier` still prints and decodes as it did. A new enum label changes no row, but a
+    /// renamed one does.
     pub(crate) fn extends(&self, earlier: &Type) -> bool {
-        todo!()
+        match (self, earlier) {
+            (Self::Enum(now), Self::Enum(then)) => then.iter().all(|label| now.contains(label)),
+            (Self::Composite(now), Self::Composite(then)) => {
+                pairwise(now, then, |now, then| now.0 == then.0 && now.1.extends(&then.1))
+            }
+            (Self::Domain(now), Self::Domain(then))
+            | (Self::Array { element: now, .. }, Self::Array { element: then, .. })
+            | (Self::Range(now), Self::Range(then))
+            | (Self::Multirange(now), Self::Multirange(then)) => now.extends(then),
+            _ => self == earlier,
+        }
     }
 }

@@ -1,0 +1,106 @@
+//! Resolves type OIDs into [`Type`]s, through domains, arrays, composites and ranges.
+
+use std::collections::{BTreeSet, HashMap};
+
+use serde::Deserialize;
+use tokio_postgres::types::Type as BuiltIn;
+
+use crate::{Oid, Result, Source, Type};
+
+/// Types below this OID are part of Postgres itself.
+const FIRST_CUSTOM_OID: Oid = 10_000;
+
+impl Source {
+    /// The types with these OIDs, in order. One that no longer exists is [`Type::Text`].
+    pub async fn types(&self, oids: &[Oid]) -> Result<Vec<Type>> {
+        let types = Types::load(self, oids.iter().copied().collect()).await?;
+        Ok(oids.iter().map(|&oid| types.resolve(oid)).collect())
+    }
+}
+
+/// Some types, and all that they are made of.
+pub(super) struct Types(HashMap<Oid, TypeRow>);
+
+#[derive(Deserialize)]
+struct TypeRow {
+    oid: Oid,
+    /// `typtype`, or `a` for an array.
+    kind: char,
+    /// A domain's base, an array's element, or the bounds of a range or multirange.
+    inner: Option<Oid>,
+    delimiter: char,
+    /// A composite's fields with their types, or an enum's labels with their own OIDs.
+    members: Vec<(Oid, String)>,
+}
+
+impl TypeRow {
+    fn parts(&self) -> impl Iterator<Item = Oid> {
+        let fields = self.members.iter().filter(|_| self.kind == 'c').map(|(oid, _)| *oid);
+        fields.chain(self.inner)
+    }
+}
+
+impl Types {
+    /// Takes one query for each level of nesting.
+    pub async fn load(source: &Source, mut wanted: BTreeSet<Oid>) -> Result<Self> {
+        let mut types = HashMap::new();
+        while !wanted.is_empty() {
+            let oids: Vec<_> = wanted.iter().map(Oid::to_string).collect();
+            let rows: Vec<TypeRow> =
+                source.query_as(&format!("{TYPES} WHERE t.oid IN ({})", oids.join(","))).await?;
+            wanted = rows.iter().flat_map(TypeRow::parts).collect();
+            types.extend(rows.into_iter().map(|row| (row.oid, row)));
+            wanted.retain(|oid| !types.contains_key(oid));
+        }
+        Ok(Self(types))
+    }
+
+    /// The recursion ends because Postgres allows no type to contain itself.
+    pub fn resolve(&self, oid: Oid) -> Type {
+        let Some(row) = self.0.get(&oid) else { return Type::Text };
+        let inner = || Box::new(row.inner.map_or(Type::Text, |inner| self.resolve(inner)));
+        match row.kind {
+            'a' => Type::Array {
+                element: inner(),
+                delimiter: row.delimiter as u8,
+                built_in: oid < FIRST_CUSTOM_OID,
+            },
+            'c' => Type::Composite(
+                row.members.iter().map(|(oid, name)| (name.clone(), self.resolve(*oid))).collect(),
+            ),
+            'd' => Type::Domain(inner()),
+            'e' => Type::Enum(row.members.clone()),
+            'm' => Type::Multirange(inner()),
+            'r' => Type::Range(inner()),
+            _ => BuiltIn::from_oid(oid).map_or(Type::Text, scalar),
+        }
+    }
+}
+
+fn scalar(built_in: BuiltIn) -> Type {
+    match built_in {
+        BuiltIn::BOOL => Type::Bool,
+        BuiltIn::INT2 | BuiltIn::INT4 | BuiltIn::INT8 | BuiltIn::OID => Type::Integer,
+        BuiltIn::FLOAT4 | BuiltIn::FLOAT8 => Type::Float,
+        BuiltIn::BYTEA => Type::Bytea,
+        BuiltIn::JSON | BuiltIn::JSONB => Type::Json,
+        BuiltIn::DATE => Type::Date,
+        BuiltIn::TIME => Type::Time,
+        BuiltIn::TIMESTAMP => Type::Timestamp,
+        BuiltIn::TIMESTAMPTZ => Type::TimestampTz,
+        _ => Type::Text,
+    }
+}
+
+/// `point` and `int2vector` have an element type too, so an array is known by how it is printed.
+const TYPES: &str = "
+    SELECT t.oid::int8, t.typdelim AS delimiter,
+           CASE WHEN t.typtype = 'b' AND t.typoutput = 'array_out'::regproc THEN 'a' ELSE t.typtype END AS kind,
+           coalesce(nullif(t.typbasetype, 0), nullif(t.typelem, 0),
+                    (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))::int8 AS inner,
+           coalesce((SELECT json_agg(json_build_array(atttypid::int8, attname) ORDER BY attnum)
+                     FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped),
+                    (SELECT json_agg(json_build_array(oid::int8, enumlabel) ORDER BY oid)
+                     FROM pg_enum WHERE enumtypid = t.oid),
+                    '[]') AS members
+    FROM pg_type t";

@@ -1,0 +1,108 @@
+//! Opening connections. SQL, copy and replication connections all get their socket and their session settings
+//! here, so they cannot differ in how they are secured or in how they print values.
+
+mod tls;
+mod wire;
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+pub(crate) use wire::{Connection, Frame, Row, server_error};
+
+use crate::{ConnectOptions, Error, Result, SslMode};
+
+/// Logical messages in pgoutput, and scans of a range of pages, both came with Postgres 14.
+const OLDEST_VERSION: u32 = 14_00_00;
+
+/// How long the peer's kernel may leave packets unanswered.
+const LINK_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Sent at startup, where they override the defaults of the role and the database.
+pub(crate) const SESSION_OPTIONS: &str = concat!(
+    // How values are printed.
+    "-c DateStyle=ISO,MDY -c TimeZone=UTC -c IntervalStyle=postgres -c bytea_output=hex -c extra_float_digits=3 ",
+    // A policy that would hide rows from a copy is an error instead.
+    "-c row_security=off ",
+    // Copies and slot creation take as long as they take.
+    "-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 ",
+    // A marker must be flushed to be streamed, but must not wait for a standby, which might be us.
+    "-c synchronous_commit=local -c default_transaction_read_only=off ",
+    "-c jit=off -c max_parallel_workers_per_gather=0 ",
+    // Postgres releases the locks and snapshots of a node that has vanished.
+    "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3",
+);
+
+/// The first query on each connection. It also lifts the timeouts that not every version has.
+pub(crate) const SESSION_CHECK: &str = "
+    SELECT current_setting('server_version_num'),
+           current_setting('row_security') = 'off' AND current_setting('TimeZone') = 'UTC',
+           count(set_config(name, '0', false))
+    FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
+
+/// Judges the result of [`SESSION_CHECK`], and returns the server's version.
+pub(crate) fn check_session(rows: &[Row]) -> Result<u32> {
+    let version = Row::first(rows)?.get(0)?;
+    if version < OLDEST_VERSION {
+        return Err(Error::Config(format!("Postgres {} is too old; use 14 or later", version / 10_000)));
+    }
+    if Row::first(rows)?.get::<char>(1)? != 't' {
+        return Err(Error::pooler("it ignored the session settings"));
+    }
+    Ok(version)
+}
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// Bounds a whole attempt to connect, and names the server in its errors.
+pub(crate) async fn attempt<T>(
+    options: &ConnectOptions,
+    connect: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    within(options.connect_timeout, connect).await.map_err(|error| match error {
+        Error::Connection(why) => Error::Connection(format!("{} port {}: {why}", options.host, options.port)),
+        other => other,
+    })
+}
+
+pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(limit, work)
+        .await
+        .map_err(|_| Error::Connection(format!("no answer in {limit:?}")))?
+}
+
+/// A socket that is ready for the startup message.
+pub(crate) async fn open(options: &ConnectOptions) -> Result<Box<dyn Socket>> {
+    let mut tcp = TcpStream::connect((options.host.as_str(), options.port)).await?;
+    tcp.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(LINK_TIMEOUT / 3).with_interval(LINK_TIMEOUT / 3);
+    SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&tcp).set_tcp_user_timeout(Some(LINK_TIMEOUT))?;
+    if options.ssl_mode == SslMode::Disable {
+        return Ok(Box::new(tcp));
+    }
+
+    let mut request = BytesMut::new();
+    postgres_protocol::message::frontend::ssl_request(&mut request);
+    tcp.write_all(&request).await?;
+    // Exactly one byte, so that nothing sent before the handshake can pass for encrypted.
+    match tcp.read_u8().await? {
+        b'S' => Ok(Box::new(tls::handshake(tcp, options).await?)),
+        b'N' if options.ssl_mode == SslMode::Prefer => {
+            tracing::warn!(host = options.host, "Postgres does not offer TLS; continuing in plain text");
+            Ok(Box::new(tcp))
+        }
+        b'N' => Err(Error::Config(
+            "Postgres does not offer TLS; set ssl = on there, or sslmode: disable on a trusted network"
+                .into(),
+        )),
+        b'E' => Err(Error::Connection("the server cannot take a connection now".into())),
+        _ => Err(Error::Config(format!("{} port {} is not Postgres", options.host, options.port))),
+    }
+}

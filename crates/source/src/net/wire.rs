@@ -1,0 +1,215 @@
+//! A bare connection, for the two jobs that a SQL driver cannot do: speaking the replication protocol, and handing
+//! over a query's rows as slices of the receive buffer. The caller decides when the socket is read.
+
+use std::str::FromStr;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{SESSION_CHECK, SESSION_OPTIONS, Socket};
+use crate::{ConnectOptions, Error, Field, Result, Tuple};
+
+/// A tag and a length.
+const HEADER_BYTES: usize = 5;
+/// Postgres cannot build a larger message.
+const MAX_FRAME_BYTES: usize = 1 << 30;
+/// The size of a receive buffer. Frames share it, and a new one is taken when little of it is left.
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub(crate) struct Connection {
+    socket: Box<dyn Socket>,
+    received: BytesMut,
+}
+
+/// One message from the server.
+pub(crate) struct Frame {
+    pub tag: u8,
+    pub body: Bytes,
+}
+
+impl Frame {
+    const AUTHENTICATION: u8 = b'R';
+    pub const COPY_BOTH: u8 = b'W';
+    pub const COPY_DATA: u8 = b'd';
+    pub const DATA_ROW: u8 = b'D';
+    pub const ERROR: u8 = b'E';
+    pub const NOTICE: u8 = b'N';
+    pub const PARAMETER: u8 = b'S';
+    pub const READY: u8 = b'Z';
+}
+
+impl Connection {
+    pub async fn connect(
+        options: &ConnectOptions,
+        application_name: &str,
+        replication: bool,
+    ) -> Result<Self> {
+        super::attempt(options, async {
+            let mut connection = Self { socket: super::open(options).await?, received: BytesMut::new() };
+            let parameters = [
+                ("user", options.user.as_str()),
+                ("database", &options.database),
+                ("client_encoding", "UTF8"),
+                ("application_name", application_name),
+                ("options", SESSION_OPTIONS),
+            ];
+            let parameters = parameters.into_iter().chain(replication.then_some(("replication", "database")));
+            connection.send(|out| frontend::startup_message(parameters, out)).await?;
+            connection.authenticate(options).await?;
+            connection.rows().await?;
+            super::check_session(&connection.query(SESSION_CHECK).await?)?;
+            Ok(connection)
+        })
+        .await
+    }
+
+    async fn authenticate(&mut self, options: &ConnectOptions) -> Result<()> {
+        const OK: u32 = 0;
+        const CLEARTEXT: u32 = 3;
+        const MD5: u32 = 5;
+        const SASL: u32 = 10;
+
+        let (method, mut challenge) = self.authentication_step().await?;
+        if method == OK {
+            return Ok(());
+        }
+        let password = options.password.as_ref().ok_or_else(Error::no_password)?.0.as_bytes();
+        match method {
+            CLEARTEXT => self.send(|out| frontend::password_message(password, out)).await?,
+            MD5 => {
+                let hash =
+                    md5_hash(options.user.as_bytes(), password, challenge.try_get_u32()?.to_be_bytes());
+                self.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
+            }
+            SASL => {
+                let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+                self.send(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)).await?;
+                scram.update(&self.authentication_step().await?.1)?;
+                self.send(|out| frontend::sasl_response(scram.message(), out)).await?;
+                scram.finish(&self.authentication_step().await?.1)?;
+            }
+            _ => {
+                return Err(Error::Config(
+                    "Postgres asks for an unsupported kind of authentication; use scram-sha-256 or cert"
+                        .into(),
+                ));
+            }
+        }
+        match self.authentication_step().await?.0 {
+            OK => Ok(()),
+            _ => Err(Error::protocol("authentication did not end")),
+        }
+    }
+
+    async fn authentication_step(&mut self) -> Result<(u32, Bytes)> {
+        let Frame { tag, mut body } = self.frame().await?;
+        match tag {
+            Frame::AUTHENTICATION => Ok((body.try_get_u32()?, body)),
+            Frame::ERROR => Err(server_error(&body)),
+            _ => Err(Error::protocol("no authentication request")),
+        }
+    }
+
+    pub async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
+        let mut message = BytesMut::new();
+        write(&mut message)
+            .map_err(|why| Error::Config(format!("a name cannot be sent to Postgres: {why}")))?;
+        self.socket.write_all(&message).await?;
+        Ok(self.socket.flush().await?)
+    }
+
+    pub async fn send_query(&mut self, sql: &str) -> Result<()> {
+        self.send(|out| frontend::query(sql, out)).await
+    }
+
+    /// Runs statements whose results are small. The connection is of no further use after an error.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<Row>> {
+        self.send_query(sql).await?;
+        self.rows().await
+    }
+
+    async fn rows(&mut self) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        loop {
+            let Frame { tag, body } = self.frame().await?;
+            match tag {
+                Frame::DATA_ROW => rows.push(Row(Tuple::queried(body))),
+                Frame::ERROR => return Err(server_error(&body)),
+                Frame::READY => return Ok(rows),
+                _ => {}
+            }
+        }
+    }
+
+    /// Cancel-safe.
+    pub async fn frame(&mut self) -> Result<Frame> {
+        loop {
+            match self.received_frame()? {
+                Some(frame) => return Ok(frame),
+                None => self.receive().await?,
+            };
+        }
+    }
+
+    /// The next frame, if all of it has been received.
+    pub fn received_frame(&mut self) -> Result<Option<Frame>> {
+        let Some(&[tag, length @ ..]) = self.received.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let end = 1 + u32::from_be_bytes(length) as usize;
+        if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&end) {
+            return Err(Error::protocol(format!("a message claims to be {end} bytes long")));
+        }
+        if self.received.len() < end {
+            return Ok(None);
+        }
+        self.received.advance(HEADER_BYTES);
+        Ok(Some(Frame { tag, body: self.received.split_to(end - HEADER_BYTES).freeze() }))
+    }
+
+    /// Waits for bytes, and returns how many came. Cancel-safe.
+    pub async fn receive(&mut self) -> Result<usize> {
+        if self.received.capacity() - self.received.len() < BUFFER_BYTES / 16 {
+            self.received.reserve(BUFFER_BYTES.max(self.received.len()));
+        }
+        match self.socket.read_buf(&mut self.received).await? {
+            0 => Err(Error::Connection("the server closed the connection".into())),
+            count => Ok(count),
+        }
+    }
+
+    /// As `receive`, but 0 if no bytes are waiting.
+    pub fn receive_waiting(&mut self) -> Result<usize> {
+        tokio::task::unconstrained(self.receive()).now_or_never().unwrap_or(Ok(0))
+    }
+}
+
+/// The body of an error or notice: strings that each start with a letter that says what they are.
+pub(crate) fn server_error(body: &[u8]) -> Error {
+    let body = String::from_utf8_lossy(body);
+    let field = |kind| body.split('\0').find_map(|field| field.strip_prefix(kind));
+    Error::server(field('C').unwrap_or_default(), field('M').unwrap_or_default(), field('D'), field('H'))
+}
+
+/// A row of a small result, read as text.
+pub(crate) struct Row(pub Tuple);
+
+impl Row {
+    pub fn first(rows: &[Row]) -> Result<&Row> {
+        rows.first().ok_or_else(|| Error::protocol("a query gave no row"))
+    }
+
+    pub fn get<T: FromStr>(&self, index: usize) -> Result<T> {
+        self.optional(index)?.ok_or_else(|| Error::protocol(format!("column {index} of a result is NULL")))
+    }
+
+    pub fn optional<T: FromStr>(&self, index: usize) -> Result<Option<T>> {
+        match self.0.fields().nth(index).transpose()? {
+            Some(Field::Null) => Ok(None),
+            Some(Field::Text(text)) if let Ok(value) = text.parse() => Ok(Some(value)),
+            other => Err(Error::protocol(format!("column {index} of a result is {other:?}"))),
+        }
+    }
+}

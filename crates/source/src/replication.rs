@@ -1,0 +1,157 @@
+//! The replication connection before it streams: which server this is, and making slots.
+//!
+//! Continuity is judged on the same connection that then streams, so a failover cannot slip in between.
+
+use postgres_protocol::escape::escape_identifier;
+use serde::{Deserialize, Serialize};
+
+use crate::net::{self, Connection, Row};
+use crate::sql::{as_json, from_json};
+use crate::{
+    ConnectOptions, Error, ExportedSnapshot, Lsn, Result, SlotName, SlotStatus, Stream, StreamOptions,
+};
+
+/// Which server, and which branch of its history, positions belong to. Store it with the position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub system_id: u64,
+    pub timeline: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Continuity {
+    Proven,
+    Broken(String),
+}
+
+/// A replication connection that is not streaming yet. It is of no further use after an error.
+pub struct Replication {
+    pub(crate) connection: Connection,
+    pub(crate) options: ConnectOptions,
+    lineage: Lineage,
+}
+
+impl Replication {
+    /// `term` goes into `application_name`, for [`Source::fence`](crate::Source::fence).
+    pub async fn connect(options: &ConnectOptions, term: u64) -> Result<Self> {
+        let mut connection = Connection::connect(options, &crate::slot::application_name(term), true).await?;
+        let (lineage, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
+        Ok(Self { connection, options: options.clone(), lineage })
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage
+    }
+
+    /// Whether this server's WAL contains everything up to `position` of `earlier`.
+    pub async fn continuity(&mut self, earlier: Lineage, position: Lsn) -> Result<Continuity> {
+        let (now, flushed) = net::within(self.options.query_timeout, identify(&mut self.connection)).await?;
+        if now.system_id != earlier.system_id {
+            let why =
+                format!("this is server {}, and the data came from {}", now.system_id, earlier.system_id);
+            return Ok(Continuity::Broken(why));
+        }
+        let end = match now.timeline.cmp(&earlier.timeline) {
+            std::cmp::Ordering::Less => None,
+            std::cmp::Ordering::Equal => Some(flushed),
+            std::cmp::Ordering::Greater => {
+                let rows = self.query(&format!("TIMELINE_HISTORY {}", now.timeline)).await?;
+                branch_point(&Row::first(&rows)?.get::<String>(1)?, earlier.timeline)
+            }
+        };
+        Ok(match end {
+            Some(end) if position <= end => Continuity::Proven,
+            Some(end) => Continuity::Broken(format!(
+                "the server has timeline {} only up to {end}, and we have read it up to {position}",
+                earlier.timeline
+            )),
+            None => Continuity::Broken(format!(
+                "the server is on timeline {}, which does not descend from timeline {}",
+                now.timeline, earlier.timeline
+            )),
+        })
+    }
+
+    /// Creates the slot. It waits for all open write transactions, however long they take (see
+    /// [`Source::blockers`](crate::Source::blockers)); dropping the future gives up. Create the publication first.
+    pub async fn create_slot(self, slot: &SlotName) -> Result<ExportedSnapshot> {
+        self.create(slot, "").await
+    }
+
+    /// A snapshot at a known position, from a temporary slot that is gone once the snapshot is imported or dropped.
+    /// It waits as [`Self::create_slot`] does.
+    pub async fn export_snapshot(self, slot: &SlotName) -> Result<ExportedSnapshot> {
+        self.create(&slot.temporary(), "TEMPORARY").await
+    }
+
+    async fn create(mut self, slot: &SlotName, lifetime: &str) -> Result<ExportedSnapshot> {
+        // Without this, a backend whose client gave up would wait on, holding a slot. Not every platform has it.
+        self.query(
+            "SELECT set_config('client_connection_check_interval', '500', false) WHERE version() ILIKE '%linux%'",
+        )
+        .await?;
+        let command =
+            format!("CREATE_REPLICATION_SLOT \"{slot}\" {lifetime} LOGICAL pgoutput EXPORT_SNAPSHOT");
+        let rows = self.connection.query(&command).await?;
+        let created = Row::first(&rows)?;
+        Ok(ExportedSnapshot { position: created.get(1)?, name: created.get(2)?, exporter: self })
+    }
+
+    /// Streams every transaction whose `commit_lsn` is at or after `start`.
+    ///
+    /// Fails with [`Error::Gap`] if the slot is missing, lost or past `start`, and with [`Error::SlotInUse`].
+    pub async fn stream(
+        mut self,
+        slot: &SlotName,
+        publication: &str,
+        start: Lsn,
+        options: StreamOptions,
+    ) -> Result<Stream> {
+        let rows = self.query(&as_json(&SlotStatus::query(slot))).await?;
+        let gap = |reason: String| Err(Error::Gap { slot: slot.to_string(), position: start, reason });
+        match rows.first().map(from_json).transpose()? {
+            None => return gap("it does not exist".into()),
+            Some(SlotStatus { lost: true, .. }) => {
+                return gap("Postgres has invalidated it; see max_slot_wal_keep_size".into());
+            }
+            Some(SlotStatus { holder_pid: Some(pid), .. }) => {
+                return Err(Error::SlotInUse(format!("slot {slot} is held by process {pid}")));
+            }
+            // Postgres would start from there and say nothing.
+            Some(SlotStatus { confirmed_flush: Some(confirmed), .. }) if confirmed > start => {
+                return gap(format!("it has moved on to {confirmed}"));
+            }
+            Some(_) => {}
+        }
+        // Replication commands have no backslash escapes.
+        let publication = escape_identifier(publication).replace('\'', "''");
+        let command = format!(
+            "START_REPLICATION SLOT \"{slot}\" LOGICAL {start} \
+             (proto_version '1', publication_names '{publication}', messages 'true')"
+        );
+        Stream::start(self, &command, slot.clone(), start, options).await
+    }
+
+    pub(crate) async fn query(&mut self, sql: &str) -> Result<Vec<Row>> {
+        net::within(self.options.query_timeout, self.connection.query(sql)).await
+    }
+}
+
+/// The server's lineage, and how far it has flushed its WAL.
+async fn identify(connection: &mut Connection) -> Result<(Lineage, Lsn)> {
+    const SYNTAX_ERROR: &str = "42601";
+    let rows = match connection.query("IDENTIFY_SYSTEM").await {
+        Err(error) if error.has_code(SYNTAX_ERROR) => Err(Error::pooler("it does not pass on replication")),
+        rows => rows,
+    }?;
+    let row = Row::first(&rows)?;
+    Ok((Lineage { system_id: row.get(0)?, timeline: row.get(1)? }, row.get(2)?))
+}
+
+/// Where `timeline` ended, by a history file: a line for each ancestor, with its number, its end and a reason.
+fn branch_point(history: &str, timeline: u32) -> Option<Lsn> {
+    history.lines().find_map(|line| {
+        let mut words = line.split_whitespace();
+        (words.next()?.parse() == Ok(timeline)).then(|| words.next()?.parse().ok())?
+    })
+}

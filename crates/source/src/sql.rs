@@ -1,0 +1,89 @@
+//! The ordinary SQL connection. Its methods for the catalog, validation and slots are in those modules.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use postgres_protocol::escape::escape_literal;
+use serde::de::DeserializeOwned;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::net::{self, Row};
+use crate::{ConnectOptions, Error, Field, Result, Tuple};
+
+/// An ordinary SQL connection. Clones share it, and their calls run in order: since reading the catalog can wait for
+/// a lock that DDL holds, markers are better written on a connection of their own.
+#[derive(Clone)]
+pub struct Source {
+    client: Arc<Client>,
+    _driver: Arc<AbortOnDropHandle<Result<(), tokio_postgres::Error>>>,
+    timeout: Duration,
+    /// As `server_version_num`.
+    pub(crate) version: u32,
+}
+
+impl Source {
+    pub async fn connect(options: &ConnectOptions) -> Result<Self> {
+        // A call that is given up must not stay queued for a lock, in front of the application's.
+        let lock_timeout = (options.query_timeout / 3).as_millis().max(1);
+        let mut config = tokio_postgres::Config::new();
+        config
+            .user(&options.user)
+            .dbname(&options.database)
+            .application_name("bucketsync")
+            .options(format!("{} -c lock_timeout={lock_timeout}", net::SESSION_OPTIONS))
+            // The socket is already encrypted, if it is to be.
+            .ssl_mode(tokio_postgres::config::SslMode::Disable);
+        if let Some(password) = &options.password {
+            config.password(&password.0);
+        }
+        net::attempt(options, async {
+            let (client, driver) = config.connect_raw(net::open(options).await?, NoTls).await?;
+            let mut source = Self {
+                client: Arc::new(client),
+                _driver: Arc::new(AbortOnDropHandle::new(tokio::spawn(driver))),
+                timeout: options.query_timeout,
+                version: 0,
+            };
+            source.version = net::check_session(&source.query(net::SESSION_CHECK).await?)?;
+            Ok(source)
+        })
+        .await
+    }
+
+    /// Commits a transaction that holds only this message. It arrives as [`Message::Marker`](crate::Message), after
+    /// every transaction that had committed before this call. Match it by content.
+    pub async fn emit_marker(&self, prefix: &str, content: &[u8]) -> Result<()> {
+        let (prefix, content) = (escape_literal(prefix), hex::encode(content));
+        self.query(&format!("SELECT pg_logical_emit_message(true, {prefix}, decode('{content}', 'hex'))"))
+            .await?;
+        Ok(())
+    }
+
+    /// Runs statements in one round trip. Values come as the text that the stream would give.
+    pub(crate) async fn query(&self, sql: &str) -> Result<Vec<Row>> {
+        let messages = net::within(self.timeout, async { Ok(self.client.simple_query(sql).await?) }).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(Row(Tuple::from_fields(
+                (0..row.len()).map(|i| row.get(i).map_or(Field::Null, Field::Text)),
+            ))),
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    /// Runs one query, and reads each row into the struct whose fields are named as its columns.
+    pub(crate) async fn query_as<T: DeserializeOwned>(&self, sql: &str) -> Result<Vec<T>> {
+        let rows = self.query(&as_json(sql)).await?;
+        rows.iter().map(from_json).collect()
+    }
+}
+
+pub(crate) fn as_json(sql: &str) -> String {
+    format!("SELECT to_json(result) FROM ({sql}) result")
+}
+
+pub(crate) fn from_json<T: DeserializeOwned>(row: &Row) -> Result<T> {
+    serde_json::from_str(&row.get::<String>(0)?)
+        .map_err(|why| Error::protocol(format!("a query's result: {why}")))
+}

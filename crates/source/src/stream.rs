@@ -1,0 +1,306 @@
+//! The replication stream: a task that owns the connection, reads it in paced batches and keeps it alive.
+//!
+//! - Memory is bounded. When the caller stops taking batches the task stops reading, and TCP holds Postgres back.
+//! - Status updates go out on a timer even then, so a slow caller is never taken for a dead one.
+//! - Postgres is told that a position is flushed only once the caller has acknowledged it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use bytes::{Buf, BufMut, Bytes};
+use postgres_protocol::message::frontend::CopyData;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::net::{self, Connection, Frame, Row};
+use crate::pgoutput::POSTGRES_EPOCH;
+use crate::{ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
+
+const BATCH_BYTES: usize = 1 << 20;
+const QUEUED_BATCHES: usize = 4;
+/// The longest that an acknowledgement waits to be sent.
+const TICK: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct StreamOptions {
+    /// The least time between two reads that empty the socket. Postgres sends each row on its own, and a reader that
+    /// wakes for each one slows it down. A quiet stream is read at once.
+    pub pace: Duration,
+    pub status_interval: Duration,
+    /// How long the server may be silent before the link is suspected. Postgres gives up on us after as long,
+    /// whatever its own `wal_sender_timeout`.
+    pub silence_limit: Duration,
+}
+
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self {
+            pace: Duration::from_millis(1),
+            status_interval: Duration::from_secs(1),
+            silence_limit: Duration::from_secs(15),
+        }
+    }
+}
+
+/// Dropping it closes the connection.
+pub struct Stream {
+    batches: mpsc::Receiver<Result<Vec<Message>>>,
+    acknowledger: Acknowledger,
+    _reader: AbortOnDropHandle<()>,
+}
+
+impl Stream {
+    pub(crate) async fn start(
+        mut replication: Replication,
+        command: &str,
+        slot: SlotName,
+        start: Lsn,
+        options: StreamOptions,
+    ) -> Result<Self> {
+        let timeout = options.silence_limit.as_millis();
+        let rows = replication
+            .query(&format!("SET wal_sender_timeout = {timeout}; SELECT pg_backend_pid()"))
+            .await?;
+        let acknowledger = Acknowledger::default();
+        let mut reader = Reader {
+            sender_pid: Row::first(&rows)?.get(0)?,
+            connection: replication.connection,
+            connect_options: replication.options,
+            options,
+            slot,
+            acknowledger: acknowledger.clone(),
+            start,
+            delivered: start,
+            in_transaction: false,
+            reply_due: true,
+            reported: Lsn(0),
+            reported_at: Instant::now(),
+            heard_at: Instant::now(),
+        };
+        net::within(reader.connect_options.query_timeout, reader.begin(command)).await?;
+        let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
+        let task = tokio::spawn(async move {
+            if let Err(error) = reader.run(&sender).await {
+                drop(reader);
+                let _ = sender.send(Err(error)).await;
+            }
+        });
+        Ok(Self { batches, acknowledger, _reader: AbortOnDropHandle::new(task) })
+    }
+
+    /// What has arrived: never empty, about 1 MB at most, and cut anywhere in a transaction. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Vec<Message>> {
+        self.batches
+            .recv()
+            .await
+            .unwrap_or_else(|| Err(Error::Connection("the stream has already failed".into())))
+    }
+
+    pub fn acknowledger(&self) -> Acknowledger {
+        self.acknowledger.clone()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Acknowledger(Arc<AtomicU64>);
+
+impl Acknowledger {
+    /// Lets Postgres forget everything before `position`: a commit's `end_lsn` or an idle position. Never blocks.
+    /// A Postgres that is shutting down waits until all that it sent is acknowledged.
+    pub fn acknowledge(&self, position: Lsn) {
+        self.0.fetch_max(position.0, Ordering::Relaxed);
+    }
+}
+
+struct Reader {
+    connection: Connection,
+    connect_options: ConnectOptions,
+    options: StreamOptions,
+    slot: SlotName,
+    sender_pid: i32,
+    acknowledger: Acknowledger,
+    start: Lsn,
+    /// Every transaction that committed before this has been put in a batch.
+    delivered: Lsn,
+    in_transaction: bool,
+    /// Postgres has asked for a status update.
+    reply_due: bool,
+    reported: Lsn,
+    reported_at: Instant,
+    /// When bytes last came, or when we last were not listening.
+    heard_at: Instant,
+}
+
+impl Reader {
+    async fn begin(&mut self, command: &str) -> Result<()> {
+        self.connection.send_query(command).await?;
+        loop {
+            let Frame { tag, body } = self.connection.frame().await?;
+            match tag {
+                Frame::COPY_BOTH => return Ok(()),
+                Frame::ERROR => return Err(self.explain(net::server_error(&body))),
+                _ => {}
+            }
+        }
+    }
+
+    async fn run(&mut self, out: &mpsc::Sender<Result<Vec<Message>>>) -> Result<()> {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut read_at = Instant::now();
+        // Messages may have come along with the answer to the command.
+        let mut batch = Vec::new();
+        self.parse_received(&mut batch)?;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    if !batch.is_empty() {
+                        self.heard_at = Instant::now();
+                    }
+                    self.report().await?;
+                    self.check_silence().await?;
+                    self.parse_received(&mut batch)?;
+                }
+                permit = out.reserve(), if !batch.is_empty() => {
+                    let Ok(permit) = permit else { return Ok(()) };
+                    let next = Vec::with_capacity(batch.len());
+                    permit.send(Ok(std::mem::replace(&mut batch, next)));
+                }
+                received = receive_at(&mut self.connection, read_at), if batch.is_empty() => {
+                    self.heard_at = Instant::now();
+                    let emptied = self.fill(received?, &mut batch)?;
+                    read_at = self.heard_at + if emptied { self.options.pace } else { Duration::ZERO };
+                }
+            }
+        }
+    }
+
+    /// Adds what the socket holds to the `bytes` just received. Returns whether that emptied it.
+    fn fill(&mut self, mut bytes: usize, batch: &mut Vec<Message>) -> Result<bool> {
+        loop {
+            self.parse_received(batch)?;
+            if bytes >= BATCH_BYTES {
+                return Ok(false);
+            }
+            match self.connection.receive_waiting()? {
+                0 => return Ok(true),
+                more => bytes += more,
+            }
+        }
+    }
+
+    fn parse_received(&mut self, batch: &mut Vec<Message>) -> Result<()> {
+        while let Some(Frame { tag, body }) = self.connection.received_frame()? {
+            match tag {
+                Frame::COPY_DATA => batch.extend(self.parse(body)?),
+                Frame::ERROR => return Err(self.explain(net::server_error(&body))),
+                // Postgres 18 only warns when it skips changes that are older than the publication.
+                Frame::NOTICE => match self.explain(net::server_error(&body)) {
+                    gap @ Error::Gap { .. } => return Err(gap),
+                    notice => tracing::debug!(%notice, "notice in the replication stream"),
+                },
+                Frame::PARAMETER => {}
+                _ => return Err(Error::Connection("the server ended the stream".into())),
+            }
+        }
+        Ok(())
+    }
+
+    fn parse(&mut self, mut body: Bytes) -> Result<Option<Message>> {
+        let (kind, position) = (body.try_get_u8()?, Lsn(body.try_get_u64()?));
+        match kind {
+            b'w' => {
+                let (_wal_end, _sent_at) = (body.try_get_u64()?, body.try_get_u64()?);
+                let message = Message::parse(body)?;
+                match message {
+                    Some(Message::Begin { .. }) => self.in_transaction = true,
+                    Some(Message::Commit { end_lsn, .. }) => {
+                        (self.in_transaction, self.delivered) = (false, end_lsn)
+                    }
+                    _ => {}
+                }
+                Ok(message)
+            }
+            b'k' => {
+                let _sent_at = body.try_get_u64()?;
+                self.reply_due |= body.try_get_u8()? != 0;
+                // Postgres decodes from before `start`, and its first keepalives say so.
+                if self.in_transaction || position <= self.delivered {
+                    return Ok(None);
+                }
+                self.delivered = position;
+                Ok(Some(Message::Idle { position }))
+            }
+            _ => Err(Error::protocol(format!("unknown replication message {kind:#04x}"))),
+        }
+    }
+
+    /// Sends a status update if one is due. After a quiet spell it asks for an answer, to show that the link works.
+    async fn report(&mut self) -> Result<()> {
+        // Postgres ignores zero, whereas a position before `start` could move the slot backwards.
+        let acknowledged = Lsn(self.acknowledger.0.load(Ordering::Relaxed));
+        let flushed = if acknowledged >= self.start { acknowledged } else { Lsn(0) };
+        let interval = self.options.status_interval.min(self.options.silence_limit / 4);
+        if !self.reply_due && flushed == self.reported && self.reported_at.elapsed() < interval {
+            return Ok(());
+        }
+        let now =
+            SystemTime::now().duration_since(SystemTime::UNIX_EPOCH + POSTGRES_EPOCH).unwrap_or_default();
+        let mut status = vec![b'r'];
+        // Written, flushed and applied.
+        for position in [self.delivered, flushed, flushed] {
+            status.put_u64(position.0);
+        }
+        status.put_u64(now.as_micros() as u64);
+        status.put_u8((self.heard_at.elapsed() >= interval / 2).into());
+        let send = self.connection.send(|out| CopyData::new(&status[..]).map(|message| message.write(out)));
+        net::within(self.options.silence_limit, send).await?;
+        (self.reply_due, self.reported, self.reported_at) = (false, flushed, Instant::now());
+        Ok(())
+    }
+
+    /// Postgres can decode for minutes without a word, as for a table rewrite, and hanging up would only make it
+    /// start again. So a second connection asks whether it is working, or is gone or waiting for the network.
+    async fn check_silence(&mut self) -> Result<()> {
+        let limit = self.options.silence_limit;
+        if self.heard_at.elapsed() < limit {
+            return Ok(());
+        }
+        let sql = format!(
+            "SELECT FROM pg_stat_activity JOIN pg_replication_slots ON active_pid = pid
+             WHERE pid = {} AND slot_name = '{}' AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
+            self.sender_pid, self.slot
+        );
+        let working =
+            net::within(limit / 4, async { Source::connect(&self.connect_options).await?.query(&sql).await });
+        // Bytes may have come meanwhile, or while this process was paused.
+        if working.await.is_ok_and(|rows| !rows.is_empty()) || self.connection.receive_waiting()? > 0 {
+            self.heard_at = Instant::now();
+            return Ok(());
+        }
+        Err(Error::Connection(format!("the stream has been silent for {limit:?}")))
+    }
+
+    /// Picks out the errors that would come again on every attempt with this slot.
+    fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Server { code, message }
+                // The slot or publication did not exist at that point, the WAL is gone, or the slot is invalid.
+                if matches!(&*code, "42704" | "58P01") || (code == "55000" && !message.contains("wal_level")) =>
+            {
+                Error::Gap { slot: self.slot.to_string(), position: self.delivered, reason: message }
+            }
+            other => other,
+        }
+    }
+}
+
+async fn receive_at(connection: &mut Connection, time: Instant) -> Result<usize> {
+    if time > Instant::now() {
+        tokio::time::sleep_until(time).await;
+    }
+    connection.receive().await
+}

@@ -1,0 +1,183 @@
+//! Arrays, composites and ranges, from Postgres's literals to JSON.
+
+use std::borrow::Cow;
+
+use bucketsync_model::Value;
+use serde::de::IgnoredAny;
+
+use super::{Type, ValueOptions};
+
+/// Postgres's own limit.
+const MAX_DIMENSIONS: usize = 6;
+
+/// `None` if `options` leave this type as text, or if `text` is not a literal of it.
+pub(super) fn to_json(ty: &Type, text: &str, options: ValueOptions) -> Option<String> {
+    if !is_structured(ty, options) {
+        return None;
+    }
+    let mut json = Json { out: Vec::with_capacity(text.len() + 16), options };
+    json.value(ty, Some(text))?;
+    String::from_utf8(json.out).ok()
+}
+
+fn is_structured(ty: &Type, options: ValueOptions) -> bool {
+    match ty {
+        Type::Array { built_in, .. } => *built_in || options.custom_postgres_types,
+        Type::Composite(_) | Type::Range(_) | Type::Multirange(_) => options.custom_postgres_types,
+        _ => false,
+    }
+}
+
+/// Each method writes one JSON value, or returns `None` for a malformed literal.
+struct Json {
+    out: Vec<u8>,
+    options: ValueOptions,
+}
+
+impl Json {
+    fn value(&mut self, ty: &Type, text: Option<&str>) -> Option<()> {
+        let Some(text) = text else { return self.raw("null") };
+        let mut literal = Literal(text);
+        match ty {
+            Type::Domain(base) => return self.value(base, Some(text)),
+            Type::Json => return serde_json::from_str::<IgnoredAny>(text).ok().and_then(|_| self.raw(text)),
+            Type::Array { element, delimiter, .. } if is_structured(ty, self.options) => {
+                // Bounds, as in `[0:1]={1,2}`, are dropped.
+                if text.starts_with('[') {
+                    literal.0 = text.split_once('=')?.1;
+                }
+                self.array(&mut literal, element, char::from(*delimiter), MAX_DIMENSIONS)?;
+            }
+            Type::Composite(fields) if is_structured(ty, self.options) => {
+                self.composite(&mut literal, fields)?
+            }
+            Type::Range(bound) if is_structured(ty, self.options) && text != "empty" => {
+                self.range(&mut literal, bound)?;
+            }
+            Type::Multirange(bound) if is_structured(ty, self.options) => {
+                self.list(&mut literal, ',', |json, literal| json.range(literal, bound))?;
+            }
+            _ => return self.scalar(ty.decode(text, self.options)),
+        }
+        literal.0.is_empty().then_some(())
+    }
+
+    fn scalar(&mut self, value: Value) -> Option<()> {
+        match value {
+            Value::Null | Value::Blob(_) => self.raw("null"),
+            Value::Integer(integer) => serde_json::to_writer(&mut self.out, &integer).ok(),
+            Value::Text(text) => serde_json::to_writer(&mut self.out, &text).ok(),
+            Value::Real(real) if !real.is_finite() => self.raw("null"),
+            Value::Real(real) => {
+                let mut buffer = ryu_js::Buffer::new();
+                let digits = buffer.format_finite(real);
+                self.raw(digits)?;
+                self.raw(if digits.contains(['.', 'e']) { "" } else { ".0" })
+            }
+        }
+    }
+
+    fn array(
+        &mut self,
+        literal: &mut Literal,
+        element: &Type,
+        delimiter: char,
+        dimensions: usize,
+    ) -> Option<()> {
+        let inner = dimensions.checked_sub(1)?;
+        self.list(literal, delimiter, |json, literal| {
+            if literal.0.starts_with('{') {
+                json.array(literal, element, delimiter, inner)
+            } else {
+                json.value(element, literal.item(&[delimiter, '}'], "NULL")?.as_deref())
+            }
+        })
+    }
+
+    /// `{a,b}` becomes `[a,b]`.
+    fn list(
+        &mut self,
+        literal: &mut Literal,
+        delimiter: char,
+        mut item: impl FnMut(&mut Self, &mut Literal) -> Option<()>,
+    ) -> Option<()> {
+        literal.take(&['{'])?;
+        self.raw("[")?;
+        if literal.take(&['}']).is_none() {
+            item(self, literal)?;
+            while literal.take(&[delimiter, '}'])? == delimiter {
+                self.raw(",")?;
+                item(self, literal)?;
+            }
+        }
+        self.raw("]")
+    }
+
+    fn composite(&mut self, literal: &mut Literal, fields: &[(String, Type)]) -> Option<()> {
+        literal.take(&['('])?;
+        self.raw("{")?;
+        for (index, (name, ty)) in fields.iter().enumerate() {
+            if index > 0 {
+                literal.take(&[','])?;
+                self.raw(",")?;
+            }
+            self.scalar(Value::Text(name.into()))?;
+            self.raw(":")?;
+            self.value(ty, literal.item(&[',', ')'], "")?.as_deref())?;
+        }
+        literal.take(&[')'])?;
+        self.raw("}")
+    }
+
+    fn range(&mut self, literal: &mut Literal, bound: &Type) -> Option<()> {
+        let opening = literal.take(&['[', '('])?;
+        self.raw(r#"{"lower":"#)?;
+        self.value(bound, literal.item(&[','], "")?.as_deref())?;
+        literal.take(&[','])?;
+        self.raw(r#","upper":"#)?;
+        self.value(bound, literal.item(&[']', ')'], "")?.as_deref())?;
+        let closing = literal.take(&[']', ')'])?;
+        self.raw(if opening == '(' { r#","lower_exclusive":1"# } else { r#","lower_exclusive":0"# })?;
+        self.raw(if closing == ')' { r#","upper_exclusive":1}"# } else { r#","upper_exclusive":0}"# })
+    }
+
+    fn raw(&mut self, json: &str) -> Option<()> {
+        self.out.extend_from_slice(json.as_bytes());
+        Some(())
+    }
+}
+
+/// What is left of a literal.
+struct Literal<'a>(&'a str);
+
+impl<'a> Literal<'a> {
+    /// Takes the next character if it is one of these.
+    fn take(&mut self, any_of: &[char]) -> Option<char> {
+        let next = self.0.chars().next().filter(|next| any_of.contains(next))?;
+        self.0 = &self.0[next.len_utf8()..];
+        Some(next)
+    }
+
+    /// Takes a quoted item, or a bare one up to one of `ends`. The bare item `null` gives `Some(None)`.
+    ///
+    /// Inside quotes, arrays escape with a backslash and the others by doubling. Neither prints the other's form in
+    /// another sense, so one reader serves both.
+    fn item(&mut self, ends: &[char], null: &str) -> Option<Option<Cow<'a, str>>> {
+        if self.take(&['"']).is_none() {
+            let (bare, rest) = self.0.split_at(self.0.find(ends)?);
+            self.0 = rest;
+            return Some((bare != null).then_some(bare.into()));
+        }
+        let mut item = String::new();
+        let mut chars = self.0.chars();
+        loop {
+            match chars.next()? {
+                '"' if !chars.as_str().starts_with('"') => break,
+                '"' | '\\' => item.push(chars.next()?),
+                other => item.push(other),
+            }
+        }
+        self.0 = chars.as_str();
+        Some(Some(item.into()))
+    }
+}
