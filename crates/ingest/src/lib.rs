@@ -3,6 +3,7 @@
 
 mod index;
 mod log;
+mod options;
 mod request;
 mod status;
 
@@ -13,16 +14,16 @@ use tokio_util::sync::CancellationToken;
 
 pub use index::{IndexError, IndexStats, RowIndex};
 pub use log::{Deposed, Log};
+pub use options::Options;
 pub use request::*;
 pub use status::{CopyStatus, Counters, DeployStatus, Phase, Status};
 
-#[derive(Clone, Debug)]
-pub struct Options {
-    // The source crate's connection settings go here, as `source`, and into `Options::new`.
-    /// Threads that evaluate rules.
-    pub workers: usize,
-    /// How often a new era is opened.
-    pub era_length: Duration,
+/// Checks the source, and the tables and columns that `plan` reads from it.
+pub async fn validate(
+    options: &Options,
+    plan: &bucketsync_rules::Plan,
+) -> bucketsync_source::Result<Vec<bucketsync_source::Finding>> {
+    todo!()
 }
 
 /// Ingests for one term of leadership, on threads of its own.

@@ -1,6 +1,6 @@
 //! What can be asked of the leader. Everything here is plain data, so that other nodes can forward it.
 
-use bucketsync_model::{Era, OpId};
+use bucketsync_model::{Digest, Era, OpId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,7 +93,7 @@ pub struct VerifyReport {
     /// The first of the differences.
     pub differences: Vec<Difference>,
     pub repaired: bool,
-    /// A published checkpoint that matched the source, apart from the differences left unrepaired.
+    /// The published checkpoint that was compared with the source. After a repair, the one compared last.
     pub checkpoint: OpId,
     /// What each definition's buckets must add up to at that checkpoint, on every node.
     pub totals: Vec<DefinitionTotal>,
@@ -124,7 +124,18 @@ pub enum DifferenceKind {
 pub struct DefinitionTotal {
     pub prefix: String,
     pub live_rows: u64,
-    pub digest: bucketsync_model::Digest,
+    pub digest: Digest,
+    /// Weighs each digest by its bucket's name, so that a row in the wrong bucket shows too.
+    pub placement: u64,
+}
+
+impl DefinitionTotal {
+    /// Adds rows of one bucket, whose digests sum to `digest`. All three sums wrap.
+    pub fn add(&mut self, bucket: &str, rows: i64, digest: Digest) {
+        self.live_rows = self.live_rows.wrapping_add_signed(rows);
+        self.digest += digest;
+        self.placement = self.placement.wrapping_add(digest.0.wrapping_mul(xxh3_64(bucket.as_bytes()) | 1));
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
