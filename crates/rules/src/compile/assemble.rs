@@ -1,0 +1,256 @@
+//! Gathers the halves of every query into definitions and streams.
+//!
+//! A definition is identified by its contents alone. Equal ones are stored once, whichever streams they come
+//! from. Unequal ones are merged only within one stream, so editing a stream never touches another's buckets.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use indexmap::{IndexMap, IndexSet};
+
+use super::branch::{Branch, branches};
+use super::buckets::{bucket_parameters, data_selection};
+use super::config::{Body, Config, Entry, NamedQueries};
+use super::cut::{self, Part, Registry};
+use super::lower::{Context, Language, lower};
+use super::output::Output;
+use super::query::{Query, Scalar, Term};
+use super::report::{Checked, Problem, Report};
+use super::sql::Sql;
+use crate::plan::{Document, Grant, Input, Origin, Route, Slot, Stream};
+use crate::selection::{Selection, fingerprint};
+use crate::{Definition, DefinitionKind, Plan};
+
+const MAX_NAME_BYTES: usize = 48;
+
+/// The plan is only fit for use if `report` has no errors.
+pub fn assemble(config: &Config, report: &mut Report) -> Plan {
+    let (mut shared, mut streams) = (Shared::default(), IndexMap::new());
+    check_named_queries(config, &[&config.with], report);
+    for entry in &config.entries {
+        let mut builder = Builder {
+            config,
+            entry,
+            shared: &mut shared,
+            grants: Vec::new(),
+            connection_inputs: BTreeSet::new(),
+            subscription_inputs: IndexSet::new(),
+        };
+        match &entry.body {
+            Body::Buckets { parameters, data } => builder.bucket_definition(parameters, data, report),
+            Body::Stream { with, queries, .. } => builder.stream(with, queries, report),
+        }
+        if streams.insert(entry.name.clone(), builder.finish()).is_some() {
+            let message = format!("`{}` names both a stream and a bucket definition", entry.name);
+            report.error(Problem::new(entry.span.clone(), message, "rename one of them"));
+        }
+    }
+    Plan {
+        options: config.options,
+        warnings: Vec::new(),
+        definitions: shared.definitions.into_values().collect(),
+        streams,
+        inputs: shared.inputs.into_iter().collect(),
+    }
+}
+
+/// Checks the first set of `with` entries, even those that nothing uses.
+fn check_named_queries(config: &Config, with: &[&NamedQueries], report: &mut Report) {
+    let fixed_json_extract = config.fixed_json_extract;
+    let context = Context { language: Language::Stream, fixed_json_extract, with, is_named: true };
+    for sql in with[0].values() {
+        each_branch(sql, context, report, |_, _, _| Ok(()));
+    }
+}
+
+/// Lowers and splits a query, and reports the first problem with it or from `visit`.
+fn each_branch(
+    sql: &Sql,
+    context: Context,
+    report: &mut Report,
+    mut visit: impl FnMut(&Query, Branch, &mut Report) -> Checked<()>,
+) {
+    if report.is_exhausted() {
+        return;
+    }
+    let result = lower(sql, context, report).and_then(|mut query| {
+        let branches = branches(&query.condition, &query.span, &mut query.sources, report)?;
+        branches.into_iter().try_for_each(|branch| {
+            report.spend(query.weight_of_a_branch(), &query.span)?;
+            visit(&query, branch, report)
+        })
+    });
+    report.check(result);
+}
+
+#[derive(Default)]
+struct Shared {
+    /// By canonical form.
+    definitions: IndexMap<String, Definition>,
+    inputs: IndexSet<Input>,
+}
+
+/// Builds one stream or bucket definition.
+struct Builder<'a> {
+    config: &'a Config,
+    entry: &'a Entry,
+    shared: &'a mut Shared,
+    grants: Vec<Grant>,
+    connection_inputs: BTreeSet<usize>,
+    subscription_inputs: IndexSet<Input>,
+}
+
+/// Selections by their canonical form, which also puts them in the order that fingerprints need.
+type Selections = BTreeMap<String, Selection>;
+
+impl Registry for Builder<'_> {
+    fn lookup(&mut self, selection: Selection) -> usize {
+        let name = format!("{}.{}", self.entry.name, selection.table.table);
+        self.define(&name, DefinitionKind::Lookup, [(selection.canonical(), selection)].into())
+    }
+
+    fn input(&mut self, input: Input) -> Slot {
+        if input.value.any_leaf(|document| *document == Document::Subscription) {
+            return Slot::Subscription(self.subscription_inputs.insert_full(input).0);
+        }
+        let (index, _) = self.shared.inputs.insert_full(input);
+        self.connection_inputs.insert(index);
+        Slot::Connection(index)
+    }
+}
+
+impl Builder<'_> {
+    fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w> {
+        Context { language, fixed_json_extract: self.config.fixed_json_extract, with, is_named: false }
+    }
+
+    fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
+        let entry = self.shared.definitions.entry(selections.keys().map(String::as_str).collect());
+        let index = entry.index();
+        entry.or_insert_with_key(|canonical| {
+            let allowed = |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
+            let mut name = name.replace(|character| !allowed(character), "_");
+            name.truncate(MAX_NAME_BYTES);
+            let tables = selections.values().map(|selection| &selection.table);
+            let tables: BTreeMap<_, _> =
+                tables.map(|table| ((&table.schema, &table.table), table.clone())).collect();
+            let tables = tables.into_values().collect();
+            let fingerprint = fingerprint(self.config.options, canonical);
+            Definition { name, kind, fingerprint, tables, selections: selections.into_values().collect() }
+        });
+        index
+    }
+
+    fn route(&mut self, query: &Query, branch: Branch, parameters: &[Scalar], report: &mut Report) -> Route {
+        let arrays = branch.sources.iter().filter_map(|id| query.sources.array(*id));
+        let values: Vec<_> =
+            branch.tests.iter().map(|test| &test.value).chain(arrays).chain(parameters).collect();
+        let reads =
+            |document| values.iter().any(|value| value.any_leaf(|term| *term == Term::Document(document)));
+        let trusts_client =
+            (reads(Document::Connection) || reads(Document::Subscription)) && !reads(Document::Claims);
+        if trusts_client && !self.entry.accepts_danger {
+            report.warn(Problem::new(
+                query.span.clone(),
+                "any user can get these rows, because only parameters that the client chooses filter them",
+                "also filter by the token, or set `accept_potentially_dangerous_queries: true` if the rows are public",
+            ));
+        }
+        cut::route(branch, parameters, &query.sources, self)
+    }
+
+    /// Selections that are reached by the same routes go to the same tablets, so they share buckets.
+    fn stream(&mut self, with: &NamedQueries, queries: &[Sql], report: &mut Report) {
+        let with = [with, &self.config.with];
+        check_named_queries(self.config, &with, report);
+        let mut routes: IndexMap<Route, Origin> = IndexMap::new();
+        let mut reached: IndexMap<String, (Selection, BTreeSet<usize>)> = IndexMap::new();
+        for sql in queries {
+            each_branch(sql, self.context(Language::Stream, &with), report, |query, mut branch, report| {
+                let output = Output::of(query, report)?;
+                let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
+                part.merge_keys(&mut branch);
+                let selection = output.selection(&part, query);
+                let parameters: Vec<_> = part.keys.into_iter().map(|key| key.other.value).collect();
+                let route = routes.entry(self.route(query, branch, &parameters, report));
+                reached
+                    .entry(selection.canonical())
+                    .or_insert((selection, BTreeSet::new()))
+                    .1
+                    .insert(route.index());
+                route.or_insert_with(|| origin(sql, report));
+                Ok(())
+            });
+        }
+        let mut groups: IndexMap<BTreeSet<usize>, Selections> = IndexMap::new();
+        for (canonical, (selection, reached_by)) in reached {
+            groups.entry(reached_by).or_default().insert(canonical, selection);
+        }
+        for (reached_by, selections) in groups {
+            let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
+            for (route, origin) in reached_by.into_iter().filter_map(|index| routes.get_index(index)) {
+                let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
+                self.grants.push(Grant { definition, priority, route, origin });
+            }
+        }
+    }
+
+    fn bucket_definition(&mut self, parameters: &[Sql], data: &[Sql], report: &mut Report) {
+        // The first parameter query decides the names. Keys are in their order, however the columns are listed.
+        let mut names: Option<Vec<String>> = parameters.is_empty().then(Vec::new);
+        let mut routes = Vec::new();
+        if let ([], [first, ..]) = (parameters, data) {
+            routes.push((Route::default(), None, origin(first, report)));
+        }
+        for sql in parameters {
+            each_branch(sql, self.context(Language::Parameters, &[]), report, |query, branch, report| {
+                let (values, priority) = bucket_parameters(query)?;
+                let names = names.get_or_insert_with(|| values.keys().cloned().collect());
+                if !values.keys().eq(names.iter()) {
+                    let message = "this query has other columns than the first parameter query";
+                    return Err(Problem::new(
+                        query.span.clone(),
+                        message,
+                        format!("select: {}", names.join(", ")),
+                    ));
+                }
+                let values: Vec<_> = values.into_values().collect();
+                routes.push((self.route(query, branch, &values, report), priority, origin(sql, report)));
+                Ok(())
+            });
+        }
+
+        let Some(names) = names else { return };
+        let mut selections = Selections::new();
+        for sql in data {
+            each_branch(sql, self.context(Language::Data, &[]), report, |query, branch, report| {
+                let selection = data_selection(query, branch, &names, report)?;
+                selections.entry(selection.canonical()).or_insert(selection);
+                Ok(())
+            });
+        }
+        if !selections.is_empty() {
+            let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
+            self.grants.extend(routes.into_iter().map(|(route, priority, origin)| Grant {
+                definition,
+                priority: priority.unwrap_or(self.entry.priority),
+                route,
+                origin,
+            }));
+        }
+    }
+
+    fn finish(self) -> Stream {
+        let subscription_inputs: Vec<_> = self.subscription_inputs.into_iter().collect();
+        Stream {
+            is_default: !matches!(self.entry.body, Body::Stream { auto_subscribe: false, .. }),
+            grants: self.grants,
+            connection_inputs: self.connection_inputs.into_iter().collect(),
+            default_values: subscription_inputs.iter().map(|input| input.evaluate(|_| "{}")).collect(),
+            subscription_inputs,
+        }
+    }
+}
+
+fn origin(sql: &Sql, report: &Report) -> Origin {
+    Origin { query: sql.text.clone(), line: report.place(&sql.whole()).line }
+}

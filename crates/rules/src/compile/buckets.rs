@@ -1,0 +1,80 @@
+//! What only bucket definitions have: named parameters, which tie their two kinds of query together.
+
+use std::collections::BTreeMap;
+
+use bucketsync_model::Value;
+
+use super::branch::Branch;
+use super::config::LOWEST_PRIORITY;
+use super::cut::{Key, Part, equal};
+use super::output::Output;
+use super::query::{Item, ItemKind, Query, Scalar, Term};
+use super::report::{Checked, Problem, Report, suggest};
+use crate::expr::Expr;
+use crate::selection::Selection;
+
+/// The columns of a parameter query by name, and its `_priority`.
+pub fn bucket_parameters(query: &Query) -> Checked<(BTreeMap<String, Scalar>, Option<u32>)> {
+    let (mut values, mut priority) = (BTreeMap::new(), None);
+    for Item { kind, span } in &query.items {
+        let problem = |message: &str, fix: &str| Problem::new(span.clone(), message, fix);
+        let ItemKind::Value { name, is_named: true, value } = kind else {
+            return Err(problem("each column of a parameter query needs a name", "write `value AS name`"));
+        };
+        if name == "_priority" {
+            let found = (0..=LOWEST_PRIORITY)
+                .find(|each| value.as_literal() == Some(&Value::Integer((*each).into())));
+            priority =
+                Some(found.ok_or_else(|| problem("`_priority` must be a constant", "use 0, 1, 2 or 3"))?);
+        } else if values.insert(name.clone(), value.clone()).is_some() {
+            return Err(problem("two parameters have this name", "rename one with AS"));
+        }
+    }
+    Ok((values, priority))
+}
+
+/// One branch of a data query, keyed by the parameters in the order of `names`.
+pub fn data_selection(
+    query: &Query,
+    mut branch: Branch,
+    names: &[String],
+    report: &mut Report,
+) -> Checked<Selection> {
+    let output = Output::of(query, report)?;
+    let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
+    if let Some(other) = branch.sources.first() {
+        let fix = "read the other table in the parameter query, or use a stream";
+        return Err(Problem::new(query.sources.span(*other), "a data query reads only one table", fix));
+    }
+    let misused = |span| {
+        let fix =
+            "write `column = bucket.name` or `bucket.name IN column`, and do the rest in the parameter query";
+        Problem::new(span, "a bucket parameter can only be compared, as it is, with the row", fix)
+    };
+    if let Some(test) = branch.tests.pop() {
+        return Err(misused(test.span));
+    }
+
+    let mut keys: Vec<Option<Key>> = names.iter().map(|_| None).collect();
+    for key in std::mem::take(&mut part.keys) {
+        let Expr::Leaf(Term::Parameter(name)) = &key.other.value else { return Err(misused(key.other.span)) };
+        let Ok(position) = names.binary_search(name) else {
+            let fix = match names {
+                [] => format!("select `{name}` in a query under `parameters`"),
+                _ => suggest(name, names.iter().map(String::as_str)),
+            };
+            return Err(Problem::new(key.other.span, format!("there is no bucket parameter `{name}`"), fix));
+        };
+        match &keys[position] {
+            Some(first) => part.filters.push(equal(first.row.clone(), key.row)),
+            None => keys[position] = Some(key),
+        }
+    }
+    for (key, name) in keys.into_iter().zip(names) {
+        part.keys.push(key.ok_or_else(|| {
+            let message = format!("this query, or one side of an OR in it, does not use `bucket.{name}`");
+            Problem::new(query.span.clone(), message, format!("add `AND column = bucket.{name}`"))
+        })?);
+    }
+    Ok(output.selection(&part, query))
+}

@@ -1,0 +1,255 @@
+//! The keys of a sync config, checked and with their queries parsed. What is wrong is reported and left out.
+
+use indexmap::IndexMap;
+
+use super::report::{Problem, Report, Span, suggest};
+use super::sql::{self, Sql};
+use super::yaml::{Key, Node, Yaml};
+use crate::ValueOptions;
+
+pub const LOWEST_PRIORITY: u32 = 3;
+
+#[derive(Default)]
+pub struct Config {
+    pub options: ValueOptions,
+    pub fixed_json_extract: bool,
+    pub with: NamedQueries,
+    pub entries: Vec<Entry>,
+}
+
+pub type NamedQueries = IndexMap<String, Sql>;
+
+/// A bucket definition or a stream.
+pub struct Entry {
+    pub name: String,
+    pub span: Span,
+    pub priority: u32,
+    pub accepts_danger: bool,
+    pub body: Body,
+}
+
+pub enum Body {
+    /// With no parameter queries, there is one bucket for everyone.
+    Buckets {
+        parameters: Vec<Sql>,
+        data: Vec<Sql>,
+    },
+    Stream {
+        auto_subscribe: bool,
+        with: NamedQueries,
+        queries: Vec<Sql>,
+    },
+}
+
+const ACCEPT_DANGER: &str = "accept_potentially_dangerous_queries";
+const PRECISIONS: [&str; 4] = ["seconds", "milliseconds", "microseconds", "nanoseconds"];
+
+type Field<'n> = Option<&'n (Key, Node)>;
+
+pub fn read(root: &Node, report: &mut Report) -> Config {
+    let mut reader = Reader(report);
+    let [options, buckets, streams, with, events] =
+        reader.fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions"]);
+    let (edition, mut config) = reader.options(options);
+    config.with = reader.named_queries(with);
+
+    if let Some((key, node)) = buckets {
+        let entries = reader.entries(node);
+        if edition == 3 && !entries.is_empty() {
+            let fix = "set `edition: 2`, which takes both, or rewrite them under `streams`";
+            reader.error(&key.span, "edition 3 has no bucket definitions", fix);
+        }
+        config.entries.extend(entries.iter().filter_map(|(key, node)| reader.bucket_definition(key, node)));
+    }
+    if let Some((key, node)) = streams {
+        let entries = reader.entries(node);
+        if edition == 1 && !entries.is_empty() {
+            reader.error(
+                &key.span,
+                "streams need edition 2 or 3",
+                "add `config: {edition: 3}` at the top level",
+            );
+        }
+        config.entries.extend(entries.iter().filter_map(|(key, node)| reader.stream(key, node)));
+    }
+    if let Some((key, _)) = events {
+        let message = "bucketsync has no server-side hooks, so `event_definitions` has no effect";
+        report.warn(Problem::new(key.span.clone(), message, "remove it"));
+    }
+    if config.entries.is_empty() && !report.has_errors() {
+        let problem = Problem::new(0..0, "the config syncs nothing", "add `streams` or `bucket_definitions`");
+        // Only an explicit `{}` may empty every tablet: a file that was cut short must not.
+        let explicit =
+            [buckets, streams].into_iter().flatten().any(|(_, node)| matches!(node.value, Yaml::Map(_)));
+        if explicit { report.warn(problem) } else { report.error(problem) }
+    }
+    config
+}
+
+struct Reader<'r, 'a>(&'r mut Report<'a>);
+
+impl Reader<'_, '_> {
+    fn error(&mut self, span: &Span, message: impl Into<String>, fix: impl Into<String>) {
+        self.0.error(Problem::new(span.clone(), message, fix));
+    }
+
+    fn entries<'n>(&mut self, node: &'n Node) -> &'n [(Key, Node)] {
+        match &node.value {
+            Yaml::Map(entries) => return entries,
+            Yaml::Null => {}
+            _ => self.error(
+                &node.span,
+                "expected keys and values here",
+                "write lines of the form `name: value`",
+            ),
+        }
+        &[]
+    }
+
+    fn fields<'n, const N: usize>(&mut self, node: &'n Node, names: [&str; N]) -> [Field<'n>; N] {
+        let entries = self.entries(node);
+        for (key, _) in entries.iter().filter(|(key, _)| !names.contains(&key.name.as_str())) {
+            self.error(&key.span, format!("unknown key `{}`", key.name), suggest(&key.name, names));
+        }
+        names.map(|name| entries.iter().find(|(key, _)| key.name == name))
+    }
+
+    fn scalar<T>(&mut self, field: Field, choices: &str, read: impl Fn(&Yaml) -> Option<T>) -> Option<T> {
+        let (key, node) = field?;
+        let value = read(&node.value);
+        if value.is_none() {
+            let span = if matches!(node.value, Yaml::Null) { &key.span } else { &node.span };
+            self.error(span, format!("`{}` cannot have this value", key.name), format!("use {choices}"));
+        }
+        value
+    }
+
+    fn flag(&mut self, field: Field) -> Option<bool> {
+        self.scalar(
+            field,
+            "true or false",
+            |value| if let Yaml::Boolean(flag) = value { Some(*flag) } else { None },
+        )
+    }
+
+    fn integer(&mut self, field: Field, low: u32, high: u32) -> Option<u32> {
+        self.scalar(field, &format!("a whole number from {low} to {high}"), |value| {
+            (low..=high).find(|whole| matches!(value, Yaml::Number(number) if *number == f64::from(*whole)))
+        })
+    }
+
+    fn options(&mut self, field: Field) -> (u32, Config) {
+        let Some((_, node)) = field else { return (1, Config::default()) };
+        let [edition, iso8601, precision, custom_types, fixed_json, versioned_ids, storage, engine] = self
+            .fields(
+                node,
+                [
+                    "edition",
+                    "timestamps_iso8601",
+                    "timestamp_max_precision",
+                    "custom_postgres_types",
+                    "fixed_json_extract",
+                    "versioned_bucket_ids",
+                    "storage_version",
+                    "unstable_sqlite_expression_engine",
+                ],
+            );
+        let edition = edition.map_or(1, |edition| self.integer(Some(edition), 1, 3).unwrap_or(2));
+        let options = ValueOptions {
+            timestamps_iso8601: self.flag(iso8601).unwrap_or(edition > 1),
+            custom_postgres_types: self.flag(custom_types).unwrap_or(edition > 1),
+            max_subsecond_digits: self.scalar(
+                precision,
+                &format!("one of: {}", PRECISIONS.join(", ")),
+                |value| {
+                    let position =
+                        PRECISIONS.iter().position(|name| matches!(value, Yaml::Text(text) if text == name));
+                    position.map(|position| 3 * position as u8)
+                },
+            ),
+        };
+        if let Some((key, _)) = precision.filter(|_| !options.timestamps_iso8601) {
+            self.error(&key.span, "a precision needs ISO 8601 timestamps", "add `timestamps_iso8601: true`");
+        }
+        // Bucket names always carry their version, and there is one storage format.
+        self.flag(versioned_ids);
+        self.integer(storage, 1, 9);
+        if let (Some(true), Some((key, _))) = (self.flag(engine), engine) {
+            let message =
+                "bucketsync has one expression engine, which differs from SQLite in NOT, LIKE and upper";
+            self.0.warn(Problem::new(
+                key.span.clone(),
+                message,
+                "check the queries that use them, and remove the key",
+            ));
+        }
+        let fixed_json_extract = self.flag(fixed_json).unwrap_or(edition > 1);
+        (edition, Config { options, fixed_json_extract, ..Config::default() })
+    }
+
+    fn query(&mut self, key: &Key, node: &Node) -> Option<Sql> {
+        if let Yaml::Text(text) = &node.value {
+            let parsed = sql::parse(text, self.0.text, node.span.clone());
+            return self.0.check(parsed);
+        }
+        let span = if matches!(node.value, Yaml::Null) { &key.span } else { &node.span };
+        let fix = "write a SELECT; if it holds `: `, put it in quotes or in a `|` block";
+        self.error(span, format!("expected a query under `{}`", key.name), fix);
+        None
+    }
+
+    /// One query or a list of them. Nothing if any is wrong, so that it causes no further errors.
+    fn queries(&mut self, field: Field) -> Option<Vec<Sql>> {
+        let Some((key, node)) = field else { return Some(Vec::new()) };
+        let nodes = match &node.value {
+            Yaml::List(items) if !items.is_empty() => items,
+            _ => std::slice::from_ref(node),
+        };
+        let parsed: Vec<_> = nodes.iter().map(|node| self.query(key, node)).collect();
+        parsed.into_iter().collect()
+    }
+
+    fn named_queries(&mut self, field: Field) -> NamedQueries {
+        let entries = field.map_or(&[][..], |(_, node)| self.entries(node));
+        entries.iter().filter_map(|(key, node)| Some((key.name.clone(), self.query(key, node)?))).collect()
+    }
+
+    fn bucket_definition(&mut self, key: &Key, node: &Node) -> Option<Entry> {
+        let [parameters, data, priority, danger] =
+            self.fields(node, ["parameters", "data", "priority", ACCEPT_DANGER]);
+        if data.is_none() {
+            self.error(
+                &key.span,
+                format!("`{}` has no `data`", key.name),
+                "add a list of queries under `data`",
+            );
+        }
+        let data = data.filter(|(_, node)| !matches!(&node.value, Yaml::List(items) if items.is_empty()));
+        let queries = self.queries(parameters).zip(self.queries(data));
+        self.entry(
+            key,
+            priority,
+            danger,
+            queries.map(|(parameters, data)| Body::Buckets { parameters, data }),
+        )
+    }
+
+    fn stream(&mut self, key: &Key, node: &Node) -> Option<Entry> {
+        let [query, queries, with, auto_subscribe, priority, danger] =
+            self.fields(node, ["query", "queries", "with", "auto_subscribe", "priority", ACCEPT_DANGER]);
+        if query.is_some() == queries.is_some() {
+            let message = format!("`{}` needs either `query` or `queries`", key.name);
+            self.error(&key.span, message, "give one query under `query`, or a list under `queries`");
+        }
+        let (auto_subscribe, with) = (self.flag(auto_subscribe).unwrap_or(false), self.named_queries(with));
+        let body =
+            self.queries(query.or(queries)).map(|queries| Body::Stream { auto_subscribe, with, queries });
+        self.entry(key, priority, danger, body)
+    }
+
+    fn entry(&mut self, key: &Key, priority: Field, danger: Field, body: Option<Body>) -> Option<Entry> {
+        let priority = self.integer(priority, 0, LOWEST_PRIORITY).unwrap_or(LOWEST_PRIORITY);
+        let accepts_danger = self.flag(danger).unwrap_or(false);
+        Some(Entry { name: key.name.clone(), span: key.span.clone(), priority, accepts_danger, body: body? })
+    }
+}

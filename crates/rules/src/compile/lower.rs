@@ -1,0 +1,518 @@
+//! Turns a `SELECT` into a flat [`Query`].
+//!
+//! Only the set of result rows matters, never how often each appears. So a join, a subquery in `FROM`, `IN
+//! (SELECT …)` and `EXISTS` all come to the same thing: one more source, and conditions on it.
+
+use sqlparser::ast::{self, Spanned};
+
+use super::config::NamedQueries;
+use super::query::{Condition, Item, ItemKind, Query, Scalar, Source, SourceId, Sources, Table, Term, Test};
+use super::report::{Checked, Problem, Report, Span};
+use super::sql::{self, NO_COLUMNS, Sql};
+use crate::TablePattern;
+use crate::expr::{Expr, Function};
+use crate::selection::Field;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Language {
+    Parameters,
+    Data,
+    Stream,
+}
+
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub language: Language,
+    pub fixed_json_extract: bool,
+    /// The stream's `with` entries, which win, and then the config's.
+    pub with: &'a [&'a NamedQueries],
+    /// Whether the query is itself a `with` entry.
+    pub is_named: bool,
+}
+
+pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Checked<Query> {
+    let mut lowerer =
+        Lowerer { sql, context, report, sources: Sources::default(), scopes: Vec::new(), depth: 0 };
+    let (items, condition) = lowerer.query(&sql.query)?;
+    Ok(Query { sources: lowerer.sources, items, condition, span: sql.whole() })
+}
+
+pub struct Lowerer<'a, 'r, 't> {
+    pub sql: &'a Sql,
+    pub context: Context<'a>,
+    pub report: &'r mut Report<'t>,
+    pub sources: Sources,
+    /// The `FROM` list of each enclosing `SELECT`, outermost first.
+    scopes: Vec<Vec<Relation>>,
+    /// Of the expression being lowered.
+    pub depth: usize,
+}
+
+struct Relation {
+    name: String,
+    is_json_each: bool,
+    items: Vec<Item>,
+}
+
+impl Relation {
+    fn column(&self, wanted: &str) -> Option<&Item> {
+        let named = |item: &&Item| matches!(&item.kind, ItemKind::Value { name, .. } if name == wanted);
+        let all = |item: &&Item| matches!(item.kind, ItemKind::AllOf(_));
+        self.items.iter().rfind(named).or_else(|| self.items.iter().find(all))
+    }
+}
+
+const ONE_ROW_AT_A_TIME: &str = "remove it: each row is synced on its own, as it changes";
+
+impl<'a> Lowerer<'a, '_, '_> {
+    pub fn problem(
+        &self,
+        node: &impl Spanned,
+        message: impl Into<String>,
+        fix: impl Into<String>,
+    ) -> Problem {
+        Problem::new(self.sql.span(node), message, fix)
+    }
+
+    /// Refuses the first clause that is present.
+    fn forbid<const N: usize>(&self, clauses: [(Option<Span>, &str, &str); N]) -> Checked<()> {
+        let found = clauses.into_iter().find_map(|(span, clause, fix)| Some((span?, clause, fix)));
+        found.map_or(Ok(()), |(span, clause, fix)| {
+            Err(Problem::new(span, format!("{clause} is not supported"), fix))
+        })
+    }
+
+    fn at(&self, node: Option<&impl Spanned>) -> Option<Span> {
+        node.map(|node| self.sql.span(node))
+    }
+
+    fn query(&mut self, query: &ast::Query) -> Checked<(Vec<Item>, Condition)> {
+        let ast::Query {
+            with,
+            body,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+        } = query;
+        let other =
+            !locks.is_empty() || for_clause.is_some() || settings.is_some() || format_clause.is_some();
+        self.forbid([
+            (
+                self.at(with.as_ref()),
+                "WITH inside a query",
+                "move it to a `with` key of the stream or the config",
+            ),
+            (self.at(order_by.as_ref()), "ORDER BY", "remove it, and sort on the device"),
+            (self.at(limit_clause.as_ref()), "LIMIT or OFFSET", ONE_ROW_AT_A_TIME),
+            (self.at(fetch.as_ref()), "FETCH", ONE_ROW_AT_A_TIME),
+            (
+                (other || !pipe_operators.is_empty()).then(|| self.sql.span(query)),
+                "the last clause",
+                "remove it",
+            ),
+        ])?;
+        match &**body {
+            ast::SetExpr::Select(select) => self.select(select),
+            ast::SetExpr::Query(inner) => self.query(inner),
+            ast::SetExpr::SetOperation { op, right, .. } => Err(self.problem(
+                &**right,
+                format!("{op} is not supported"),
+                "list the queries separately, or use OR",
+            )),
+            _ => Err(self.problem(query, "this is not a SELECT", "start the query with SELECT")),
+        }
+    }
+
+    fn select(&mut self, select: &ast::Select) -> Checked<(Vec<Item>, Condition)> {
+        // Every field is named, so that a clause which the parser learns later cannot pass unnoticed.
+        #[rustfmt::skip]
+        let ast::Select {
+            projection, from, selection, distinct, group_by, having, optimizer_hints: _, select_token: _,
+            top_before_distinct: _, window_before_qualify: _, select_modifiers, top, exclude, into, lateral_views,
+            prewhere, connect_by, cluster_by, distribute_by, sort_by, named_window, qualify, value_table_mode, flavor,
+        } = select;
+        let grouped = *group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
+        let other = [
+            select_modifiers.is_some() || top.is_some() || exclude.is_some() || into.is_some(),
+            prewhere.is_some() || qualify.is_some() || value_table_mode.is_some(),
+            lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() > 0,
+            sort_by.len() + named_window.len() > 0 || *flavor != ast::SelectFlavor::Standard,
+        ];
+        let whole = |present: bool| present.then(|| self.sql.span(select));
+        self.forbid([
+            (self.at(Some(group_by).filter(|_| grouped)), "GROUP BY", ONE_ROW_AT_A_TIME),
+            (self.at(having.as_ref()), "HAVING", "use WHERE"),
+            (whole(matches!(distinct, Some(ast::Distinct::On(_)))), "DISTINCT ON", ONE_ROW_AT_A_TIME),
+            (whole(other.contains(&true)), "a clause of this query", "use only SELECT, FROM, JOIN and WHERE"),
+        ])?;
+
+        self.scopes.push(Vec::new());
+        let (mut conditions, mut constraints) = (Vec::new(), Vec::new());
+        let is_join = from.len() > 1 || from.iter().any(|table| !table.joins.is_empty());
+        for table in from {
+            self.joined(table, is_join, &mut conditions, &mut constraints)?;
+        }
+        for constraint in constraints.into_iter().chain(selection) {
+            conditions.push(self.condition(constraint)?);
+        }
+        let mut items = Vec::new();
+        for item in projection {
+            items.extend(self.item(item)?);
+        }
+        self.scopes.pop();
+        Ok((items, Condition::All(conditions)))
+    }
+
+    fn joined<'q>(
+        &mut self,
+        table: &'q ast::TableWithJoins,
+        is_join: bool,
+        conditions: &mut Vec<Condition>,
+        constraints: &mut Vec<&'q ast::Expr>,
+    ) -> Checked<()> {
+        use ast::JoinOperator::{CrossJoin, Inner, Join};
+        let factors = table.joins.iter().map(|join| (&join.relation, Some(&join.join_operator)));
+        for (factor, operator) in [(&table.relation, None)].into_iter().chain(factors) {
+            match operator {
+                None => {}
+                Some(Join(constraint) | Inner(constraint) | CrossJoin(constraint)) => match constraint {
+                    ast::JoinConstraint::On(constraint) => constraints.push(constraint),
+                    ast::JoinConstraint::None => {}
+                    _ => {
+                        return Err(self.problem(
+                            factor,
+                            "USING and NATURAL are not supported",
+                            "write `ON a.x = b.x`",
+                        ));
+                    }
+                },
+                Some(_) => {
+                    let fix = "use an inner JOIN, or sync the two tables with a query each";
+                    return Err(self.problem(factor, "outer joins are not supported", fix));
+                }
+            }
+            if let ast::TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
+                self.joined(table_with_joins, true, conditions, constraints)?;
+                continue;
+            }
+            let (relation, condition) = self.relation(factor, is_join)?;
+            if self.scope().iter().any(|other| other.name == relation.name && !other.is_json_each) {
+                let message = format!("`{}` is in this FROM twice", relation.name);
+                return Err(self.problem(factor, message, "give one of them another name with AS"));
+            }
+            self.scopes.last_mut().expect("`select` opened a scope").push(relation);
+            conditions.push(condition);
+        }
+        Ok(())
+    }
+
+    fn scope(&self) -> &[Relation] {
+        self.scopes.last().map_or(&[], |scope| scope)
+    }
+
+    fn relation(&mut self, factor: &ast::TableFactor, is_join: bool) -> Checked<(Relation, Condition)> {
+        let span = self.sql.span(factor);
+        self.report.spend(16, &span)?;
+        let unsupported = || {
+            Problem::new(
+                span.clone(),
+                "this cannot stand in FROM",
+                "use a table, a subquery or `json_each(…)`",
+            )
+        };
+        let plain = |alias: &Option<ast::TableAlias>| match alias {
+            Some(alias) if !alias.columns.is_empty() || alias.at.is_some() => Err(unsupported()),
+            _ => Ok(alias.as_ref().map(|alias| alias.name.clone())),
+        };
+        let (path, alias, arguments) = match factor {
+            ast::TableFactor::Derived { subquery, alias, lateral: _, sample: None } => {
+                let name = plain(alias)?.map(|alias| sql::name(&alias)).unwrap_or_default();
+                let (items, condition) = self.query(subquery)?;
+                return Ok((Relation { name, is_json_each: false, items }, condition));
+            }
+            ast::TableFactor::Table {
+                name,
+                alias,
+                args,
+                with_hints,
+                partitions,
+                index_directives,
+                version: None,
+                with_ordinality: false,
+                json_path: None,
+                sample: None,
+                inheritance: None,
+            } if with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty() => {
+                (name, plain(alias)?, args.as_ref().map(|args| &args.args))
+            }
+            ast::TableFactor::Function { name, args, alias, lateral: _, with_ordinality: false } => {
+                (name, plain(alias)?, Some(args))
+            }
+            _ => return Err(unsupported()),
+        };
+        let parts = self.path(path)?;
+        let name = alias.as_ref().map(sql::name).or(parts.last().cloned()).unwrap_or_default();
+        let (schema, table) = match (&parts[..], arguments) {
+            ([function], Some(arguments)) if function == "json_each" => {
+                let [array] = self.arguments(arguments, &span)?.try_into().map_err(|_| unsupported())?;
+                let id = self.sources.add_each(self.expandable(array, &span)?, span.clone());
+                let value = Expr::Leaf(Term::Element(id));
+                let kind = ItemKind::Value { name: "value".into(), is_named: true, value };
+                let items = vec![Item { kind, span: span.clone() }];
+                return Ok((Relation { name, is_json_each: true, items }, Condition::Present(id, span)));
+            }
+            ([table], None) if let Some(named) = self.named_query(table, &span)? => {
+                let (items, condition) = self.inline(named)?;
+                return Ok((Relation { name, is_json_each: false, items }, condition));
+            }
+            ([table], None) => ("public", table),
+            ([schema, table], None) => (schema.as_str(), table),
+            _ => return Err(unsupported()),
+        };
+
+        let place = self.report.place(&self.sql.span(path));
+        let pattern = TablePattern { schema: schema.to_owned(), table: table.clone(), place };
+        let renames = alias.filter(|_| name != *table);
+        let abbreviation = renames.as_ref().filter(|alias| is_join && alias.quote_style.is_none());
+        let id = self.sources.0.len();
+        self.sources.0.push(Source::Table(Table {
+            pattern,
+            abbreviation: abbreviation.map(|alias| self.sql.locate(alias.span)),
+            alias: renames.map(|_| name.clone()),
+            mentions: Default::default(),
+        }));
+        let items = vec![Item { kind: ItemKind::AllOf(id), span: span.clone() }];
+        Ok((Relation { name, is_json_each: false, items }, Condition::Present(id, span)))
+    }
+
+    pub fn path(&self, name: &ast::ObjectName) -> Checked<Vec<String>> {
+        let parts: Option<_> = name.0.iter().map(|part| part.as_ident().map(sql::name)).collect();
+        parts.ok_or_else(|| self.problem(name, "this is not a name", "write `name` or `schema.name`"))
+    }
+
+    /// The `with` entry of this name. Inside an entry, its own name is the table that it shadows.
+    pub fn named_query(&self, name: &str, span: &Span) -> Checked<Option<&'a Sql>> {
+        let entries = || self.context.with.iter().filter_map(|entries| entries.get(name));
+        match entries().next() {
+            Some(_) if entries().any(|entry| std::ptr::eq(entry, self.sql)) => Ok(None),
+            Some(_) if self.context.is_named => Err(Problem::new(
+                span.clone(),
+                format!("one `with` entry cannot use another, and `{name}` is one"),
+                format!("repeat its query here, or write `public.{name}` if you mean the table"),
+            )),
+            found => Ok(found),
+        }
+    }
+
+    fn inline(&mut self, named: &'a Sql) -> Checked<(Vec<Item>, Condition)> {
+        let outer = (self.sql, self.context, std::mem::take(&mut self.scopes));
+        (self.sql, self.context.is_named) = (named, true);
+        let lowered = self.query(&named.query);
+        (self.sql, self.context, self.scopes) = outer;
+        lowered
+    }
+
+    fn item(&mut self, item: &ast::SelectItem) -> Checked<Vec<Item>> {
+        let span = self.sql.span(item);
+        let plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
+        let (expr, alias) = match item {
+            ast::SelectItem::UnnamedExpr(ast::Expr::Value(value))
+                if value.value == ast::Value::Placeholder(NO_COLUMNS.into()) =>
+            {
+                return Ok(Vec::new());
+            }
+            ast::SelectItem::UnnamedExpr(expr) => (expr, None),
+            ast::SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias)),
+            ast::SelectItem::Wildcard(options) if plain(options) => return self.wildcard(None, span),
+            ast::SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(name),
+                options,
+            ) if plain(options) => {
+                return self.wildcard(Some(&self.path(name)?.join(".")), span);
+            }
+            _ => {
+                return Err(Problem::new(
+                    span,
+                    "this cannot be selected",
+                    "use `*`, a column or `value AS name`",
+                ));
+            }
+        };
+        let value = self.scalar(expr)?;
+        let name = alias.or(implied_name(expr)).map(sql::name);
+        let (is_named, name) = (name.is_some(), name.unwrap_or_else(|| expr.to_string()));
+        Ok(vec![Item { kind: ItemKind::Value { name, is_named, value }, span }])
+    }
+
+    fn wildcard(&mut self, qualifier: Option<&str>, span: Span) -> Checked<Vec<Item>> {
+        let chosen =
+            self.scope().iter().filter(|relation| qualifier.is_none_or(|name| relation.name == name));
+        let items: Vec<_> = chosen.flat_map(|relation| &relation.items).cloned().collect();
+        if items.is_empty() {
+            return Err(Problem::new(
+                span,
+                "this `*` matches no table",
+                "name a table of the FROM clause, or its alias",
+            ));
+        }
+        self.report.spend(items.iter().map(Item::weight).sum(), &span)?;
+        Ok(items.into_iter().map(|item| Item { span: span.clone(), ..item }).collect())
+    }
+
+    /// The table that has this name or alias.
+    pub fn table_named(&self, name: &str) -> Option<SourceId> {
+        match self.relation_named(name)?.items[..] {
+            [Item { kind: ItemKind::AllOf(id), .. }] => Some(id),
+            _ => None,
+        }
+    }
+
+    pub fn has_relation(&self, name: &str) -> bool {
+        self.relation_named(name).is_some()
+    }
+
+    fn relation_named(&self, name: &str) -> Option<&Relation> {
+        self.scopes.iter().rev().flatten().find(|relation| relation.name == name)
+    }
+
+    /// The schema is not known here, so a table is taken to have every column.
+    pub fn column(&mut self, qualifier: Option<&str>, name: &str, span: Span) -> Checked<Scalar> {
+        let mut candidates: Vec<_> = match qualifier {
+            Some(qualifier) => self.relation_named(qualifier).into_iter().collect(),
+            None => {
+                let having = |relation: &&Relation| relation.column(name).is_some();
+                let scope = self.scopes.iter().rfind(|scope| scope.iter().any(|relation| having(&relation)));
+                scope.into_iter().flatten().filter(having).collect()
+            }
+        };
+        if candidates.iter().any(|relation| relation.is_json_each) {
+            candidates.retain(|relation| relation.is_json_each);
+        }
+        if let [first, _, ..] = candidates[..] {
+            let fix = format!("say which, as in `{}.{name}`", first.name);
+            return Err(Problem::new(
+                span,
+                format!("`{name}` could be a column of more than one table"),
+                fix,
+            ));
+        }
+        match candidates.first().and_then(|relation| relation.column(name)).map(|item| item.kind.clone()) {
+            Some(ItemKind::Value { value, .. }) => self.copied(value, &span),
+            Some(ItemKind::AllOf(id)) => {
+                let Source::Table(table) = &mut self.sources.0[id] else { unreachable!("`*` is of tables") };
+                if name == "_table_suffix" && table.pattern.is_wildcard() {
+                    return Ok(Expr::Leaf(Term::Field(id, Field::TableSuffix)));
+                }
+                table.mentions.entry(name.to_owned()).or_insert_with(|| self.report.place(&span));
+                Ok(Expr::Leaf(Term::Field(id, Field::Column(name.to_owned()))))
+            }
+            None => {
+                let fix = "name a column of the FROM clause; `json_each` has only `value`, and text takes single quotes";
+                Err(Problem::new(span, format!("there is no column `{name}` here"), fix))
+            }
+        }
+    }
+
+    fn condition(&mut self, expr: &ast::Expr) -> Checked<Condition> {
+        use ast::BinaryOperator::{And, Eq, Or, PGOverlap};
+        let condition = match expr {
+            ast::Expr::Nested(inner) => return self.condition(inner),
+            ast::Expr::BinaryOp { op: op @ (And | Or), .. } => {
+                let parts: Checked<_> =
+                    chain(expr, op).into_iter().map(|part| self.condition(part)).collect();
+                return parts.map(if *op == And { Condition::All } else { Condition::Any });
+            }
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => Some((self.condition(expr)?, true)),
+            ast::Expr::Exists { subquery, negated } => Some((self.query(subquery)?.1, *negated)),
+            ast::Expr::In { expr: left, target, negated, global: false } => {
+                let subquery = match target {
+                    ast::InTarget::Subquery(subquery) => Some(self.query(subquery)?),
+                    ast::InTarget::Unnest(right) => self.subquery(right)?,
+                    ast::InTarget::List(items) if let [right] = &items[..] => self.subquery(right)?,
+                    _ => None,
+                };
+                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, *negated))
+            }
+            ast::Expr::AnyOp { left, compare_op: Eq, right, .. } => {
+                let subquery = self.subquery(right)?;
+                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, false))
+            }
+            ast::Expr::BinaryOp { left, op: PGOverlap, right } => {
+                let (array, subquery) = match self.subquery(right)? {
+                    None => (right, self.subquery(left)?),
+                    subquery => (left, subquery),
+                };
+                self.membership(expr, Function::InJson, array, subquery)?.map(|found| (found, false))
+            }
+            _ => None,
+        };
+        Ok(match condition {
+            Some((condition, true)) => Condition::Not(Box::new(condition)),
+            Some((condition, false)) => condition,
+            None => Condition::Test(Test { value: self.scalar(expr)?, span: self.sql.span(expr) }),
+        })
+    }
+
+    /// Lowers `expr` if it is a subquery or the name of a `with` entry.
+    fn subquery(&mut self, expr: &ast::Expr) -> Checked<Option<(Vec<Item>, Condition)>> {
+        match expr {
+            ast::Expr::Nested(inner) => self.subquery(inner),
+            ast::Expr::Subquery(subquery) => self.query(subquery).map(Some),
+            ast::Expr::Identifier(name) => {
+                let named = self.named_query(&sql::name(name), &self.sql.span(expr))?;
+                named.map(|named| self.inline(named)).transpose()
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Some row of `subquery` has a value that stands in the relation `test` to `other`.
+    fn membership(
+        &mut self,
+        whole: &ast::Expr,
+        test: Function,
+        other: &ast::Expr,
+        subquery: Option<(Vec<Item>, Condition)>,
+    ) -> Checked<Option<Condition>> {
+        let Some((items, condition)) = subquery else { return Ok(None) };
+        let span = self.sql.span(whole);
+        let Ok([Item { kind: ItemKind::Value { value, .. }, .. }]) = <[Item; 1]>::try_from(items) else {
+            return Err(Problem::new(
+                span,
+                "this subquery must have exactly one column",
+                "select the one to compare",
+            ));
+        };
+        let other = self.scalar(other)?;
+        let value = self.call(test, vec![value, other], &span)?;
+        Ok(Some(Condition::All(vec![condition, Condition::Test(Test { value, span })])))
+    }
+}
+
+/// The operands of `a op b op c …`, found without recursing down its long left side.
+pub fn chain<'q>(mut expr: &'q ast::Expr, operator: &ast::BinaryOperator) -> Vec<&'q ast::Expr> {
+    let mut operands = Vec::new();
+    while let ast::Expr::BinaryOp { left, op, right } = expr
+        && op == operator
+    {
+        operands.push(&**right);
+        expr = left;
+    }
+    operands.push(expr);
+    operands.reverse();
+    operands
+}
+
+fn implied_name(expr: &ast::Expr) -> Option<&ast::Ident> {
+    match expr {
+        ast::Expr::Identifier(name) => Some(name),
+        ast::Expr::CompoundIdentifier(path) => path.last(),
+        ast::Expr::Nested(inner) | ast::Expr::Cast { expr: inner, .. } => implied_name(inner),
+        _ => None,
+    }
+}

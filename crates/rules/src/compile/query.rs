@@ -1,0 +1,175 @@
+//! A query with its names resolved and its subqueries flattened into one list of sources and one condition.
+
+use std::collections::BTreeSet;
+
+use indexmap::IndexMap;
+
+use super::report::Span;
+use crate::expr::Expr;
+use crate::plan::Document;
+use crate::selection::Field;
+use crate::{Place, TablePattern};
+
+/// An index into [`Sources`].
+pub type SourceId = usize;
+
+pub type Scalar = Expr<Term>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Term {
+    Field(SourceId, Field),
+    /// The `value` of a `json_each`.
+    Element(SourceId),
+    Document(Document),
+    /// `bucket.name` in a bucket definition's data query.
+    Parameter(String),
+}
+
+pub struct Query {
+    pub sources: Sources,
+    pub items: Vec<Item>,
+    pub condition: Condition,
+    pub span: Span,
+}
+
+impl Query {
+    /// What each branch copies besides its tests.
+    pub fn weight_of_a_branch(&self) -> usize {
+        let of_source = |source: &Source| match source {
+            Source::Table(table) => 1 + table.mentions.len(),
+            Source::Each { array, .. } => array.weight(),
+        };
+        self.items.iter().map(Item::weight).chain(self.sources.0.iter().map(of_source)).sum()
+    }
+}
+
+/// An entry in a `SELECT` list.
+#[derive(Clone)]
+pub struct Item {
+    pub kind: ItemKind,
+    pub span: Span,
+}
+
+impl Item {
+    pub fn weight(&self) -> usize {
+        match &self.kind {
+            ItemKind::AllOf(_) => 1,
+            ItemKind::Value { name, value, .. } => 1 + name.len() / 32 + value.weight(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub enum ItemKind {
+    AllOf(SourceId),
+    /// `is_named` is false if the name is only the expression's text.
+    Value {
+        name: String,
+        is_named: bool,
+        value: Scalar,
+    },
+}
+
+pub enum Condition {
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    Not(Box<Condition>),
+    Test(Test),
+    /// The source has a row, and the conditions joined to this one by `AND` are about that same row.
+    Present(SourceId, Span),
+}
+
+impl Condition {
+    /// The first source that passes `test` and that every branch has.
+    pub fn first_required(&self, test: &impl Fn(SourceId) -> bool) -> Option<SourceId> {
+        match self {
+            Self::All(parts) => parts.iter().find_map(|part| part.first_required(test)),
+            Self::Present(id, _) => Some(*id).filter(|id| test(*id)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Test {
+    pub value: Scalar,
+    pub span: Span,
+}
+
+pub enum Source {
+    Table(Table),
+    Each { array: Scalar, owner: SourceId, span: Span },
+}
+
+pub struct Table {
+    pub pattern: TablePattern,
+    pub alias: Option<String>,
+    /// The unquoted alias, if it looks like a mere abbreviation in a join.
+    pub abbreviation: Option<Span>,
+    pub mentions: IndexMap<String, Place>,
+}
+
+/// What has to be at hand to evaluate something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    Request,
+    /// A table, with any `json_each` over its row alone; or a `json_each` over anything else.
+    Source(SourceId),
+}
+
+pub type Owners = BTreeSet<Owner>;
+
+#[derive(Default)]
+pub struct Sources(pub Vec<Source>);
+
+impl Sources {
+    pub fn add_each(&mut self, array: Scalar, span: Span) -> SourceId {
+        let id = self.0.len();
+        let owner = self.sole_table(&self.owners(&array)).unwrap_or(id);
+        self.0.push(Source::Each { array, owner, span });
+        id
+    }
+
+    pub fn table(&self, id: SourceId) -> Option<&Table> {
+        if let Source::Table(table) = &self.0[id] { Some(table) } else { None }
+    }
+
+    pub fn array(&self, id: SourceId) -> Option<&Scalar> {
+        if let Source::Each { array, .. } = &self.0[id] { Some(array) } else { None }
+    }
+
+    pub fn span(&self, id: SourceId) -> Span {
+        match &self.0[id] {
+            Source::Table(table) => table.pattern.place.bytes.clone(),
+            Source::Each { span, .. } => span.clone(),
+        }
+    }
+
+    pub fn owner_of(&self, id: SourceId) -> SourceId {
+        if let Source::Each { owner, .. } = self.0[id] { owner } else { id }
+    }
+
+    pub fn owners(&self, value: &Scalar) -> Owners {
+        let mut owners = Owners::new();
+        value.visit_leaves(&mut |term| {
+            owners.insert(match term {
+                Term::Field(id, _) | Term::Element(id) => Owner::Source(self.owner_of(*id)),
+                Term::Document(_) | Term::Parameter(_) => Owner::Request,
+            });
+        });
+        owners
+    }
+
+    /// The table, if one of its rows is all that is needed.
+    pub fn sole_table(&self, owners: &Owners) -> Option<SourceId> {
+        match owners.first() {
+            Some(&Owner::Source(id)) if owners.len() == 1 && self.table(id).is_some() => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Whether one side of the system can evaluate it alone: on one row, or with no row at all.
+    pub fn is_local(&self, value: &Scalar) -> bool {
+        self.owners(value).len() <= 1
+    }
+}

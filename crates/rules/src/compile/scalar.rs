@@ -1,0 +1,551 @@
+//! Turns SQL expressions into [`Scalar`]s. Constant parts are evaluated, so their mistakes are found here.
+
+use bucketsync_model::Value;
+use sqlparser::ast::{self, BinaryOperator as Operator};
+
+use super::lower::{Language, Lowerer, chain};
+use super::query::{Scalar, Term};
+use super::report::{Checked, Problem, Span, suggest};
+use super::sql;
+use crate::expr::{Expr, Function, json};
+use crate::plan::Document;
+use crate::selection::Field;
+
+/// Evaluation recurses this deep on its caller's stack.
+const MAX_DEPTH: usize = 100;
+
+const AGGREGATES: [&str; 9] =
+    ["array_agg", "avg", "count", "group_concat", "json_agg", "max", "min", "string_agg", "sum"];
+const CLOCKS: [&str; 6] =
+    ["now", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
+const NO_CLOCK: &str = "rules run only when a row changes: keep a column up to date, and filter on that";
+
+fn document(document: Document) -> Scalar {
+    Expr::Leaf(Term::Document(document))
+}
+
+fn member(object: Scalar, key: &str) -> Scalar {
+    Expr::Call(Function::JsonValue, vec![object, Expr::text(key)])
+}
+
+fn user_id() -> Scalar {
+    member(document(Document::Claims), "sub")
+}
+
+fn too_deep(span: Span) -> Problem {
+    Problem::new(
+        span,
+        "the expression is more than 100 operators deep",
+        "move part of it into a generated column",
+    )
+}
+
+impl Lowerer<'_, '_, '_> {
+    pub fn scalar(&mut self, expr: &ast::Expr) -> Checked<Scalar> {
+        if self.depth >= MAX_DEPTH {
+            return Err(too_deep(self.sql.span(expr)));
+        }
+        self.depth += 1;
+        // Finding a span walks the whole subtree, so it waits for a failure, or for a name that needs it.
+        let lowered = self.unplaced(expr).map_err(|problem| match problem.span == UNPLACED {
+            true => Problem { span: self.sql.span(expr), ..problem },
+            false => problem,
+        });
+        self.depth -= 1;
+        lowered
+    }
+
+    fn all<'q>(&mut self, exprs: impl IntoIterator<Item = &'q ast::Expr>) -> Checked<Vec<Scalar>> {
+        exprs.into_iter().map(|expr| self.scalar(expr)).collect()
+    }
+
+    fn apply<'q>(
+        &mut self,
+        function: Function,
+        exprs: impl IntoIterator<Item = &'q ast::Expr>,
+    ) -> Checked<Scalar> {
+        let arguments = self.all(exprs)?;
+        self.build(function, arguments)
+    }
+
+    fn build(&mut self, function: Function, arguments: impl Into<Vec<Scalar>>) -> Checked<Scalar> {
+        self.call(function, arguments.into(), &UNPLACED)
+    }
+
+    pub fn call(&mut self, function: Function, arguments: Vec<Scalar>, span: &Span) -> Checked<Scalar> {
+        let is_constant = arguments.iter().all(|argument| argument.as_literal().is_some());
+        let fails = |reason| {
+            Problem::new(span.clone(), format!("this always fails: {reason}"), "correct the constant")
+        };
+        match (function, &arguments[..]) {
+            (Function::InJson, [_, array]) if let Some(array) = array.as_literal() => {
+                let elements = json::elements(array).map_err(fails)?;
+                let elements =
+                    elements.into_iter().filter(|element| *element != Value::Null).map(Expr::literal);
+                return self.call(
+                    Function::InList,
+                    arguments[..1].iter().cloned().chain(elements).collect(),
+                    span,
+                );
+            }
+            (
+                Function::JsonField
+                | Function::JsonValue
+                | Function::LegacyJsonField
+                | Function::LegacyJsonValue,
+                [_, path],
+            ) if let Some(Value::Text(path)) = path.as_literal() => {
+                json::check_path(path).map_err(fails)?;
+            }
+            _ => {}
+        }
+        self.report.spend(1 + arguments.len(), span)?;
+        let call = Expr::Call(function, arguments);
+        if is_constant {
+            let folded = Expr::literal(call.eval(&|_| Ok(Value::Null)).map_err(fails)?);
+            return self.copied(folded, span);
+        }
+        Ok(call)
+    }
+
+    /// Accounts for an expression that is used in one more place.
+    pub fn copied(&mut self, value: Scalar, span: &Span) -> Checked<Scalar> {
+        self.report.spend(value.weight(), span)?;
+        if self.depth + value.depth() > MAX_DEPTH + 1 { Err(too_deep(span.clone())) } else { Ok(value) }
+    }
+
+    /// Checks a value whose elements will be read. Bucket definitions take only arrays; streams take any JSON.
+    pub fn expandable(&self, array: Scalar, span: &Span) -> Checked<Scalar> {
+        if let Some(Err(reason)) = array.as_literal().map(json::elements) {
+            return Err(Problem::new(
+                span.clone(),
+                reason,
+                "write a list such as `(1, 2)`, or an array such as `'[1, 2]'`",
+            ));
+        }
+        let is_strict = self.context.language != Language::Stream && array.as_literal().is_none();
+        Ok(if is_strict { Expr::Call(Function::JsonArray, vec![array]) } else { array })
+    }
+
+    fn unplaced(&mut self, expr: &ast::Expr) -> Checked<Scalar> {
+        use ast::Expr as Sql;
+        if self.names_a_subquery(expr)? {
+            return misplaced_subquery();
+        }
+        let (value, negated) = match expr {
+            Sql::Nested(inner) | Sql::UnaryOp { op: ast::UnaryOperator::Plus, expr: inner } => {
+                return self.scalar(inner);
+            }
+            Sql::Value(value) => return self.copied(Expr::literal(literal(&value.value, "")?), &UNPLACED),
+            Sql::Identifier(name) => return self.column(None, &sql::name(name), self.sql.span(expr)),
+            Sql::CompoundIdentifier(path) if let [qualifier, name] = &path[..] => {
+                return self.qualified(&sql::name(qualifier), &sql::name(name), self.sql.span(expr));
+            }
+            Sql::Function(function) => return self.function(function),
+            Sql::BinaryOp { left, op, right } => return self.binary(expr, left, op, right),
+            Sql::UnaryOp { op: ast::UnaryOperator::Minus, expr } => {
+                if let Sql::Value(ast::ValueWithSpan { value: number @ ast::Value::Number(..), .. }) = &**expr
+                {
+                    return literal(number, "-").map(Expr::literal);
+                }
+                let operand = self.scalar(expr)?;
+                return self.build(Function::Subtract, [Expr::integer(0), operand]);
+            }
+            Sql::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => {
+                return self.apply(cast(data_type)?, [&**expr]);
+            }
+            Sql::Case { operand, conditions, else_result, .. } => {
+                let mut arguments = Vec::new();
+                for ast::CaseWhen { condition, result } in conditions {
+                    arguments.push(match operand {
+                        Some(operand) => self.apply(Function::Equal, [&**operand, condition])?,
+                        None => self.scalar(condition)?,
+                    });
+                    arguments.push(self.scalar(result)?);
+                }
+                arguments.extend(self.all(else_result.as_deref())?);
+                return self.build(Function::Case, arguments);
+            }
+            Sql::Substring { expr, substring_from, substring_for, .. } => {
+                let mut arguments = self.all([&**expr])?;
+                arguments
+                    .push(substring_from.as_ref().map_or(Ok(Expr::integer(1)), |from| self.scalar(from))?);
+                arguments.extend(self.all(substring_for.as_deref())?);
+                return self.build(Function::Substring, arguments);
+            }
+            Sql::Position { expr, r#in } => return self.apply(Function::Instr, [&**r#in, expr]),
+            Sql::Trim { expr, trim_where, trim_what, trim_characters }
+                if trim_what.iter().len() + trim_characters.as_ref().map_or(0, Vec::len) <= 1 =>
+            {
+                let function = match trim_where {
+                    Some(ast::TrimWhereField::Leading) => Function::Ltrim,
+                    Some(ast::TrimWhereField::Trailing) => Function::Rtrim,
+                    _ => Function::Trim,
+                };
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                return self.apply(function, [&**expr].into_iter().chain(characters));
+            }
+            Sql::Like { negated, any: false, expr: text, pattern, escape_char }
+            | Sql::ILike { negated, any: false, expr: text, pattern, escape_char } => {
+                let mut arguments = self.all([&**text, pattern])?;
+                if matches!(expr, Sql::ILike { .. }) {
+                    let lowered = arguments.into_iter().map(|text| self.build(Function::Lower, [text]));
+                    arguments = lowered.collect::<Checked<_>>()?;
+                }
+                arguments
+                    .push(escape_char.as_ref().map_or(Ok(Expr::text("\\")), |escape| self.scalar(escape))?);
+                let like = self.build(Function::Like, arguments)?;
+                return self.opposite_if(*negated, like);
+            }
+            Sql::In { expr, target: ast::InTarget::List(items), negated, global: false } => {
+                let (needle, mut items) = (self.scalar(expr)?, self.all(items)?);
+                if items.len() > 1 || items.first().is_some_and(is_plain_value) {
+                    items.insert(0, needle);
+                    let found = self.build(Function::InList, items)?;
+                    return self.opposite_if(*negated, found);
+                }
+                (self.in_json(needle, items.pop().unwrap_or(Expr::NULL))?, *negated)
+            }
+            Sql::In { expr, target: ast::InTarget::Unnest(array), negated, global: false } => {
+                (self.in_array(expr, array)?, *negated)
+            }
+            Sql::AnyOp { left, compare_op: Operator::Eq, right, .. } => (self.in_array(left, right)?, false),
+            Sql::Between { expr, negated, low, high } => {
+                let above = self.apply(Function::GreaterOrEqual, [&**expr, low])?;
+                let below = self.apply(Function::LessOrEqual, [&**expr, high])?;
+                (self.build(Function::And, [above, below])?, *negated)
+            }
+            Sql::UnaryOp { op: ast::UnaryOperator::Not, expr } | Sql::IsNotTrue(expr) => {
+                (self.scalar(expr)?, true)
+            }
+            Sql::IsTrue(operand) => (self.apply(Function::Not, [&**operand])?, true),
+            Sql::IsFalse(operand) | Sql::IsNotFalse(operand) => {
+                // NULL is neither true nor false.
+                let operand = self.scalar(operand)?;
+                let known = self.build(Function::Coalesce, [operand, Expr::integer(1)])?;
+                (self.build(Function::Not, [known])?, matches!(expr, Sql::IsNotFalse(_)))
+            }
+            Sql::IsNull(operand) | Sql::IsNotNull(operand) => {
+                let operand = self.scalar(operand)?;
+                (self.build(Function::Is, [operand, Expr::NULL])?, matches!(expr, Sql::IsNotNull(_)))
+            }
+            Sql::IsNotDistinctFrom(left, right) => (self.apply(Function::Is, [&**left, right])?, false),
+            Sql::IsDistinctFrom(left, right) => (self.apply(Function::Is, [&**left, right])?, true),
+            Sql::Subquery(_) | Sql::Exists { .. } | Sql::In { .. } => return misplaced_subquery(),
+            Sql::Array(_) | Sql::Tuple(_) => {
+                return refuse("a list can only follow IN", "write a JSON array: `'[1, 2]'`");
+            }
+            _ => {
+                return refuse(
+                    "this kind of expression is not supported",
+                    "compute it in a column of the table",
+                );
+            }
+        };
+        if negated { self.build(Function::Not, [value]) } else { Ok(value) }
+    }
+
+    /// Whether `expr` looks in a `with` entry, whose name must not be taken for a column's.
+    fn names_a_subquery(&self, expr: &ast::Expr) -> Checked<bool> {
+        let operands: &[&ast::Expr] = match expr {
+            ast::Expr::In { target: ast::InTarget::List(items), .. } if let [only] = &items[..] => &[only],
+            ast::Expr::In { target: ast::InTarget::Unnest(array), .. } => &[array],
+            ast::Expr::AnyOp { right, .. } => &[right],
+            ast::Expr::BinaryOp { left, op: Operator::PGOverlap, right } => &[left, right],
+            _ => &[],
+        };
+        for operand in operands {
+            if let ast::Expr::Identifier(name) = operand
+                && self.named_query(&sql::name(name), &UNPLACED)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// SQL's own negation, under which NULL stays NULL.
+    fn opposite_if(&mut self, negated: bool, value: Scalar) -> Checked<Scalar> {
+        if negated { self.build(Function::Equal, [value, Expr::integer(0)]) } else { Ok(value) }
+    }
+
+    fn in_array(&mut self, needle: &ast::Expr, array: &ast::Expr) -> Checked<Scalar> {
+        let mut arguments = self.all([needle])?;
+        match array {
+            ast::Expr::Array(array) => arguments.extend(self.all(&array.elem)?),
+            ast::Expr::Function(row) if self.path(&row.name)? == ["row"] => {
+                arguments.extend(self.arguments_of(row)?)
+            }
+            _ => {
+                let array = self.scalar(array)?;
+                return self.in_json(arguments.remove(0), array);
+            }
+        }
+        self.build(Function::InList, arguments)
+    }
+
+    fn in_json(&mut self, needle: Scalar, array: Scalar) -> Checked<Scalar> {
+        self.build(Function::InJson, [needle, self.expandable(array, &UNPLACED)?])
+    }
+
+    fn binary(
+        &mut self,
+        whole: &ast::Expr,
+        left: &ast::Expr,
+        op: &Operator,
+        right: &ast::Expr,
+    ) -> Checked<Scalar> {
+        let function = match op {
+            Operator::And => return self.apply(Function::And, chain(whole, op)),
+            Operator::Or => return self.apply(Function::Or, chain(whole, op)),
+            Operator::PGOverlap => {
+                let arrays =
+                    self.all([left, right])?.into_iter().map(|array| self.expandable(array, &UNPLACED));
+                return self.build(Function::Overlaps, arrays.collect::<Checked<Vec<_>>>()?);
+            }
+            Operator::Eq => Function::Equal,
+            Operator::NotEq => Function::NotEqual,
+            Operator::Lt => Function::Less,
+            Operator::LtEq => Function::LessOrEqual,
+            Operator::Gt => Function::Greater,
+            Operator::GtEq => Function::GreaterOrEqual,
+            Operator::Plus => Function::Add,
+            Operator::Minus => Function::Subtract,
+            Operator::Multiply => Function::Multiply,
+            Operator::Divide => Function::Divide,
+            Operator::Modulo => Function::Remainder,
+            Operator::BitwiseAnd => Function::BitAnd,
+            Operator::BitwiseOr => Function::BitOr,
+            Operator::PGBitwiseShiftLeft => Function::ShiftLeft,
+            Operator::PGBitwiseShiftRight => Function::ShiftRight,
+            Operator::StringConcat => Function::Concat,
+            Operator::Arrow if self.context.fixed_json_extract => Function::JsonField,
+            Operator::Arrow => Function::LegacyJsonField,
+            Operator::LongArrow => self.json_value(),
+            Operator::AtArrow | Operator::ArrowAt | Operator::Question => {
+                return refuse(format!("the operator `{op}` is not supported"), "write `value IN array`");
+            }
+            _ => {
+                return refuse(
+                    format!("the operator `{op}` is not supported"),
+                    "compute it in a column of the table",
+                );
+            }
+        };
+        self.apply(function, [left, right])
+    }
+
+    fn json_value(&self) -> Function {
+        if self.context.fixed_json_extract { Function::JsonValue } else { Function::LegacyJsonValue }
+    }
+
+    fn qualified(&mut self, qualifier: &str, name: &str, span: Span) -> Checked<Scalar> {
+        Ok(match (self.context.language, qualifier) {
+            _ if self.has_relation(qualifier) => return self.column(Some(qualifier), name, span),
+            (Language::Data, "bucket") => Expr::Leaf(Term::Parameter(name.to_owned())),
+            (Language::Parameters, "token_parameters") if name == "user_id" => user_id(),
+            (Language::Parameters, "token_parameters") => member(
+                Expr::Call(Function::JsonField, vec![document(Document::Claims), Expr::text("parameters")]),
+                name,
+            ),
+            (Language::Parameters, "user_parameters") => member(document(Document::Connection), name),
+            _ => return Err(self.unknown_qualifier(qualifier)),
+        })
+    }
+
+    fn unknown_qualifier(&self, qualifier: &str) -> Problem {
+        let inputs = match self.context.language {
+            Language::Parameters => "`request.user_id()`, `request.jwt()` or `request.parameters()`",
+            Language::Data => "`bucket.name`, for a column `name` of the parameter query",
+            Language::Stream => {
+                "`auth.user_id()`, or `parameter('key')` of `auth`, `connection` or `subscription`"
+            }
+        };
+        let fix = format!("name a table of the FROM clause (by its alias, if it has one), or use {inputs}");
+        Problem::new(UNPLACED, format!("this use of `{qualifier}` means nothing here"), fix)
+    }
+
+    pub fn arguments(&mut self, arguments: &[ast::FunctionArg], span: &Span) -> Checked<Vec<Scalar>> {
+        let lowered = arguments.iter().map(|argument| match argument {
+            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => self.scalar(expr),
+            _ => {
+                Err(Problem::new(span.clone(), "an argument is not a plain value", "pass values by position"))
+            }
+        });
+        lowered.collect()
+    }
+
+    fn arguments_of(&mut self, function: &ast::Function) -> Checked<Vec<Scalar>> {
+        match function {
+            ast::Function {
+                name: _,
+                uses_odbc_syntax: false,
+                parameters: ast::FunctionArguments::None,
+                within_group,
+                filter: None,
+                null_treatment: None,
+                over: None,
+                args:
+                    ast::FunctionArguments::List(ast::FunctionArgumentList {
+                        duplicate_treatment: None,
+                        args,
+                        clauses,
+                    }),
+            } if within_group.is_empty() && clauses.is_empty() => self.arguments(args, &UNPLACED),
+            _ => refuse("only plain calls are supported", "write `name(value, …)`"),
+        }
+    }
+
+    fn function(&mut self, call: &ast::Function) -> Checked<Scalar> {
+        let path = self.path(&call.name)?;
+        let name = match &path[..] {
+            [name] if CLOCKS.contains(&name.as_str()) => {
+                return refuse("rules cannot read the clock", NO_CLOCK);
+            }
+            [name] if AGGREGATES.contains(&name.as_str()) => {
+                return refuse("aggregates are not supported", "sync the rows and aggregate on the device");
+            }
+            [name] if call.args == ast::FunctionArguments::None => {
+                return refuse(
+                    format!("`{name}` is a keyword"),
+                    format!("for the column, write `\"{name}\"`"),
+                );
+            }
+            [name] => name.as_str(),
+            [qualifier, name] => {
+                let arguments = self.arguments_of(call)?;
+                return self.method(qualifier, name, arguments);
+            }
+            _ => return refuse("there is no such function", "write `name(…)` or `qualifier.name(…)`"),
+        };
+
+        let aliases = [
+            ("ifnull", Function::Coalesce, 2..=2),
+            ("iif", Function::Case, 2..=3),
+            ("json_extract", self.json_value(), 2..=2),
+            ("substr", Function::Substring, 2..=3),
+        ];
+        let known = || Function::named().chain(aliases.clone());
+        let Some((_, function, arity)) = known().find(|(known, ..)| *known == name) else {
+            return refuse(
+                format!("there is no function `{name}`"),
+                suggest(name, known().map(|(name, ..)| name)),
+            );
+        };
+        let arguments = self.arguments_of(call)?;
+        if !arity.contains(&arguments.len()) {
+            let (least, most) = arity.into_inner();
+            let count = if least == most { least.to_string() } else { format!("{least} to {most}") };
+            return refuse(format!("`{name}` has the wrong number of arguments"), format!("give it {count}"));
+        }
+        check_constants(name, &arguments)?;
+        self.build(function, arguments)
+    }
+
+    fn method(&mut self, qualifier: &str, name: &str, mut arguments: Vec<Scalar>) -> Checked<Scalar> {
+        let input = match (self.context.language, qualifier) {
+            (Language::Parameters, "request") if name == "parameters" => Some(Document::Connection),
+            (Language::Stream, "auth") => Some(Document::Claims),
+            (Language::Stream, "connection") => Some(Document::Connection),
+            (Language::Stream, "subscription") => Some(Document::Subscription),
+            _ => None,
+        };
+        let is_request = self.context.language == Language::Parameters && qualifier == "request";
+        let fact = |field| self.table_named(qualifier).map(|id| Expr::Leaf(Term::Field(id, field)));
+        let value = match (name, input, arguments.len()) {
+            ("user_id", _, 0) if is_request || input == Some(Document::Claims) => Some(user_id()),
+            ("jwt", _, 0) if is_request => Some(document(Document::Claims)),
+            ("parameters", Some(input), 0) => Some(document(input)),
+            ("parameter", Some(input), 1) => {
+                return self.build(self.json_value(), [document(input), arguments.remove(0)]);
+            }
+            ("schema", _, 0) => fact(Field::Schema),
+            ("table_name", _, 0) => fact(Field::TableName),
+            ("table_suffix", _, 0) => fact(Field::TableSuffix),
+            _ => None,
+        };
+        value.ok_or_else(|| self.unknown_qualifier(&format!("{qualifier}.{name}")))
+    }
+}
+
+/// Marks a problem that [`Lowerer::scalar`] has yet to place.
+const UNPLACED: Span = usize::MAX..usize::MAX;
+
+fn refuse<T>(message: impl Into<String>, fix: impl Into<String>) -> Checked<T> {
+    Err(Problem::new(UNPLACED, message, fix))
+}
+
+fn misplaced_subquery<T>() -> Checked<T> {
+    refuse("a subquery cannot stand here", "write `column IN (SELECT …)`, joined to WHERE by AND or OR")
+}
+
+/// Whether `IN (x)` is a list of one. Otherwise `x` is an array, as it is without the parentheses.
+fn is_plain_value(value: &Scalar) -> bool {
+    match value.as_literal() {
+        Some(Value::Text(text)) => !(text.trim_start().starts_with('[') && json::is_valid(text)),
+        literal => literal.is_some() || *value == user_id(),
+    }
+}
+
+fn literal(value: &ast::Value, sign: &str) -> Checked<Value<'static>> {
+    Ok(match value {
+        ast::Value::Null => Value::Null,
+        ast::Value::Boolean(flag) => Value::Integer((*flag).into()),
+        ast::Value::Number(digits, false) => {
+            let number = format!("{sign}{digits}");
+            let parsed = number.parse().map(Value::Integer).or_else(|_| number.parse().map(Value::Real));
+            return parsed.or_else(|_| refuse("this is not a number", "write it in decimal"));
+        }
+        ast::Value::SingleQuotedString(text) | ast::Value::EscapedStringLiteral(text) => {
+            Value::Text(text.clone().into())
+        }
+        ast::Value::DollarQuotedString(quoted) => Value::Text(quoted.value.clone().into()),
+        _ => {
+            return refuse(
+                "this kind of value is not supported",
+                "use a number, 'text', true, false or NULL",
+            );
+        }
+    })
+}
+
+fn cast(data_type: &ast::DataType) -> Checked<Function> {
+    Ok(match data_type.to_string().to_ascii_lowercase().as_str() {
+        "text" | "varchar" => Function::CastText,
+        "integer" | "int" | "int4" | "int8" | "bigint" => Function::CastInteger,
+        "real" | "float" | "float8" | "double precision" => Function::CastReal,
+        "numeric" => Function::CastNumeric,
+        "blob" => Function::CastBlob,
+        other => {
+            let fix = "use text, integer, real, numeric or blob; UUIDs, dates and JSON are text already";
+            return refuse(format!("cannot cast to `{other}`"), fix);
+        }
+    })
+}
+
+/// Refuses constant arguments that would otherwise be misread.
+fn check_constants(function: &str, arguments: &[Scalar]) -> Checked<()> {
+    let is_one_of =
+        |argument: &Scalar, texts: &[&str]| texts.iter().any(|text| *argument == Expr::text(text));
+    match (function, arguments) {
+        ("datetime" | "unixepoch", [time, ..]) if is_one_of(time, &["now"]) => {
+            refuse("rules cannot read the clock", NO_CLOCK)
+        }
+        ("datetime" | "unixepoch", [_, modifiers @ ..])
+            if !modifiers
+                .iter()
+                .all(|modifier| is_one_of(modifier, &["unixepoch", "subsec", "subsecond"])) =>
+        {
+            refuse("this modifier is not supported", "use 'unixepoch' or 'subsec'")
+        }
+        ("json_extract", [_, path]) if matches!(path.as_literal(), Some(Value::Text(path)) if !path.starts_with('$')) => {
+            refuse("a JSON path starts with `$`", "write '$.key'")
+        }
+        _ => Ok(()),
+    }
+}

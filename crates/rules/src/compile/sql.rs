@@ -1,0 +1,211 @@
+//! Parses one query, and maps places in it back to the YAML that it was written in.
+
+use std::any::TypeId;
+use std::sync::Arc;
+
+use sqlparser::ast::{Expr, Ident, InTarget, Query, Spanned};
+use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{self, Location, Token, TokenWithSpan, Tokenizer};
+
+use super::report::{Checked, Problem, Span};
+
+const MAX_QUERY_BYTES: usize = 64 << 10;
+const MAX_NAME_BYTES: usize = 255;
+const MAX_NESTING: usize = 64;
+
+/// Stands in for the columns of `SELECT WHERE …`, which the parser cannot do without.
+pub const NO_COLUMNS: &str = "";
+
+pub struct Sql {
+    pub query: Box<Query>,
+    pub text: Arc<str>,
+    map: SourceMap,
+}
+
+impl Sql {
+    pub fn whole(&self) -> Span {
+        self.map.characters.first().map_or(0, |first| first.start)..self.map.end
+    }
+
+    /// Takes time in proportion to the size of `node`.
+    pub fn span(&self, node: &impl Spanned) -> Span {
+        self.locate(node.span())
+    }
+
+    pub fn locate(&self, span: tokenizer::Span) -> Span {
+        self.map.span(span).unwrap_or_else(|| self.whole())
+    }
+}
+
+/// Unquoted names fold to lower case, as in Postgres.
+pub fn name(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// `written` is where `text` stands in `config`, with its quotes or indentation.
+pub fn parse(text: &str, config: &str, written: Span) -> Checked<Sql> {
+    if text.len() > MAX_QUERY_BYTES {
+        return Err(Problem::new(
+            written,
+            "the query is over 64 KiB",
+            "move long lists of values into a table",
+        ));
+    }
+    let map = SourceMap::new(text, config, written);
+    let syntax_error = |at: Location, message: &str| {
+        let span = map.span(tokenizer::Span::new(at, at)).unwrap_or(map.end..map.end);
+        Problem::new(
+            span,
+            format!("cannot parse the query: {message}"),
+            "write one SELECT in Postgres's syntax",
+        )
+    };
+
+    let mut tokens = Tokenizer::new(&RulesDialect, text)
+        .tokenize_with_location()
+        .map_err(|error| syntax_error(error.location, &error.message))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let is_long = |token: &&TokenWithSpan| matches!(&token.token, Token::Word(word) if word.value.len() > MAX_NAME_BYTES);
+    if let Some(token) = tokens.iter().find(is_long) {
+        return Err(syntax_error(token.span.start, "the name is over 255 bytes"));
+    }
+    if keyword(tokens.first()) == Keyword::SELECT
+        && (tokens.len() == 1 || keyword(tokens.get(1)) == Keyword::WHERE)
+    {
+        tokens.insert(1, TokenWithSpan::wrap(Token::Placeholder(NO_COLUMNS.into())));
+    }
+
+    let mut parser =
+        Parser::new(&RulesDialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let parsed = parser.parse_query().and_then(|query| {
+        let _ = parser.consume_token(&Token::SemiColon);
+        parser.expect_token(&Token::EOF).map(|_| query)
+    });
+    match parsed {
+        Ok(query) => Ok(Sql { query, text: text.trim().into(), map }),
+        Err(ParserError::RecursionLimitExceeded) => {
+            Err(syntax_error(Location::new(1, 1), "it is nested more than 64 levels deep"))
+        }
+        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => {
+            // The parser gives the place only as part of its message.
+            let located = message.rsplit_once(" at Line: ").and_then(|(message, place)| {
+                let (line, column) = place.split_once(", Column: ")?;
+                Some((Location::new(line.parse().ok()?, column.parse().ok()?), message))
+            });
+            let (at, message) = located.unwrap_or((Location::empty(), &message));
+            Err(syntax_error(
+                at,
+                &message.replacen("Expected:", "expected", 1).replacen("found:", "found", 1),
+            ))
+        }
+    }
+}
+
+fn keyword(token: Option<&TokenWithSpan>) -> Keyword {
+    if let Some(TokenWithSpan { token: Token::Word(word), .. }) = token {
+        word.keyword
+    } else {
+        Keyword::NoKeyword
+    }
+}
+
+struct SourceMap {
+    /// Where each character of the query is in the config.
+    characters: Vec<Span>,
+    /// Indexes into `characters`.
+    line_starts: Vec<usize>,
+    end: usize,
+}
+
+impl SourceMap {
+    /// YAML folds and strips white space, and adds quotes and escapes, but keeps the other characters in order.
+    /// So each of those is found by reading on from the last.
+    fn new(text: &str, config: &str, written: Span) -> Self {
+        let mut map = Self { characters: Vec::new(), line_starts: vec![0], end: written.start };
+        for character in text.chars() {
+            let rest = config.get(map.end..written.end).unwrap_or_default();
+            let found = if character.is_whitespace() { None } else { rest.find(character) };
+            let start = map.end + found.unwrap_or(0);
+            map.end = start + found.map_or(0, |_| character.len_utf8());
+            map.characters.push(start..map.end);
+            if character == '\n' {
+                map.line_starts.push(map.characters.len());
+            }
+        }
+        map
+    }
+
+    fn span(&self, span: tokenizer::Span) -> Option<Span> {
+        let index = |at: Location| {
+            Some(
+                self.line_starts.get((at.line as usize).checked_sub(1)?)?
+                    + (at.column as usize).checked_sub(1)?,
+            )
+        };
+        let first = self.characters.get(index(span.start)?)?;
+        let last = self.characters.get(index(span.end)?.saturating_sub(1)).unwrap_or(first);
+        Some(first.start..last.end.max(first.end))
+    }
+}
+
+/// Postgres, and also `x IN array` with no parentheses, which is parsed as `x IN UNNEST(array)`.
+#[derive(Debug)]
+struct RulesDialect;
+
+macro_rules! as_in_postgres {
+    ($($method:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $method(&self, $($argument: $type),*) -> $result {
+            PostgreSqlDialect {}.$method($($argument),*)
+        })*
+    };
+}
+
+impl Dialect for RulesDialect {
+    as_in_postgres! {
+        dialect() -> TypeId;
+        is_delimited_identifier_start(character: char) -> bool;
+        is_identifier_start(character: char) -> bool;
+        is_identifier_part(character: char) -> bool;
+        is_reserved_for_identifier(keyword: Keyword) -> bool;
+        is_table_alias(keyword: &Keyword, parser: &mut Parser) -> bool;
+        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
+        prec_value(precedence: Precedence) -> u8;
+        supports_bitwise_shift_operators() -> bool;
+        supports_comma_separated_trim() -> bool;
+        supports_empty_projections() -> bool;
+        supports_left_associative_joins_without_parens() -> bool;
+        supports_nested_comments() -> bool;
+        supports_notnull_operator() -> bool;
+        supports_string_escape_constant() -> bool;
+        supports_string_literal_column_alias(explicit: bool) -> bool;
+        supports_string_literal_table_alias(explicit: bool) -> bool;
+    }
+
+    fn parse_infix(
+        &self,
+        parser: &mut Parser,
+        left: &Expr,
+        precedence: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        let negated = keyword(Some(parser.peek_token_ref())) == Keyword::NOT;
+        let [operator, next] = [0, 1].map(|nth| parser.peek_nth_token_ref(nth + usize::from(negated)));
+        if keyword(Some(operator)) != Keyword::IN || next.token == Token::LParen {
+            return None;
+        }
+        for _ in 0..=usize::from(negated) {
+            parser.advance_token();
+        }
+        // Each link of a chain of these would copy all the links before it.
+        if matches!(left, Expr::In { .. }) {
+            return Some(parser.expected_ref("parentheses around the IN before", parser.get_current_token()));
+        }
+        Some(parser.parse_subexpr(precedence).map(|array| Expr::In {
+            expr: Box::new(left.clone()),
+            target: InTarget::Unnest(Box::new(array)),
+            negated,
+            global: false,
+        }))
+    }
+}

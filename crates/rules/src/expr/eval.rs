@@ -1,0 +1,150 @@
+//! Evaluation. Results borrow from the row or the expression wherever they can.
+//!
+//! The compiler has checked every call's number of arguments.
+
+use std::cmp::Ordering;
+use std::collections::HashSet;
+
+use bucketsync_model::Value;
+
+use super::json::{self, Extract};
+use super::scalar::{self, boolean, compare, is_true};
+use super::{Expr, Failure, Function, Literal, Outcome, geometry, text, time};
+use crate::encode::push_key;
+
+impl<Leaf> Expr<Leaf> {
+    #[inline]
+    pub fn eval<'a>(&'a self, read: &impl Fn(&'a Leaf) -> Outcome<'a>) -> Outcome<'a> {
+        match self {
+            Self::Literal(Literal(value)) => Ok(value.borrowed()),
+            Self::Leaf(leaf) => read(leaf),
+            Self::Call(function, arguments) => call(*function, arguments, read),
+        }
+    }
+}
+
+/// Runs the functions that decide which arguments to evaluate, and hands the rest to [`apply`].
+fn call<'a, Leaf>(
+    function: Function,
+    arguments: &'a [Expr<Leaf>],
+    read: &impl Fn(&'a Leaf) -> Outcome<'a>,
+) -> Outcome<'a> {
+    let mut values = arguments.iter().map(|argument| argument.eval(read));
+    match function {
+        Function::And | Function::Or => {
+            let decisive = function == Function::Or;
+            for value in values {
+                if is_true(&value?) == decisive {
+                    return Ok(boolean(decisive));
+                }
+            }
+            Ok(boolean(!decisive))
+        }
+        Function::Coalesce => values.find(|value| value != &Ok(Value::Null)).unwrap_or(Ok(Value::Null)),
+        Function::Case => {
+            let (arms, otherwise) = arguments.as_chunks();
+            for [condition, result] in arms {
+                if is_true(&condition.eval(read)?) {
+                    return result.eval(read);
+                }
+            }
+            otherwise.first().map_or(Ok(Value::Null), |result| result.eval(read))
+        }
+        Function::InList => {
+            let needle = values.next().transpose()?.unwrap_or_default();
+            let mut result = boolean(false);
+            for value in values {
+                match compare(&needle, &value?) {
+                    Some(Ordering::Equal) => return Ok(boolean(true)),
+                    Some(_) => {}
+                    None => result = Value::Null,
+                }
+            }
+            Ok(result)
+        }
+        _ => {
+            let mut next = || values.next().transpose();
+            apply(function, next()?.unwrap_or_default(), next()?, next()?)
+        }
+    }
+}
+
+fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<Value<'a>>) -> Outcome<'a> {
+    use Function as F;
+    let second = b.as_ref().unwrap_or(&Value::Null);
+    let ordered = |test: fn(Ordering) -> bool| compare(&a, second).map_or(Value::Null, |o| boolean(test(o)));
+    let equal = || compare(&a, second) == Some(Ordering::Equal);
+    Ok(match function {
+        F::Not => boolean(!is_true(&a)),
+        F::Is => boolean(equal() || (a == Value::Null && *second == Value::Null)),
+        F::Nullif if equal() => Value::Null,
+        F::Nullif => a,
+        F::Typeof => Value::Text(scalar::type_name(&a).into()),
+        F::Hex => text::hex(a),
+        F::Base64 => text::base64(a),
+        F::JsonValid => boolean(scalar::as_text(a).is_some_and(|text| json::is_valid(&text))),
+
+        // Everything below gives NULL for NULL.
+        _ if [Some(&a), b.as_ref(), c.as_ref()].contains(&Some(&Value::Null)) => Value::Null,
+        F::Equal => ordered(Ordering::is_eq),
+        F::NotEqual => ordered(Ordering::is_ne),
+        F::Less => ordered(Ordering::is_lt),
+        F::LessOrEqual => ordered(Ordering::is_le),
+        F::Greater => ordered(Ordering::is_gt),
+        F::GreaterOrEqual => ordered(Ordering::is_ge),
+        F::Add => scalar::arithmetic(&a, second, i64::checked_add, |a, b| a + b),
+        F::Subtract => scalar::arithmetic(&a, second, i64::checked_sub, |a, b| a - b),
+        F::Multiply => scalar::arithmetic(&a, second, i64::checked_mul, |a, b| a * b),
+        F::Divide if scalar::as_real(second) == 0.0 => Value::Null,
+        F::Divide => scalar::arithmetic(&a, second, i64::checked_div, |a, b| a / b),
+        F::Remainder => scalar::remainder(&a, second),
+        F::BitAnd => Value::Integer(scalar::as_integer(&a) & scalar::as_integer(second)),
+        F::BitOr => Value::Integer(scalar::as_integer(&a) | scalar::as_integer(second)),
+        F::ShiftLeft => scalar::shift_left(&a, scalar::as_integer(second)),
+        F::ShiftRight => scalar::shift_left(&a, scalar::as_integer(second).saturating_neg()),
+        F::Abs => scalar::abs(&a)?,
+        F::CastText => Value::Text(text::of(a)),
+        F::CastInteger => Value::Integer(scalar::as_integer(&a)),
+        F::CastReal => Value::Real(scalar::as_real(&a)),
+        F::CastNumeric => scalar::as_numeric(a),
+        F::CastBlob => Value::Blob(text::bytes(a)),
+        F::Concat => text::concat(a, second)?,
+        F::Upper => Value::Text(text::of(a).to_uppercase().into()),
+        F::Lower => Value::Text(text::of(a).to_lowercase().into()),
+        F::Length => text::length(a),
+        F::Instr => text::instr(a, second),
+        F::Substring => text::substring(a, scalar::as_integer(second), c.as_ref().map(scalar::as_integer)),
+        F::Trim | F::Ltrim | F::Rtrim => text::trim(a, b, function != F::Rtrim, function != F::Ltrim),
+        F::Replace => text::replace(a, second, c.unwrap_or_default())?,
+        F::Like => boolean(text::like(a, second, c.unwrap_or_default())?),
+        F::UuidBlob => text::uuid_blob(a)?,
+        F::InJson => {
+            boolean(json::elements(second)?.iter().any(|each| compare(&a, each) == Some(Ordering::Equal)))
+        }
+        F::Overlaps => boolean(!element_keys(&a)?.is_disjoint(&element_keys(second)?)),
+        F::JsonArray => json::require_array(a)?,
+        F::JsonField => json::extract(a, second, Extract { as_json: true, legacy: false })?,
+        F::JsonValue => json::extract(a, second, Extract { as_json: false, legacy: false })?,
+        F::LegacyJsonField => json::extract(a, second, Extract { as_json: true, legacy: true })?,
+        F::LegacyJsonValue => json::extract(a, second, Extract { as_json: false, legacy: true })?,
+        F::JsonArrayLength => json::array_length(&text::of(a))?,
+        F::JsonKeys => json::keys(&text::of(a))?,
+        F::Datetime => time::datetime(&a, [b, c]),
+        F::Unixepoch => time::unixepoch(&a, [b, c]),
+        F::StAsGeoJson => Value::Text(geometry::parse(a)?.geojson().into()),
+        F::StAsText => Value::Text(geometry::parse(a)?.wkt().into()),
+        F::StX => geometry::parse(a)?.coordinate(0),
+        F::StY => geometry::parse(a)?.coordinate(1),
+        F::And | F::Or | F::Coalesce | F::Case | F::InList => unreachable!("`call` evaluates these lazily"),
+    })
+}
+
+fn element_keys(array: &Value) -> Result<HashSet<String>, Failure> {
+    let elements = json::elements(array)?;
+    let keys = elements.iter().filter(|element| **element != Value::Null).map(|element| {
+        let mut key = String::new();
+        push_key(&mut key, element);
+        key
+    });
+    Ok(keys.collect())
+}

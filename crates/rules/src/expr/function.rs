@@ -1,0 +1,113 @@
+//! Every operator and function, with its canonical name.
+
+use std::ops::RangeInclusive;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notation {
+    Infix,
+    /// Reached through syntax of its own, such as `CASE`.
+    Syntax,
+    /// Called by name, with this many arguments.
+    Named(RangeInclusive<usize>),
+}
+
+macro_rules! functions {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal, $notation:expr;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        pub enum Function {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Function {
+            const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Names go into fingerprints: renaming one makes tablets download its buckets again.
+            pub fn spelling(self) -> (&'static str, Notation) {
+                use Notation::*;
+                match self {
+                    $(Self::$variant => ($name, $notation),)*
+                }
+            }
+        }
+    };
+}
+
+functions! {
+    And = "AND", Infix;
+    Or = "OR", Infix;
+    Not = "NOT", Syntax;
+    Equal = "=", Infix;
+    NotEqual = "!=", Infix;
+    Less = "<", Infix;
+    LessOrEqual = "<=", Infix;
+    Greater = ">", Infix;
+    GreaterOrEqual = ">=", Infix;
+    /// Equality under which NULL equals NULL.
+    Is = "IS", Infix;
+    Add = "+", Infix;
+    Subtract = "-", Infix;
+    Multiply = "*", Infix;
+    Divide = "/", Infix;
+    Remainder = "%", Infix;
+    BitAnd = "&", Infix;
+    BitOr = "|", Infix;
+    ShiftLeft = "<<", Infix;
+    ShiftRight = ">>", Infix;
+    Concat = "||", Infix;
+    /// Whether the first argument is among the others.
+    InList = "in_list", Syntax;
+    /// Whether the first argument is an element of the second, which is JSON.
+    InJson = "IN", Infix;
+    Overlaps = "&&", Infix;
+    /// Its argument, if that is NULL or a JSON array.
+    JsonArray = "json_array_only", Syntax;
+    JsonField = "->", Infix;
+    JsonValue = "->>", Infix;
+    /// The two above without `fixed_json_extract`.
+    LegacyJsonField = "legacy->", Infix;
+    LegacyJsonValue = "legacy->>", Infix;
+    /// Text, pattern and escape character.
+    Like = "like", Syntax;
+    /// Conditions and results in turn, and then the result for when none holds.
+    Case = "case", Syntax;
+    CastText = "cast_text", Syntax;
+    CastInteger = "cast_integer", Syntax;
+    CastReal = "cast_real", Syntax;
+    CastNumeric = "cast_numeric", Syntax;
+    CastBlob = "cast_blob", Syntax;
+    Abs = "abs", Named(1..=1);
+    Base64 = "base64", Named(1..=1);
+    Coalesce = "coalesce", Named(1..=100);
+    Datetime = "datetime", Named(1..=3);
+    Hex = "hex", Named(1..=1);
+    Instr = "instr", Named(2..=2);
+    JsonArrayLength = "json_array_length", Named(1..=1);
+    JsonKeys = "json_keys", Named(1..=1);
+    JsonValid = "json_valid", Named(1..=1);
+    Length = "length", Named(1..=1);
+    Lower = "lower", Named(1..=1);
+    Ltrim = "ltrim", Named(1..=2);
+    Nullif = "nullif", Named(2..=2);
+    Replace = "replace", Named(3..=3);
+    Rtrim = "rtrim", Named(1..=2);
+    StAsGeoJson = "st_asgeojson", Named(1..=1);
+    StAsText = "st_astext", Named(1..=1);
+    StX = "st_x", Named(1..=1);
+    StY = "st_y", Named(1..=1);
+    Substring = "substring", Named(2..=3);
+    Trim = "trim", Named(1..=2);
+    Typeof = "typeof", Named(1..=1);
+    Unixepoch = "unixepoch", Named(1..=3);
+    Upper = "upper", Named(1..=1);
+    UuidBlob = "uuid_blob", Named(1..=1);
+}
+
+impl Function {
+    /// The functions that are called by name, with how many arguments each takes.
+    pub fn named() -> impl Iterator<Item = (&'static str, Self, RangeInclusive<usize>)> {
+        Self::ALL.iter().filter_map(|function| match function.spelling() {
+            (name, Notation::Named(arity)) => Some((name, *function, arity)),
+            _ => None,
+        })
+    }
+}

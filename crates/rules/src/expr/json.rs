@@ -1,0 +1,219 @@
+//! Functions on JSON text. They work on slices of it, so numbers keep their digits and no tree is built.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use bucketsync_model::Value;
+use serde::de::{IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::scalar::boolean;
+use super::{Failure, Outcome, text};
+use crate::encode::push_string;
+
+pub const MALFORMED: Failure = "the text is not valid JSON";
+const NOT_AN_ARRAY: Failure = "the value is not a JSON array";
+const BAD_PATH: Failure = "the JSON path is not valid";
+
+pub fn is_valid(json: &str) -> bool {
+    serde_json::from_str::<IgnoredAny>(json).is_ok()
+}
+
+fn opens_with(json: &str, bracket: char) -> bool {
+    json.trim_ascii_start().starts_with(bracket)
+}
+
+/// Checks all of `json`, and visits the text of each element or member, with its key if it has one.
+pub fn children<'a>(json: &'a str, visit: impl FnMut(Option<&str>, &'a str)) -> Result<(), Failure> {
+    #[derive(Deserialize)]
+    struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+
+    struct Children<F>(F);
+
+    impl<'a, F: FnMut(Option<&str>, &'a str)> Visitor<'a> for Children<F> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("an array or an object")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(mut self, mut elements: A) -> Result<(), A::Error> {
+            while let Some(element) = elements.next_element::<&RawValue>()? {
+                self.0(None, element.get());
+            }
+            Ok(())
+        }
+
+        fn visit_map<A: MapAccess<'a>>(mut self, mut members: A) -> Result<(), A::Error> {
+            while let Some((Key(key), value)) = members.next_entry::<Key, &RawValue>()? {
+                self.0(Some(&key), value.get());
+            }
+            Ok(())
+        }
+    }
+
+    if !opens_with(json, '[') && !opens_with(json, '{') {
+        return if is_valid(json) { Ok(()) } else { Err(MALFORMED) };
+    }
+    let mut parser = serde_json::Deserializer::from_str(json);
+    parser.deserialize_any(Children(visit)).and_then(|()| parser.end()).or(Err(MALFORMED))
+}
+
+/// The SQL value of valid JSON text. Booleans become 1 and 0; arrays and objects stay text.
+pub fn to_value(json: &str) -> Outcome<'_> {
+    let json = json.trim_ascii();
+    Ok(match json.as_bytes() {
+        b"null" => Value::Null,
+        b"true" => boolean(true),
+        b"false" => boolean(false),
+        [b'[' | b'{', ..] => Value::Text(minify(json)),
+        [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => Value::Text(json[1..json.len() - 1].into()),
+        [b'"', ..] => Value::Text(serde_json::from_str::<String>(json).or(Err(MALFORMED))?.into()),
+        _ => {
+            json.parse().map(Value::Integer).or_else(|_| json.parse().map(Value::Real)).or(Err(MALFORMED))?
+        }
+    })
+}
+
+fn minify(json: &str) -> Cow<'_, str> {
+    if !json.bytes().any(|byte| byte.is_ascii_whitespace()) {
+        return json.into();
+    }
+    let (mut in_string, mut escaped) = (false, false);
+    let kept = json.chars().filter(|&character| {
+        in_string ^= character == '"' && !escaped;
+        escaped = character == '\\' && !escaped;
+        in_string || !character.is_ascii_whitespace()
+    });
+    kept.collect()
+}
+
+/// The rows of `json_each`: an array's elements, an object's values, or a lone scalar. NULL has none.
+pub fn elements<'a>(value: &'a Value) -> Result<Vec<Value<'a>>, Failure> {
+    let json = match value {
+        Value::Null => return Ok(Vec::new()),
+        Value::Text(json) => json,
+        _ => return Err(NOT_AN_ARRAY),
+    };
+    let mut elements = Vec::new();
+    children(json, |_, child| elements.push(to_value(child)))?;
+    if !opens_with(json, '[') && !opens_with(json, '{') {
+        elements.push(to_value(json));
+    }
+    elements.into_iter().collect()
+}
+
+pub fn require_array(value: Value<'_>) -> Outcome<'_> {
+    if matches!(&value, Value::Text(json) if opens_with(json, '[')) { Ok(value) } else { Err(NOT_AN_ARRAY) }
+}
+
+pub fn array_length(json: &str) -> Outcome<'static> {
+    let mut length = 0;
+    children(json, |key, _| length += i64::from(key.is_none()))?;
+    Ok(Value::Integer(length))
+}
+
+pub fn keys(json: &str) -> Outcome<'static> {
+    let mut keys = String::from("[");
+    children(json, |key, _| {
+        if keys.len() > 1 {
+            keys.push(',');
+        }
+        push_string(&mut keys, key.unwrap_or_default());
+    })?;
+    if opens_with(json, '{') {
+        Ok(Value::Text((keys + "]").into()))
+    } else {
+        Err("the value is not a JSON object")
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Extract {
+    /// `->` rather than `->>`.
+    pub as_json: bool,
+    /// Dots separate keys even with no `$`, and the two operators swap what they make of a JSON null.
+    pub legacy: bool,
+}
+
+/// `selector` is an array index, a key, or a path that starts with `$`.
+pub fn extract<'a>(json: Value<'a>, selector: &Value, how: Extract) -> Outcome<'a> {
+    match text::of(json) {
+        Cow::Borrowed(json) => extract_from(json, selector, how),
+        Cow::Owned(json) => extract_from(&json, selector, how).map(Value::into_owned),
+    }
+}
+
+fn extract_from<'a>(json: &'a str, selector: &Value, how: Extract) -> Outcome<'a> {
+    let mut found = Some(json);
+    let mut descend = |step| {
+        found = found.map(|parent| child(parent, step)).transpose()?.flatten();
+        Ok(())
+    };
+    let name = text::of(selector.borrowed());
+    match selector {
+        Value::Integer(index) => descend(Step::Index(*index))?,
+        _ if *name == *"$" && !is_valid(json) => return Err(MALFORMED),
+        _ if let Some(path) = name.strip_prefix('$') => walk_path(path, descend)?,
+        _ if how.legacy => name.split('.').map(Step::Key).try_for_each(descend)?,
+        _ => descend(Step::Key(&name))?,
+    }
+    match found.map(str::trim_ascii) {
+        None => Ok(Value::Null),
+        Some("null") if how.as_json == how.legacy => Ok(Value::Null),
+        Some(found) if how.as_json || found == "null" => Ok(Value::Text(minify(found))),
+        Some(found) => to_value(found),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    /// A member, or an element if the key is a number.
+    Key(&'a str),
+    /// Counts from the end if it is negative.
+    Index(i64),
+}
+
+pub fn check_path(selector: &str) -> Result<(), Failure> {
+    selector.strip_prefix('$').map_or(Ok(()), |path| walk_path(path, |_| Ok(())))
+}
+
+/// Splits what follows the `$` of a path: any run of `.key`, `."key"`, `[2]` and `[#-1]`.
+fn walk_path<'a>(
+    mut path: &'a str,
+    mut visit: impl FnMut(Step<'a>) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    while !path.is_empty() {
+        let (step, rest) = if let Some(quoted) = path.strip_prefix(".\"") {
+            quoted.split_once('"').map(|(key, rest)| (Step::Key(key), rest)).ok_or(BAD_PATH)?
+        } else if let Some(plain) = path.strip_prefix('.') {
+            let (key, rest) = plain.split_at(plain.find(['.', '[']).unwrap_or(plain.len()));
+            (Step::Key(key), rest)
+        } else {
+            let (index, rest) =
+                path.strip_prefix('[').and_then(|open| open.split_once(']')).ok_or(BAD_PATH)?;
+            (Step::Index(index.trim_start_matches('#').parse().or(Err(BAD_PATH))?), rest)
+        };
+        visit(step)?;
+        path = rest;
+    }
+    Ok(())
+}
+
+/// Of two members with one key the last counts, as in Postgres.
+fn child<'a>(parent: &'a str, step: Step) -> Result<Option<&'a str>, Failure> {
+    let (wanted_key, wanted_index) = match step {
+        Step::Key(key) => (Some(key), key.parse::<u32>().ok().map(i64::from)),
+        Step::Index(index @ 0..) => (None, Some(index)),
+        Step::Index(from_end) => (None, Some(super::scalar::as_integer(&array_length(parent)?) + from_end)),
+    };
+    let (mut found, mut index) = (None, 0);
+    children(parent, |key, child| {
+        if if key.is_some() { key == wanted_key } else { Some(index) == wanted_index } {
+            found = Some(child);
+        }
+        index += 1;
+    })?;
+    Ok(found)
+}

@@ -1,0 +1,137 @@
+//! Scalar expressions: one tree and one evaluator, for rows and for requests.
+//!
+//! What a leaf stands for changes as a query is compiled, so the tree is generic over it. The compiler bounds
+//! the depth of every tree, and so everything here may recurse.
+
+mod eval;
+mod function;
+mod geometry;
+pub mod json;
+mod scalar;
+mod text;
+mod time;
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use bucketsync_model::Value;
+pub use function::{Function, Notation};
+#[cfg(test)]
+pub use scalar::compare;
+pub use scalar::{as_text, exact_integer, is_true, read};
+
+/// Why an expression has no value. It never quotes the data.
+pub type Failure = &'static str;
+
+pub type Outcome<'a> = Result<Value<'a>, Failure>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Expr<Leaf> {
+    Literal(Literal),
+    Leaf(Leaf),
+    Call(Function, Vec<Self>),
+}
+
+/// A constant. It is never NaN, so it equals itself.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Literal(pub Value<'static>);
+
+impl Eq for Literal {}
+
+impl Hash for Literal {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        as_text(self.0.borrowed()).hash(state);
+    }
+}
+
+impl<Leaf> Expr<Leaf> {
+    pub const NULL: Self = Self::Literal(Literal(Value::Null));
+
+    pub fn literal(value: Value) -> Self {
+        Self::Literal(Literal(value.into_owned()))
+    }
+
+    pub fn text(text: &str) -> Self {
+        Self::literal(Value::Text(text.into()))
+    }
+
+    pub fn integer(integer: i64) -> Self {
+        Self::literal(Value::Integer(integer))
+    }
+
+    pub fn as_literal(&self) -> Option<&Value<'static>> {
+        match self {
+            Self::Literal(Literal(value)) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn visit_leaves<'a>(&'a self, visit: &mut impl FnMut(&'a Leaf)) {
+        match self {
+            Self::Literal(_) => {}
+            Self::Leaf(leaf) => visit(leaf),
+            Self::Call(_, arguments) => arguments.iter().for_each(|argument| argument.visit_leaves(visit)),
+        }
+    }
+
+    pub fn any_leaf(&self, test: impl Fn(&Leaf) -> bool) -> bool {
+        let mut found = false;
+        self.visit_leaves(&mut |leaf| found |= test(leaf));
+        found
+    }
+
+    pub fn map_leaves<New>(&self, map: &mut impl FnMut(&Leaf) -> Expr<New>) -> Expr<New> {
+        match self {
+            Self::Literal(literal) => Expr::Literal(literal.clone()),
+            Self::Leaf(leaf) => map(leaf),
+            Self::Call(function, arguments) => {
+                Expr::Call(*function, arguments.iter().map(|argument| argument.map_leaves(map)).collect())
+            }
+        }
+    }
+
+    /// A measure of the memory that it takes: its nodes, and one more for each 32 bytes of text.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Literal(Literal(Value::Text(text))) => 1 + text.len() / 32,
+            Self::Literal(Literal(Value::Blob(blob))) => 1 + blob.len() / 32,
+            Self::Call(_, arguments) => 1 + arguments.iter().map(Self::weight).sum::<usize>(),
+            _ => 1,
+        }
+    }
+
+    pub fn depth(&self) -> usize {
+        match self {
+            Self::Call(_, arguments) => 1 + arguments.iter().map(Self::depth).max().unwrap_or(0),
+            _ => 1,
+        }
+    }
+}
+
+/// The canonical form: close to SQL, and different for different trees. Fingerprints are hashes of it.
+impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Literal(Literal(Value::Text(text))) => write!(f, "'{}'", text.replace('\'', "''")),
+            Self::Literal(Literal(value)) => {
+                let mut json = String::new();
+                crate::encode::push_value(&mut json, value);
+                f.write_str(&json)
+            }
+            Self::Leaf(leaf) => leaf.fmt(f),
+            Self::Call(function, arguments) => {
+                let (name, notation) = function.spelling();
+                let infix = notation == Notation::Infix && arguments.len() > 1;
+                write!(f, "{}(", if infix { "" } else { name })?;
+                for (nth, argument) in arguments.iter().enumerate() {
+                    match nth {
+                        0 => write!(f, "{argument}")?,
+                        _ if infix => write!(f, " {name} {argument}")?,
+                        _ => write!(f, ", {argument}")?,
+                    }
+                }
+                f.write_str(")")
+            }
+        }
+    }
+}

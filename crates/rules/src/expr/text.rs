@@ -1,0 +1,146 @@
+//! Functions on text and blobs. Positions count from 1: characters in text, bytes in a blob.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use base64::Engine;
+use bucketsync_model::Value;
+
+use super::scalar::as_text;
+use super::{Failure, Outcome};
+
+/// Nested calls of `replace` would otherwise grow text exponentially.
+const MAX_RESULT_BYTES: usize = 16 << 20;
+const TOO_LONG: Failure = "the result is over 16 MiB";
+/// Matching takes up to the pattern's length times the text's.
+const MAX_PATTERN_BYTES: usize = 1000;
+
+/// The value as text. NULL is empty.
+pub fn of(value: Value<'_>) -> Cow<'_, str> {
+    as_text(value).unwrap_or_default()
+}
+
+pub fn bytes(value: Value<'_>) -> Cow<'_, [u8]> {
+    match value {
+        Value::Blob(blob) => blob,
+        _ => match of(value) {
+            Cow::Borrowed(text) => text.as_bytes().into(),
+            Cow::Owned(text) => text.into_bytes().into(),
+        },
+    }
+}
+
+fn slice(text: Cow<'_, str>, range: Range<usize>) -> Value<'_> {
+    Value::Text(match text {
+        Cow::Borrowed(text) => text[range].into(),
+        Cow::Owned(text) => text[range].to_owned().into(),
+    })
+}
+
+pub fn hex(value: Value) -> Value<'static> {
+    Value::Text(hex::encode_upper(bytes(value)).into())
+}
+
+pub fn base64(value: Value) -> Value<'static> {
+    Value::Text(base64::engine::general_purpose::STANDARD.encode(bytes(value)).into())
+}
+
+pub fn uuid_blob(value: Value) -> Outcome<'static> {
+    let uuid = uuid::Uuid::try_parse(&of(value)).or(Err("the text is not a UUID"))?;
+    Ok(Value::Blob(uuid.as_bytes().to_vec().into()))
+}
+
+pub fn concat(a: Value, b: &Value) -> Outcome<'static> {
+    let joined = of(a).into_owned() + &of(b.borrowed());
+    if joined.len() > MAX_RESULT_BYTES { Err(TOO_LONG) } else { Ok(Value::Text(joined.into())) }
+}
+
+pub fn length(value: Value) -> Value<'static> {
+    Value::Integer(match value {
+        Value::Blob(blob) => blob.len(),
+        _ => of(value).chars().count(),
+    } as i64)
+}
+
+pub fn instr(haystack: Value, needle: &Value) -> Value<'static> {
+    let found = match (haystack, needle) {
+        (Value::Blob(blob), Value::Blob(needle)) => {
+            (0..=blob.len()).find(|at| blob[*at..].starts_with(needle))
+        }
+        (haystack, _) => {
+            let text = of(haystack);
+            text.find(&*of(needle.borrowed())).map(|at| text[..at].chars().count())
+        }
+    };
+    Value::Integer(found.map_or(0, |at| at as i64 + 1))
+}
+
+/// A negative start counts from the end, and a negative length takes what comes before the start.
+pub fn substring(value: Value<'_>, start: i64, length: Option<i64>) -> Value<'_> {
+    let within = |total: usize| {
+        let total = total as i64;
+        let from = if start < 0 { start + total } else { start - 1 };
+        let to = length.map_or(i64::MAX, |length| from.saturating_add(length));
+        from.min(to).clamp(0, total) as usize..from.max(to).clamp(0, total) as usize
+    };
+    if let Value::Blob(blob) = value {
+        return Value::Blob(blob[within(blob.len())].to_vec().into());
+    }
+    let text = of(value);
+    let characters = within(text.chars().count());
+    let offset = |nth| text.char_indices().nth(nth).map_or(text.len(), |(at, _)| at);
+    let range = offset(characters.start)..offset(characters.end);
+    slice(text, range)
+}
+
+pub fn trim<'a>(value: Value<'a>, characters: Option<Value>, left: bool, right: bool) -> Value<'a> {
+    let (text, characters) = (of(value), characters.map_or(" ".into(), of));
+    let unwanted = |character| characters.contains(character);
+    let end = if right { text.trim_end_matches(unwanted).len() } else { text.len() };
+    let start = if left { end - text[..end].trim_start_matches(unwanted).len() } else { 0 };
+    slice(text, start..end)
+}
+
+pub fn replace<'a>(value: Value<'a>, old: &Value, new: Value) -> Outcome<'a> {
+    let (text, old, new) = (of(value), of(old.borrowed()), of(new));
+    if old.is_empty() {
+        return Ok(Value::Text(text));
+    }
+    let count = text.matches(&*old).count();
+    if text.len() - count * old.len() + count * new.len() > MAX_RESULT_BYTES {
+        return Err(TOO_LONG);
+    }
+    Ok(Value::Text(text.replace(&*old, &new).into()))
+}
+
+/// `LIKE`, case-sensitive. Only the latest `%` is ever retried, so no pattern takes exponential time.
+pub fn like(value: Value, pattern: &Value, escape: Value) -> Result<bool, Failure> {
+    let (text, pattern, escape) = (of(value), of(pattern.borrowed()), of(escape).chars().next());
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err("the pattern is over 1,000 bytes");
+    }
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut retry = None;
+    loop {
+        let matched = match pattern.next() {
+            Some(character) if Some(character) == escape => {
+                pattern.next().is_some_and(|escaped| text.next() == Some(escaped))
+            }
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some('_') => text.next().is_some(),
+            Some(character) => text.next() == Some(character),
+            None if text.as_str().is_empty() => return Ok(true),
+            None => false,
+        };
+        if !matched {
+            let Some((retry_text, retry_pattern)) = &mut retry else { return Ok(false) };
+            if retry_text.next().is_none() {
+                return Ok(false);
+            }
+            (text, pattern) = (retry_text.clone(), retry_pattern.clone());
+        }
+    }
+}

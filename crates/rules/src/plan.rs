@@ -1,0 +1,156 @@
+//! The one compiled form of bucket definitions and streams.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bucketsync_model::Fingerprint;
+use indexmap::IndexMap;
+use serde::Serialize;
+
+use crate::expr::Expr;
+use crate::querier::InputValue;
+use crate::selection::Selection;
+use crate::{Diagnostic, Diagnostics, TablePattern};
+
+/// A compiled sync config. Immutable, `Send` and `Sync`.
+#[derive(Debug)]
+pub struct Plan {
+    pub(crate) options: ValueOptions,
+    pub(crate) warnings: Vec<Diagnostic>,
+    pub(crate) definitions: Vec<Definition>,
+    /// In the config's order. A bucket definition is a default stream.
+    pub(crate) streams: IndexMap<String, Stream>,
+    /// What streams read from the token and the connection's parameters.
+    pub(crate) inputs: Vec<Input>,
+}
+
+impl Plan {
+    /// Reports every problem that it finds, not only the first.
+    pub fn compile(config: &str) -> Result<Self, Diagnostics> {
+        crate::compile::compile(config)
+    }
+
+    pub fn warnings(&self) -> &[Diagnostic] {
+        &self.warnings
+    }
+
+    pub fn value_options(&self) -> ValueOptions {
+        self.options
+    }
+
+    /// No two have the same fingerprint. A "definition index" is a position in this list.
+    pub fn definitions(&self) -> &[Definition] {
+        &self.definitions
+    }
+}
+
+/// How Postgres values are to be mapped before rules see them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize)]
+pub struct ValueOptions {
+    pub timestamps_iso8601: bool,
+    /// `timestamp_max_precision` as digits after the second: 0, 3, 6 or 9. `None` if the config has no such key.
+    pub max_subsecond_digits: Option<u8>,
+    pub custom_postgres_types: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DefinitionKind {
+    /// Its buckets go to tablets.
+    Data,
+    /// Its buckets are read by the server, through [`Querier::resolve`](crate::Querier::resolve).
+    Lookup,
+}
+
+/// A family of buckets that differ only in their parameters.
+#[derive(Clone, Debug)]
+pub struct Definition {
+    /// For people. It holds only ASCII letters, digits, `_`, `-` and `.`, and is not part of the fingerprint.
+    pub name: String,
+    pub kind: DefinitionKind,
+    pub fingerprint: Fingerprint,
+    pub tables: Vec<TablePattern>,
+    pub(crate) selections: Vec<Selection>,
+}
+
+#[derive(Debug)]
+pub struct Stream {
+    pub is_default: bool,
+    pub grants: Vec<Grant>,
+    /// Which of [`Plan::inputs`] it reads.
+    pub connection_inputs: Vec<usize>,
+    /// What it reads from a subscription's parameters.
+    pub subscription_inputs: Vec<Input>,
+    /// Their values for the default subscription, which has no parameters.
+    pub default_values: Vec<InputValue>,
+}
+
+/// One way in which a stream gives out buckets of one definition.
+#[derive(Debug)]
+pub struct Grant {
+    pub definition: usize,
+    pub priority: u32,
+    pub route: Route,
+    pub origin: Origin,
+}
+
+/// The query that something came from.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    pub query: Arc<str>,
+    pub line: usize,
+}
+
+/// The request's half of a query: nested loops that end in a bucket's parameters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Route {
+    pub steps: Vec<Step>,
+    pub parameters: Vec<Expr<Slot>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    /// Goes on only if all of these hold.
+    Require(Vec<Expr<Slot>>),
+    /// Goes on once for each element of a JSON array.
+    Each(Expr<Slot>),
+    /// Goes on once for each distinct row of a lookup bucket.
+    Lookup { definition: usize, key: Vec<Expr<Slot>> },
+}
+
+/// What an expression can read on a [`Route`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Slot {
+    /// An index into [`Plan::inputs`].
+    Connection(usize),
+    /// An index into [`Stream::subscription_inputs`].
+    Subscription(usize),
+    /// A value that an earlier step produced.
+    Produced { step: usize, column: usize },
+}
+
+/// A part of a query that needs only the request. It is evaluated once, and the request is then dropped.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Input {
+    pub value: Expr<Document>,
+    /// Whether a [`Step::Each`] reads it, so that its being unfit can be reported up front.
+    pub is_expanded: bool,
+}
+
+/// A JSON object that comes with a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Document {
+    Claims,
+    Connection,
+    Subscription,
+}
+
+impl fmt::Display for Document {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Claims => "auth.parameters()",
+            Self::Connection => "connection.parameters()",
+            Self::Subscription => "subscription.parameters()",
+        })
+    }
+}

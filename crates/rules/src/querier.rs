@@ -1,0 +1,184 @@
+//! What is kept of a request: its subscriptions, and the few values that queries read from it.
+
+use std::cell::OnceCell;
+
+use bucketsync_model::Value;
+use serde::Serialize;
+
+use crate::Plan;
+use crate::expr::json;
+use crate::plan::{Document, Input, Stream};
+
+pub type JsonObject = serde_json::Map<String, serde_json::Value>;
+
+/// A failed input is not NULL, which `NOT` would turn into a grant: whatever reads it gives no buckets.
+pub type InputValue = Result<Value<'static>, Box<str>>;
+
+/// One entry of a request's `streams.subscriptions`.
+#[derive(Clone, Copy, Debug)]
+pub struct Subscription<'a> {
+    pub stream: &'a str,
+    pub parameters: Option<&'a JsonObject>,
+    pub override_priority: Option<u32>,
+}
+
+/// What one tablet asked for. Only meaningful with the plan that made it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Querier {
+    include_defaults: bool,
+    /// For each of the plan's inputs. One that no active stream reads is NULL.
+    pub(crate) connection_values: Box<[InputValue]>,
+    /// Sorted by stream, then by index.
+    subscriptions: Box<[Subscribed]>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Subscribed {
+    stream: u32,
+    index: u32,
+    override_priority: Option<u32>,
+    values: Box<[InputValue]>,
+}
+
+/// Why a tablet has a bucket. Serializes as the protocol's `{"default":0}` or `{"sub":0}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reference {
+    /// An index into [`Querier::streams`].
+    Default(u32),
+    /// An index into the request's subscriptions.
+    Sub(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct StreamStatus<'a> {
+    pub name: &'a str,
+    pub is_default: bool,
+    pub errors: Vec<SubscriptionError<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct SubscriptionError<'a> {
+    /// An index into the request's subscriptions, or `None` for the default subscription.
+    pub subscription: Option<u32>,
+    pub message: &'a str,
+}
+
+/// A stream that the tablet follows.
+pub struct Active<'a> {
+    pub name: &'a str,
+    pub stream: &'a Stream,
+    default: Option<Reference>,
+    explicit: &'a [Subscribed],
+}
+
+/// A default or explicit subscription.
+#[derive(Clone, Copy)]
+pub struct Instance<'a> {
+    pub reference: Reference,
+    pub override_priority: Option<u32>,
+    pub values: &'a [InputValue],
+}
+
+impl<'a> Active<'a> {
+    pub fn instances(&self) -> impl Iterator<Item = Instance<'a>> + use<'a> {
+        let values = &self.stream.default_values;
+        let default = self.default.map(|reference| Instance { reference, override_priority: None, values });
+        default.into_iter().chain(self.explicit.iter().map(|explicit| Instance {
+            reference: Reference::Sub(explicit.index),
+            override_priority: explicit.override_priority,
+            values: &explicit.values,
+        }))
+    }
+}
+
+/// An object that is turned into text when an expression first reads it.
+struct LazyJson<'a>(Option<&'a JsonObject>, OnceCell<String>);
+
+impl<'a> LazyJson<'a> {
+    fn new(object: Option<&'a JsonObject>) -> Self {
+        Self(object, OnceCell::new())
+    }
+
+    fn text(&self) -> &str {
+        let write = |object| serde_json::to_string(object).expect("JSON values have a JSON form");
+        self.0.map_or("{}", |object| self.1.get_or_init(|| write(object)))
+    }
+}
+
+impl Input {
+    pub fn evaluate<'a>(&'a self, document: impl Fn(Document) -> &'a str) -> InputValue {
+        let value = self.value.eval(&|name| Ok(Value::Text(document(*name).into()))).and_then(|value| {
+            if self.is_expanded {
+                json::elements(&value)?;
+            }
+            Ok(value.into_owned())
+        });
+        value.map_err(|reason| format!("cannot evaluate `{}`: {reason}", self.value).into())
+    }
+}
+
+impl Plan {
+    /// Keeps what the plan needs from one request. A bad subscription gets an error in [`Querier::streams`], and
+    /// one to an unknown stream is left out.
+    pub fn querier(
+        &self,
+        claims: &JsonObject,
+        parameters: Option<&JsonObject>,
+        include_defaults: bool,
+        subscriptions: &[Subscription],
+    ) -> Querier {
+        let subscribed = subscriptions.iter().zip(0..).filter_map(|(subscription, index)| {
+            let (position, _, stream) = self.streams.get_full(subscription.stream)?;
+            let parameters = LazyJson::new(subscription.parameters);
+            let values = stream.subscription_inputs.iter().map(|input| input.evaluate(|_| parameters.text()));
+            let override_priority = subscription.override_priority;
+            Some(Subscribed { stream: position as u32, index, override_priority, values: values.collect() })
+        });
+        let mut subscriptions: Box<[_]> = subscribed.collect();
+        subscriptions.sort_by_key(|subscribed| subscribed.stream);
+        let mut querier = Querier { include_defaults, connection_values: Box::default(), subscriptions };
+
+        let (claims, parameters) = (LazyJson::new(Some(claims)), LazyJson::new(parameters));
+        let document = |name| if name == Document::Claims { claims.text() } else { parameters.text() };
+        let mut values = vec![None; self.inputs.len()];
+        for &index in querier.active(self).flat_map(|active| &active.stream.connection_inputs) {
+            values[index].get_or_insert_with(|| self.inputs[index].evaluate(document));
+        }
+        querier.connection_values =
+            values.into_iter().map(|value| value.unwrap_or(Ok(Value::Null))).collect();
+        querier
+    }
+}
+
+impl Querier {
+    /// The checkpoint's `streams` list.
+    pub fn streams<'a>(&'a self, plan: &'a Plan) -> Vec<StreamStatus<'a>> {
+        let statuses = self.active(plan).map(|active| {
+            let errors = active.instances().filter_map(|instance| {
+                let shared =
+                    active.stream.connection_inputs.iter().map(|index| &self.connection_values[*index]);
+                let message = instance.values.iter().chain(shared).find_map(|value| value.as_ref().err())?;
+                let subscription =
+                    if let Reference::Sub(index) = instance.reference { Some(index) } else { None };
+                Some(SubscriptionError { subscription, message })
+            });
+            StreamStatus { name: active.name, is_default: active.stream.is_default, errors: errors.collect() }
+        });
+        statuses.collect()
+    }
+
+    /// In the order of [`Querier::streams`].
+    pub(crate) fn active<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = Active<'a>> {
+        let (mut rest, mut listed) = (&self.subscriptions[..], 0);
+        plan.streams.iter().zip(0..).filter_map(move |((name, stream), position)| {
+            let explicit;
+            (explicit, rest) = rest.split_at(rest.partition_point(|next| next.stream == position));
+            let default = (self.include_defaults && stream.is_default).then_some(Reference::Default(listed));
+            (default.is_some() || !explicit.is_empty()).then(|| {
+                listed += 1;
+                Active { name, stream, default, explicit }
+            })
+        })
+    }
+}

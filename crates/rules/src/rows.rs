@@ -1,0 +1,418 @@
+//! The row side: which buckets a source row belongs in, and its JSON there.
+//!
+//! Names are resolved and escaped once, when a table is bound. After that a row that is only filtered, keyed
+//! and copied allocates nothing, and its JSON is written once however many buckets share it.
+
+use std::ops::Range;
+
+use bucketsync_model::Value;
+use indexmap::{IndexMap, IndexSet};
+
+use crate::encode::{push_keys, push_string, push_value};
+use crate::expr::{Expr, Failure, as_text, is_true, json, read};
+use crate::selection::{Field, Member, Selection, Shape};
+use crate::{Place, Plan};
+
+/// How many combinations of array elements one query may try on one row.
+const MAX_COMBINATIONS: usize = 100_000;
+
+/// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
+#[derive(Debug)]
+pub struct BoundTable {
+    definitions: Vec<usize>,
+    /// For each of `definitions`.
+    selections: Vec<Vec<BoundSelection>>,
+    objects: IndexSet<Object>,
+    reads: Vec<bool>,
+    missing: Vec<MissingColumn>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MissingColumn {
+    pub name: String,
+    pub place: Place,
+}
+
+/// A row in a bucket. Among one source row's outputs, all fields but `data` together are unique.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Output<'a> {
+    pub definition: usize,
+    /// A canonical JSON array: the end of the bucket's name.
+    pub parameters: &'a str,
+    /// Empty for a lookup.
+    pub object_type: &'a str,
+    /// Empty for a lookup.
+    pub object_id: &'a str,
+    /// Numbers this row's outputs that agree in all the fields above. Nearly always 0.
+    pub discriminator: u32,
+    /// Valid JSON: an object for data, an array for a lookup.
+    pub data: &'a str,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot evaluate `{expression}`: {reason}")]
+pub struct EvalError {
+    pub expression: String,
+    pub reason: String,
+}
+
+/// Buffers that one thread reuses from row to row, with any [`BoundTable`].
+#[derive(Debug, Default)]
+pub struct Scratch {
+    /// Every range below points into this.
+    text: String,
+    /// For each of [`BoundTable::objects`], once this row has needed it.
+    objects: Vec<Option<Payload>>,
+    /// The parameters and payload of the current definition's outputs.
+    outputs: Vec<(Range<usize>, Payload)>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Payload {
+    object: Option<usize>,
+    id: Range<usize>,
+    data: Range<usize>,
+}
+
+#[derive(Debug)]
+struct BoundSelection {
+    /// The first expands nothing; each later one is a loop inside the one before.
+    levels: Vec<Level>,
+    keys: Vec<Bound>,
+    shape: BoundShape,
+}
+
+#[derive(Debug)]
+struct Level {
+    filters: Vec<Bound>,
+    /// The array that the next level loops over.
+    expands: Option<Bound>,
+}
+
+#[derive(Debug)]
+enum BoundShape {
+    /// An index into [`BoundTable::objects`].
+    Object(usize),
+    Tuple(Vec<Bound>),
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Object {
+    object_type: String,
+    id: Option<Bound>,
+    /// Each value with its `"name":`.
+    members: Vec<(String, Bound)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Bound {
+    expr: Expr<Cell>,
+    text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Cell {
+    Column(usize),
+    Element(usize),
+}
+
+impl Plan {
+    /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
+    pub fn bind(&self, schema: &str, table: &str, columns: &[impl AsRef<str>]) -> BoundTable {
+        self.bind_only(schema, table, columns, |_| true)
+    }
+
+    /// As [`Plan::bind`], for only the definition indexes that `wanted` accepts.
+    pub fn bind_only(
+        &self,
+        schema: &str,
+        table: &str,
+        columns: &[impl AsRef<str>],
+        wanted: impl Fn(usize) -> bool,
+    ) -> BoundTable {
+        let columns: Vec<&str> = columns.iter().map(AsRef::as_ref).collect();
+        let mut bound = BoundTable {
+            definitions: Vec::new(),
+            selections: Vec::new(),
+            objects: IndexSet::new(),
+            reads: vec![false; columns.len()],
+            missing: Vec::new(),
+        };
+        for (index, definition) in self.definitions.iter().enumerate().filter(|(index, _)| wanted(*index)) {
+            let selections: Vec<_> = (definition.selections.iter())
+                .filter(|selection| selection.table.matches(schema, table))
+                .map(|selection| {
+                    Binder { schema, table, columns: &columns, selection, into: &mut bound }.bind()
+                })
+                .collect();
+            if !selections.is_empty() {
+                bound.definitions.push(index);
+                bound.selections.push(selections);
+            }
+        }
+        bound
+    }
+}
+
+struct Binder<'a> {
+    schema: &'a str,
+    table: &'a str,
+    columns: &'a [&'a str],
+    selection: &'a Selection,
+    into: &'a mut BoundTable,
+}
+
+impl Binder<'_> {
+    fn bind(mut self) -> BoundSelection {
+        let Selection { expansions, filters, keys, shape, .. } = self.selection;
+        let expands = self.all(expansions).into_iter().map(Some).chain([None]);
+        let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
+        for filter in filters {
+            let mut level = 0;
+            filter.visit_leaves(&mut |field| {
+                if let Field::Element(index) = field {
+                    level = level.max(index + 1);
+                }
+            });
+            levels[level].filters.push(self.expr(filter));
+        }
+        let shape = match shape {
+            Shape::Tuple(values) => BoundShape::Tuple(self.all(values)),
+            Shape::Object { rename, members } => {
+                let object = self.object(rename.as_deref().unwrap_or(self.table), members);
+                BoundShape::Object(self.into.objects.insert_full(object).0)
+            }
+        };
+        BoundSelection { levels, keys: self.all(keys), shape }
+    }
+
+    fn object(&mut self, object_type: &str, members: &[Member]) -> Object {
+        let mut values = IndexMap::new();
+        for member in members {
+            match member {
+                Member::Named(name, value) => values.extend([(name.as_str(), self.expr(value))]),
+                Member::AllColumns => {
+                    for &name in self.columns {
+                        values.insert(name, self.expr(&Expr::Leaf(Field::Column(name.to_owned()))));
+                    }
+                }
+            }
+        }
+        let id = values.get("id").cloned();
+        let members = values.into_iter().map(|(name, value)| {
+            let mut key = String::new();
+            push_string(&mut key, name);
+            (key + ":", value)
+        });
+        Object { object_type: object_type.to_owned(), id, members: members.collect() }
+    }
+
+    fn all(&mut self, exprs: &[Expr<Field>]) -> Vec<Bound> {
+        exprs.iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    fn expr(&mut self, expr: &Expr<Field>) -> Bound {
+        let bound = expr.map_leaves(&mut |field| match field {
+            Field::Column(name) => self.column(name),
+            Field::Element(index) => Expr::Leaf(Cell::Element(*index)),
+            Field::Schema => Expr::text(self.schema),
+            Field::TableName => Expr::text(self.table),
+            Field::TableSuffix => Expr::text(self.selection.table.suffix(self.table)),
+        });
+        Bound { expr: bound, text: expr.to_string() }
+    }
+
+    fn column(&mut self, name: &str) -> Expr<Cell> {
+        if let Some(index) = self.columns.iter().position(|column| *column == name) {
+            self.into.reads[index] = true;
+            return Expr::Leaf(Cell::Column(index));
+        }
+        let mention = self.selection.mentions.iter().find(|(mentioned, _)| mentioned == name);
+        let place = mention.map_or(&self.selection.table.place, |(_, place)| place).clone();
+        let missing = MissingColumn { name: name.to_owned(), place };
+        if !self.into.missing.contains(&missing) {
+            self.into.missing.push(missing);
+        }
+        Expr::NULL
+    }
+}
+
+impl BoundTable {
+    /// Whether no query reads the table.
+    pub fn is_empty(&self) -> bool {
+        self.definitions.is_empty()
+    }
+
+    /// The indexes of the definitions that read the table, rising.
+    pub fn definitions(&self) -> &[usize] {
+        &self.definitions
+    }
+
+    /// One flag for each column. A column that is not read may be given as NULL.
+    pub fn reads(&self) -> &[bool] {
+        &self.reads
+    }
+
+    /// Columns that queries name and the table lacks. They evaluate as NULL.
+    pub fn missing_columns(&self) -> &[MissingColumn] {
+        &self.missing
+    }
+
+    /// Gives `sink` each distinct output of the row, in an order that depends only on the row and the plan.
+    ///
+    /// An output whose evaluation fails is left out. The others are still given, and the first failure is returned.
+    ///
+    /// # Panics
+    /// If `row` does not have one value for each bound column.
+    pub fn evaluate(
+        &self,
+        row: &[Value],
+        scratch: &mut Scratch,
+        mut sink: impl FnMut(Output<'_>),
+    ) -> Result<(), EvalError> {
+        assert_eq!(row.len(), self.reads.len(), "a row must have the columns that were bound");
+        scratch.text.clear();
+        scratch.objects.clear();
+        scratch.objects.resize(self.objects.len(), None);
+        let mut run = Run { table: self, row, scratch, combinations: 0, failure: None };
+        for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
+            run.scratch.outputs.clear();
+            for selection in selections {
+                run.select(selection);
+            }
+            self.emit(definition, run.scratch, &mut sink);
+        }
+        run.failure.map_or(Ok(()), |(bound, reason)| {
+            Err(EvalError { expression: bound.text.clone(), reason: reason.to_owned() })
+        })
+    }
+
+    fn emit(&self, definition: usize, scratch: &mut Scratch, sink: &mut impl FnMut(Output<'_>)) {
+        let Scratch { text, outputs, .. } = scratch;
+        let fields = |(parameters, payload): &(Range<usize>, Payload)| {
+            let object_type = payload.object.map_or("", |object| &self.objects[object].object_type);
+            ([&text[parameters.clone()], object_type, &text[payload.id.clone()]], &text[payload.data.clone()])
+        };
+        outputs.sort_unstable_by_key(fields);
+        outputs.dedup_by(|a, b| fields(a) == fields(b));
+        let (mut previous, mut discriminator) = (None, 0);
+        for (key @ [parameters, object_type, object_id], data) in outputs.iter().map(fields) {
+            discriminator = if previous.replace(key) == Some(key) { discriminator + 1 } else { 0 };
+            sink(Output { definition, parameters, object_type, object_id, discriminator, data });
+        }
+    }
+}
+
+type Failed<'t> = (&'t Bound, Failure);
+
+impl Bound {
+    #[inline]
+    fn eval<'t: 'v, 'v>(&'t self, row: &'v [Value], elements: &'v [Value]) -> Result<Value<'v>, Failed<'t>> {
+        let read = |cell: &Cell| match *cell {
+            Cell::Column(index) => Ok(read(&row[index])),
+            Cell::Element(index) => Ok(elements[index].borrowed()),
+        };
+        self.expr.eval(&read).map_err(|reason| (self, reason))
+    }
+}
+
+/// The evaluation of one row.
+struct Run<'t, 'r> {
+    table: &'t BoundTable,
+    row: &'r [Value<'r>],
+    scratch: &'r mut Scratch,
+    combinations: usize,
+    failure: Option<Failed<'t>>,
+}
+
+impl<'t> Run<'t, '_> {
+    fn select(&mut self, selection: &'t BoundSelection) {
+        let before = self.scratch.outputs.len();
+        self.combinations = 0;
+        self.attempt(selection, &[]);
+        if self.combinations > MAX_COMBINATIONS {
+            self.scratch.outputs.truncate(before);
+        }
+    }
+
+    fn attempt(&mut self, selection: &'t BoundSelection, elements: &[Value]) {
+        if let Err(failed) = self.descend(selection, elements) {
+            self.failure.get_or_insert(failed);
+        }
+    }
+
+    /// Runs the level that is inside the loops which chose `elements`.
+    fn descend(&mut self, selection: &'t BoundSelection, elements: &[Value]) -> Result<(), Failed<'t>> {
+        let (row, level) = (self.row, &selection.levels[elements.len()]);
+        for filter in &level.filters {
+            if !is_true(&filter.eval(row, elements)?) {
+                return Ok(());
+            }
+        }
+        let Some(expands) = &level.expands else { return self.output(selection, elements) };
+        let array = expands.eval(row, elements)?;
+        let mut inner: Vec<_> = elements.iter().map(Value::borrowed).collect();
+        for element in json::elements(&array).map_err(|reason| (expands, reason))? {
+            self.combinations += 1;
+            if self.combinations > MAX_COMBINATIONS {
+                return Err((expands, "the row has over 100,000 combinations of array elements"));
+            }
+            inner.push(element);
+            self.attempt(selection, &inner);
+            inner.pop();
+        }
+        Ok(())
+    }
+
+    fn output(&mut self, selection: &'t BoundSelection, elements: &[Value]) -> Result<(), Failed<'t>> {
+        let (row, Scratch { text, objects, outputs }) = (self.row, &mut *self.scratch);
+        let start = text.len();
+        if !push_keys(text, selection.keys.iter().map(|key| key.eval(row, elements)))? {
+            return Ok(());
+        }
+        let parameters = start..text.len();
+        let payload = match &selection.shape {
+            BoundShape::Object(index) => match &mut objects[*index] {
+                Some(written) => written.clone(),
+                empty => empty.insert(self.table.objects[*index].write(*index, row, text)?).clone(),
+            },
+            BoundShape::Tuple(values) => {
+                text.push('[');
+                for (nth, value) in values.iter().enumerate() {
+                    text.push_str(if nth > 0 { "," } else { "" });
+                    push_value(text, &value.eval(row, elements)?);
+                }
+                text.push(']');
+                Payload { data: parameters.end..text.len(), ..Payload::default() }
+            }
+        };
+        outputs.push((parameters, payload));
+        Ok(())
+    }
+}
+
+impl Object {
+    /// Blobs have no JSON form that tablets know, so they are left out.
+    fn write(&self, index: usize, row: &[Value], text: &mut String) -> Result<Payload, Failed<'_>> {
+        let id_start = text.len();
+        match self.id.as_ref().map(|id| id.eval(row, &[])).transpose()? {
+            None | Some(Value::Blob(_)) => {}
+            Some(integer @ Value::Integer(_)) => push_value(text, &integer),
+            Some(id) => text.push_str(&as_text(id).unwrap_or_default()),
+        }
+        let data_start = text.len();
+        text.push('{');
+        for (key, value) in &self.members {
+            let value = value.eval(row, &[])?;
+            if !matches!(value, Value::Blob(_)) {
+                if text.len() > data_start + 1 {
+                    text.push(',');
+                }
+                text.push_str(key);
+                push_value(text, &value);
+            }
+        }
+        text.push('}');
+        Ok(Payload { object: Some(index), id: id_start..data_start, data: data_start..text.len() })
+    }
+}

@@ -1,0 +1,141 @@
+//! The row's half of a query: which rows of one table go where, and as what.
+
+use std::fmt;
+
+use bucketsync_model::Fingerprint;
+
+use crate::expr::Expr;
+use crate::{Place, ValueOptions};
+
+/// Part of every fingerprint. Raise it with any change that gives an unchanged selection other output: every
+/// bucket is then copied and downloaded again, rather than left with rows of both kinds.
+const SEMANTICS: u32 = 1;
+
+/// The tables that a query reads. A name that ends in `%` stands for all that start with the rest.
+#[derive(Clone, Debug)]
+pub struct TablePattern {
+    pub schema: String,
+    pub table: String,
+    pub place: Place,
+}
+
+impl TablePattern {
+    pub fn matches(&self, schema: &str, table: &str) -> bool {
+        let fits = |pattern: &str, name: &str| match pattern.strip_suffix('%') {
+            Some(prefix) => name.starts_with(prefix),
+            None => name == pattern,
+        };
+        fits(&self.schema, schema) && fits(&self.table, table)
+    }
+
+    pub fn is_wildcard(&self) -> bool {
+        self.schema.ends_with('%') || self.table.ends_with('%')
+    }
+
+    /// What the wildcard stands for in the name of a table that matches.
+    pub(crate) fn suffix<'a>(&self, table: &'a str) -> &'a str {
+        self.table.strip_suffix('%').and_then(|prefix| table.strip_prefix(prefix)).unwrap_or_default()
+    }
+}
+
+impl fmt::Display for TablePattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.schema, self.table)
+    }
+}
+
+/// What an expression can read from a row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Field {
+    Column(String),
+    /// The current element of this one of [`Selection::expansions`].
+    Element(usize),
+    Schema,
+    TableName,
+    TableSuffix,
+}
+
+#[derive(Clone, Debug)]
+pub struct Selection {
+    pub table: TablePattern,
+    /// JSON arrays. The rest is evaluated once for each combination of their elements.
+    pub expansions: Vec<Expr<Field>>,
+    /// All must hold.
+    pub filters: Vec<Expr<Field>>,
+    /// The bucket's parameters. A row with a NULL among them is in no bucket.
+    pub keys: Vec<Expr<Field>>,
+    pub shape: Shape,
+    /// Where the config first names each column of the table.
+    pub mentions: Vec<(String, Place)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Shape {
+    /// A row for tablets, in a table with this name or else the source's. It reads no [`Field::Element`].
+    Object { rename: Option<String>, members: Vec<Member> },
+    /// A lookup's result.
+    Tuple(Vec<Expr<Field>>),
+}
+
+/// Of two members with one name, the later replaces the earlier.
+#[derive(Clone, Debug)]
+pub enum Member {
+    AllColumns,
+    Named(String, Expr<Field>),
+}
+
+struct Quoted<'a>(&'a str);
+
+impl fmt::Display for Quoted<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\"", self.0.replace('"', "\"\""))
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Column(name) => Quoted(name).fmt(f),
+            Self::Element(index) => write!(f, "element{index}"),
+            Self::Schema => f.write_str("schema()"),
+            Self::TableName => f.write_str("table_name()"),
+            Self::TableSuffix => f.write_str("table_suffix()"),
+        }
+    }
+}
+
+impl Selection {
+    /// Everything that decides the output, and nothing else.
+    pub fn canonical(&self) -> String {
+        let texts = |exprs: &[Expr<Field>]| exprs.iter().map(Expr::to_string).collect::<Vec<_>>();
+        let mut filters = texts(&self.filters);
+        filters.sort();
+        let output = match &self.shape {
+            Shape::Tuple(values) => format!("TUPLE {}", texts(values).join(", ")),
+            Shape::Object { rename, members } => {
+                let members = members.iter().map(|member| match member {
+                    Member::AllColumns => "*".to_owned(),
+                    Member::Named(name, value) => format!("{value} AS {}", Quoted(name)),
+                });
+                let rename = rename.as_ref().map_or(String::new(), |name| format!(" INTO {}", Quoted(name)));
+                format!("OBJECT {}{rename}", members.collect::<Vec<_>>().join(", "))
+            }
+        };
+        format!(
+            "{output} FROM {}.{} EACH {} WHERE {} KEY {};",
+            Quoted(&self.table.schema),
+            Quoted(&self.table.table),
+            texts(&self.expansions).join(", "),
+            filters.join(", "),
+            texts(&self.keys).join(", "),
+        )
+    }
+}
+
+/// `canonical` is the canonical forms of a definition's selections, in sorted order.
+pub fn fingerprint(options: ValueOptions, canonical: &str) -> Fingerprint {
+    let ValueOptions { timestamps_iso8601, max_subsecond_digits, custom_postgres_types } = options;
+    let digits = max_subsecond_digits.map_or(-1, i16::from);
+    let text = format!("{SEMANTICS} {timestamps_iso8601} {digits} {custom_postgres_types} {canonical}");
+    Fingerprint(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+}

@@ -1,0 +1,248 @@
+//! Sync Streams.
+
+use bucketsync_rules::{DefinitionKind, Limits, Reference};
+use serde_json::{Value as Json, json};
+
+use crate::world::{World, compile, stream, user};
+
+fn tables() -> Json {
+    json!({
+        "members": [
+            {"id": 1, "who": "ada", "org": 1, "until": 50},
+            {"id": 2, "who": "ada", "org": 2, "until": 5},
+            {"id": 3, "who": "bo", "org": 3, "until": 50},
+        ],
+        "lists": [{"id": 10, "org": 1}, {"id": 20, "org": 2}, {"id": 30, "org": 3}],
+        "items": [
+            {"id": "a", "list": 10, "org": 1, "owner": "ada", "tags": ["x"], "orgs": [3]},
+            {"id": "b", "list": 20, "org": 1, "owner": "bo", "tags": ["x", "y"], "orgs": [1, 3]},
+            {"id": "c", "list": 30, "org": 3, "owner": "cy", "tags": [], "orgs": null},
+            {"id": "d", "list": null, "org": null, "owner": null, "tags": [null], "orgs": [2]},
+        ],
+    })
+}
+
+fn request() -> Json {
+    json!({
+        "claims": {"sub": "ada", "iat": 10, "meta": {"orgs": [3], "admin": false}},
+        "parameters": {"tags": ["y", null], "list": 30},
+    })
+}
+
+#[test]
+fn every_form_of_filter_gives_its_rows() {
+    const ORGS: &str = "(SELECT org FROM members WHERE who = auth.user_id())";
+    for (filter, expected) in [
+        ("owner = auth.user_id()", "a"),
+        ("owner IN (auth.user_id())", "a"),
+        ("owner IN (auth.user_id(), 'cy')", "a c"),
+        ("auth.user_id() IN (owner, id)", "a"),
+        ("list = connection.parameter('list') OR owner = auth.parameters() ->> 'sub'", "a c"),
+        ("org IN auth.parameter('$.meta.orgs')", "c"),
+        ("org IN (auth.parameter('meta') -> 'orgs')", "c"),
+        ("org = ANY(auth.parameter('$.meta.orgs'))", "c"),
+        ("auth.parameter('$.meta.orgs[0]') IN orgs", "a b"),
+        ("tags && connection.parameter('tags')", "b"),
+        ("auth.parameter('$.meta.admin') OR 'y' IN tags", "b"),
+        ("NOT (auth.parameter('$.meta.admin') OR org = 1)", "c d"),
+        ("owner NOT IN '[\"ada\", \"bo\"]'", "c d"),
+        ("owner NOT IN ARRAY['ada', 'bo'] AND list IN ROW(30, 40)", "c"),
+        ("owner NOT IN ('ada', 'bo')", "c"),
+        ("owner != 'ada'", "b c"),
+        (&format!("org IN {ORGS}"), "a b"),
+        (&format!("orgs && {ORGS}"), "b d"),
+        (&format!("2 IN {ORGS} AND org = 3"), "c"),
+        (&format!("3 IN {ORGS}"), ""),
+        (&format!("list IN (SELECT id FROM lists WHERE org IN {ORGS})"), "a b"),
+        (&format!("list IN (SELECT id FROM lists WHERE org = items.org AND org IN {ORGS})"), "a"),
+        ("auth.user_id() IN (SELECT who FROM members WHERE members.org = items.org)", "a b"),
+        ("EXISTS (SELECT 1 FROM members m WHERE m.org = items.org AND m.who = 'bo')", "c"),
+        ("list IN (SELECT id FROM lists WHERE org > 1)", "b c"),
+        (
+            "list IN (SELECT 10 * org FROM members WHERE who = auth.user_id() AND until > auth.parameter('iat'))",
+            "a",
+        ),
+        ("'y' IN (SELECT value FROM json_each(tags))", "b"),
+    ] {
+        let world = World::of(&stream(&format!("SELECT * FROM items WHERE {filter}")), tables());
+        assert_eq!(world.ids(&request()), expected, "{filter}");
+    }
+}
+
+#[test]
+fn joins_and_subqueries_in_from_give_their_rows() {
+    for (from, expected) in [
+        (
+            "items JOIN lists l ON l.id = items.list INNER JOIN members m ON m.org = l.org WHERE m.who = auth.user_id()",
+            "a b",
+        ),
+        ("members m, lists l, items WHERE l.id = items.list AND m.org = l.org AND m.who = 'bo'", "c"),
+        (
+            "items JOIN (SELECT org AS o FROM members WHERE who = auth.user_id()) mine ON mine.o = items.org",
+            "a b",
+        ),
+        ("(SELECT * FROM items WHERE org = 1) AS items WHERE items.owner = 'bo'", "b"),
+        ("items, json_each(items.tags) t WHERE t.value IN connection.parameter('tags')", "b"),
+        ("items JOIN json_each(auth.parameter('$.meta.orgs')) ON org = value", "c"),
+        ("items, members m WHERE m.who = 'nobody'", ""),
+    ] {
+        let world = World::of(&stream(&format!("SELECT items.* FROM {from}")), tables());
+        assert_eq!(world.ids(&request()), expected, "{from}");
+    }
+}
+
+#[test]
+fn a_streams_own_with_entry_wins_and_may_shadow_its_table() {
+    let config = "
+config: {edition: 3}
+with:
+  mine: SELECT org FROM members WHERE who = auth.user_id()
+  lists: SELECT id, org FROM lists WHERE org = 2
+streams:
+  shared: {query: SELECT * FROM items WHERE org IN mine}
+  own:
+    with: {mine: SELECT org FROM members WHERE who = 'bo'}
+    query: SELECT * FROM items WHERE org IN (SELECT org FROM mine)
+  joined: {query: SELECT items.* FROM items JOIN lists ON lists.id = items.list}";
+    let world = World::of(config, tables());
+    let ids = |name| world.ids(&json!({"claims": {"sub": "ada"}, "subscriptions": [[name]]}));
+    assert_eq!([ids("shared"), ids("own"), ids("joined")], ["a b", "c", "b"]);
+}
+
+#[test]
+fn a_subscription_key_that_a_subquery_checks_works_for_integers() {
+    let config = "
+config: {edition: 3}
+streams:
+  list:
+    query: |
+      SELECT * FROM items
+      WHERE list = subscription.parameter('id')
+        AND list IN (SELECT id FROM lists WHERE org IN (SELECT org FROM members WHERE who = auth.user_id()))";
+    let world = World::of(config, tables());
+    let open = |id: Json| {
+        world.parameters(&json!({"claims": {"sub": "ada"}, "subscriptions": [["list", {"id": id}]]}))
+    };
+    assert_eq!([open(json!(10)), open(json!(20.0))], [["[10]"], ["[20]"]]);
+    assert!([json!(30), json!("10"), json!(null)].into_iter().all(|id| open(id).is_empty()));
+    assert!(world.plan.warnings().is_empty());
+}
+
+const SUBSCRIBED: &str = "
+config: {edition: 2}
+streams:
+  idle: {query: SELECT * FROM lists}
+  by_org: {priority: 2, query: SELECT * FROM items WHERE org IN subscription.parameter('orgs')}
+  mine: {auto_subscribe: true, query: SELECT * FROM items WHERE org = auth.parameter('org')}
+bucket_definitions:
+  everyone: {data: [SELECT * FROM members]}";
+
+#[test]
+fn a_bucket_is_listed_once_with_all_of_its_subscriptions() {
+    let world = World::of(SUBSCRIBED, tables());
+    let request = json!({
+        "claims": {"org": 1},
+        "subscriptions": [["unknown"], ["by_org", {"orgs": [1, 3, 3]}], ["by_org", {"orgs": [3]}, 0]],
+    });
+    let querier = world.querier(&request);
+    let streams: Vec<_> =
+        querier.streams(&world.plan).iter().map(|each| (each.name, each.is_default)).collect();
+    assert_eq!(streams, [("everyone", true), ("by_org", false), ("mine", true)]);
+
+    let buckets = world.resolve(&request);
+    let found: Vec<_> =
+        buckets.iter().map(|each| (&*each.parameters, each.priority, &each.references[..])).collect();
+    use Reference::{Default, Sub};
+    assert_eq!(
+        found,
+        [("[]", 3, &[Default(0)][..]), ("[1]", 2, &[Sub(1), Default(2)]), ("[3]", 0, &[Sub(1), Sub(2)])]
+    );
+}
+
+#[test]
+fn without_defaults_only_subscriptions_count() {
+    let world = World::of(SUBSCRIBED, tables());
+    let request = json!({"claims": {"org": 3}, "defaults": false, "subscriptions": [["mine"]]});
+    assert_eq!(world.ids(&request), "c");
+    assert_eq!(world.resolve(&request)[0].references, [Reference::Sub(0)]);
+    assert_eq!(world.querier(&request).streams(&world.plan).len(), 1);
+}
+
+#[test]
+fn a_bad_subscription_gets_an_error_and_the_rest_syncs() {
+    let world = World::of(SUBSCRIBED, tables());
+    let subscriptions =
+        json!([["by_org", {"orgs": 1}], ["by_org", {"orgs": [3]}], ["by_org", {"orgs": "[1"}]]);
+    let request = json!({"defaults": false, "subscriptions": subscriptions});
+    assert_eq!(world.ids(&request), "c");
+    let querier = world.querier(&request);
+    let errors = &querier.streams(&world.plan)[0].errors;
+    assert_eq!(errors.iter().map(|error| error.subscription).collect::<Vec<_>>(), [Some(0), Some(2)]);
+    let expected = "cannot evaluate `(subscription.parameters() ->> 'orgs')`: the value is not a JSON array";
+    assert_eq!(errors[0].message, expected);
+}
+
+#[test]
+fn an_input_that_fails_grants_nothing_even_under_not() {
+    let world =
+        World::of(&stream("SELECT * FROM items WHERE NOT auth.parameter('meta') ->> 'banned'"), tables());
+    assert_eq!(world.ids(&json!({"claims": {"meta": {}}})), "a b c d");
+    let request = json!({"claims": {"meta": "not JSON"}});
+    assert_eq!(world.ids(&request), "");
+    assert_eq!(world.querier(&request).streams(&world.plan)[0].errors[0].subscription, None);
+}
+
+#[test]
+fn queries_of_one_stream_share_buckets_only_if_the_same_users_get_them() {
+    let plan = compile(
+        "
+config: {edition: 3}
+streams:
+  s:
+    queries:
+      - SELECT * FROM items WHERE org IN (SELECT org FROM members WHERE who = auth.user_id())
+      - SELECT * FROM lists WHERE org IN (SELECT org FROM members WHERE who = auth.user_id())
+      - SELECT * FROM wages WHERE org IN (SELECT org FROM members WHERE who = auth.user_id() AND admin)",
+    );
+    let data = plan.definitions().iter().filter(|definition| definition.kind == DefinitionKind::Data);
+    let tables: Vec<Vec<_>> =
+        data.map(|each| each.tables.iter().map(|table| &*table.table).collect()).collect();
+    assert_eq!(tables, [vec!["items", "lists"], vec!["wages"]]);
+}
+
+#[test]
+fn explain_gives_the_chain_of_lookup_rows() {
+    let query = "SELECT * FROM items WHERE list IN \
+                 (SELECT id FROM lists WHERE org IN (SELECT org FROM members WHERE who = auth.user_id()))";
+    let world = World::of(&stream(query), tables());
+    let reasons = world.querier(&user("bo")).explain(&world.plan, Limits::default(), world.lookup()).unwrap();
+    let [reason] = &reasons[..] else { panic!("{reasons:?}") };
+    assert_eq!((&*reason.stream, &*reason.query, &*reason.parameters), ("s", query, "[30]"));
+    let name = |definition: usize| world.plan.definitions()[definition].name.as_str();
+    let chain: Vec<_> =
+        reason.lookups.iter().map(|step| (name(step.definition), &*step.key, &*step.row)).collect();
+    assert_eq!(chain, [("s.members", r#"["bo"]"#, "[3]"), ("s.lists", "[3]", "[30]")]);
+}
+
+#[test]
+fn a_request_that_multiplies_out_is_stopped() {
+    let request = json!({"parameters": {"a": (0..3000).collect::<Vec<_>>()}});
+    for (query, what) in [
+        (
+            "SELECT * FROM t WHERE x IN connection.parameter('a') AND y IN connection.parameter('a')",
+            "buckets",
+        ),
+        (
+            "SELECT * FROM t WHERE x IN (SELECT id FROM u WHERE y IN connection.parameter('a') AND z IN connection.parameter('a'))",
+            "lookups",
+        ),
+        (
+            "SELECT t.* FROM t, json_each(connection.parameter('a')) a, json_each(connection.parameter('a')) b \
+             WHERE a.value + b.value < 0",
+            "steps to work out buckets",
+        ),
+    ] {
+        let world = World::of(&stream(query), json!({}));
+        assert_eq!(world.resolve_within(&request, Limits::default()).unwrap_err().what, what);
+    }
+}

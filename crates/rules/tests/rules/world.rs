@@ -1,0 +1,151 @@
+//! The rest of the service in miniature: buckets as a map, filled from tables and read for a request.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_model::Value;
+use bucketsync_rules::{Bucket, EvalError, LimitError, Limits, Plan, Querier, Scratch, Subscription};
+use serde_json::{Value as Json, json};
+
+pub fn compile(config: &str) -> Plan {
+    Plan::compile(config).unwrap_or_else(|errors| panic!("{}", errors.render(config, "sync.yaml", false)))
+}
+
+/// A config with one default stream, `s`.
+pub fn stream(query: &str) -> String {
+    json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}}).to_string()
+}
+
+/// A config with one bucket definition, `b`.
+pub fn definition(parameters: &str, data: &str) -> String {
+    json!({"bucket_definitions": {"b": {"parameters": parameters, "data": [data]}}}).to_string()
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stored {
+    pub table: String,
+    pub id: String,
+    pub data: String,
+}
+
+pub struct World {
+    pub plan: Plan,
+    pub buckets: BTreeMap<(usize, String), Vec<Stored>>,
+    pub errors: Vec<EvalError>,
+    scratch: Scratch,
+}
+
+impl World {
+    pub fn new(plan: Plan) -> Self {
+        Self { plan, buckets: BTreeMap::new(), errors: Vec::new(), scratch: Scratch::default() }
+    }
+
+    /// `tables` maps names to arrays of rows. Arrays and objects in a row become JSON text.
+    pub fn of(config: &str, tables: Json) -> Self {
+        let mut world = Self::new(compile(config));
+        for (name, rows) in tables.as_object().unwrap() {
+            for row in rows.as_array().unwrap() {
+                let (columns, values): (Vec<_>, Vec<_>) = row
+                    .as_object()
+                    .unwrap()
+                    .iter()
+                    .map(|(name, value)| (name.as_str(), to_value(value)))
+                    .unzip();
+                world.insert(name, &columns, &values);
+            }
+        }
+        world
+    }
+
+    pub fn insert(&mut self, table: &str, columns: &[&str], row: &[Value]) {
+        let (schema, table) = table.split_once('.').unwrap_or(("public", table));
+        let bound = self.plan.bind(schema, table, columns);
+        // Hiding what it says it does not read checks that claim in every test.
+        let row: Vec<_> = row
+            .iter()
+            .zip(bound.reads())
+            .map(|(value, read)| if *read { value.borrowed() } else { Value::Null })
+            .collect();
+        let mut keys = BTreeSet::new();
+        let result = bound.evaluate(&row, &mut self.scratch, |output| {
+            serde_json::from_str::<serde::de::IgnoredAny>(output.data).unwrap();
+            let bucket = (output.definition, output.parameters.to_owned());
+            let (table, id) = (output.object_type.to_owned(), output.object_id.to_owned());
+            assert!(
+                keys.insert((bucket.clone(), table.clone(), id.clone(), output.discriminator)),
+                "{output:?}"
+            );
+            self.buckets.entry(bucket).or_default().push(Stored { table, id, data: output.data.to_owned() });
+        });
+        self.errors.extend(result.err());
+    }
+
+    /// `request` may have `claims`, `parameters`, `defaults` and `subscriptions`: `[stream, parameters, priority]`.
+    pub fn querier(&self, request: &Json) -> Querier {
+        let subscriptions =
+            request["subscriptions"].as_array().into_iter().flatten().map(|each| Subscription {
+                stream: each[0].as_str().unwrap(),
+                parameters: each[1].as_object(),
+                override_priority: each[2].as_u64().map(|priority| priority as u32),
+            });
+        self.plan.querier(
+            &request["claims"].as_object().cloned().unwrap_or_default(),
+            request["parameters"].as_object(),
+            request["defaults"] != false,
+            &subscriptions.collect::<Vec<_>>(),
+        )
+    }
+
+    pub fn lookup(&self) -> impl FnMut(usize, &str, &mut dyn FnMut(&str)) {
+        let mut asked = BTreeSet::new();
+        move |definition, key, visit| {
+            assert!(asked.insert((definition, key.to_owned())), "{key} was looked up twice");
+            self.rows_in(definition, key).for_each(|row| visit(&row.data));
+        }
+    }
+
+    fn rows_in(&self, definition: usize, parameters: &str) -> impl Iterator<Item = &Stored> + use<'_> {
+        self.buckets.get(&(definition, parameters.to_owned())).into_iter().flatten()
+    }
+
+    pub fn resolve_within(&self, request: &Json, limits: Limits) -> Result<Vec<Bucket>, LimitError> {
+        self.querier(request).resolve(&self.plan, limits, self.lookup())
+    }
+
+    pub fn resolve(&self, request: &Json) -> Vec<Bucket> {
+        self.resolve_within(request, Limits::default()).unwrap()
+    }
+
+    pub fn parameters(&self, request: &Json) -> Vec<String> {
+        self.resolve(request).into_iter().map(|bucket| bucket.parameters).collect()
+    }
+
+    pub fn rows(&self, request: &Json) -> BTreeSet<Stored> {
+        let buckets = self.resolve(request);
+        buckets
+            .iter()
+            .flat_map(|bucket| self.rows_in(bucket.definition, &bucket.parameters))
+            .cloned()
+            .collect()
+    }
+
+    /// The ids of the rows, joined by spaces.
+    pub fn ids(&self, request: &Json) -> String {
+        self.rows(request).into_iter().map(|row| row.id).collect::<Vec<_>>().join(" ")
+    }
+}
+
+pub fn to_value(json: &Json) -> Value<'static> {
+    match json {
+        Json::Null => Value::Null,
+        Json::Bool(flag) => Value::Integer((*flag).into()),
+        Json::Number(number) => {
+            number.as_i64().map_or_else(|| Value::Real(number.as_f64().unwrap()), Value::Integer)
+        }
+        Json::String(text) => Value::Text(text.clone().into()),
+        _ => Value::Text(json.to_string().into()),
+    }
+}
+
+pub fn user(id: &str) -> Json {
+    json!({"claims": {"sub": id}})
+}
