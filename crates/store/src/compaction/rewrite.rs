@@ -1,0 +1,245 @@
+//! Rewrites one bucket's pages for a fixed horizon, in two passes over them: the first finds what is
+//! superseded, and the second copies what is not. Large pages with nothing to lose stay where they are.
+
+use std::collections::BTreeMap;
+
+use bucketsync_model::{Era, OpId};
+use bytes::Bytes;
+
+use super::policy::Policy;
+use super::proof::{Disproof, Proof};
+use crate::bucket::{Horizons, Weight};
+use crate::disk::page::{Entry, Marker, Page, Point};
+use crate::disk::page_builder::PageBuilder;
+use crate::disk::segment::{SegmentWriter, Stored};
+use crate::error::{Error, Result};
+use crate::read::Kills;
+use crate::table::Slot;
+use crate::{Head, Safeguard, Store};
+
+/// A job lowers its horizon to stay under this many kills, and so under about 100 MB.
+const MAX_KILLS: u64 = 32_000_000;
+/// The first pass keeps this many pages for the second, which is all of them for most buckets.
+const KEPT_PAGES: usize = 16;
+/// A new page covers at most this many old ops, which the proof holds until it has seen the page.
+const MAX_OPS_PER_PAGE: usize = 1 << 16;
+
+pub(super) struct Job {
+    pub slot: Slot,
+    pub name: Box<str>,
+    pub head: Head,
+    pub pages: Vec<Stored>,
+    pub horizons: Horizons,
+    pub weight: Weight,
+    /// Ops after it are neither changed nor grounds for a change.
+    pub horizon: OpId,
+    /// A download in progress needs the history from this era on.
+    pub fold_limit: Era,
+    /// Whether a reader keeps the horizon behind the bucket's pages.
+    pub is_held_back: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Rewritten {
+    pub pages: Vec<Stored>,
+    pub horizons: Horizons,
+    pub weight: Weight,
+    pub stripped: usize,
+    pub folded: usize,
+}
+
+pub(super) enum Outcome {
+    Rewritten(Rewritten),
+    NotWorthIt,
+    Disproved(&'static str),
+}
+
+enum Stop {
+    Failed(Error),
+    Disproved(Disproof),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl Job {
+    pub fn run(
+        &self,
+        store: &Store,
+        policy: &Policy,
+        builder: &mut PageBuilder,
+        writer: &mut SegmentWriter,
+    ) -> Result<Outcome> {
+        if self.is_held_back && self.horizon == self.horizons.stripped {
+            return Ok(Outcome::NotWorthIt);
+        }
+        let kept = self.pages.iter().take(KEPT_PAGES).map(Page::load).collect::<Result<Vec<_>>>()?;
+        let (kills, horizon) = self.find_kills(store, &kept)?;
+        if self.is_held_back && !policy.is_thorough && kills.len() < u64::from(self.head.live_rows) / 4 {
+            return Ok(Outcome::NotWorthIt);
+        }
+        let fold = self.choose_fold(policy)?.min(self.fold_limit).min(horizon.era());
+
+        let is_proved = store.options.keeps(Safeguard::FixedHorizonAndProof);
+        let mut rewrite = Rewrite {
+            store,
+            builder,
+            writer,
+            kills,
+            fold,
+            proof: is_proved.then(|| Proof::new(self.horizons, horizon, fold)),
+            ops_in_page: 0,
+            new: Rewritten {
+                horizons: Horizons { stripped: horizon, ..self.horizons },
+                ..Rewritten::default()
+            },
+        };
+        let pages = kept.into_iter().map(Ok).chain(self.pages.iter().skip(KEPT_PAGES).map(Page::load));
+        match rewrite.run(self, pages) {
+            Ok(()) => Ok(Outcome::Rewritten(rewrite.new)),
+            Err(Stop::Disproved(reason)) => Ok(Outcome::Disproved(reason.0)),
+            Err(Stop::Failed(error)) => Err(error),
+        }
+    }
+
+    /// Returns the kills up to the horizon, and that horizon: the job's, unless there are too many.
+    fn find_kills(&self, store: &Store, kept: &[Page]) -> Result<(Kills, OpId)> {
+        let is_fixed =
+            [Safeguard::FixedHorizon, Safeguard::FixedHorizonAndProof].map(|rule| store.options.keeps(rule));
+        let (after, through) =
+            (self.horizons.stripped, if is_fixed == [true; 2] { self.horizon } else { OpId::MAX });
+        let mut kills = Kills::default();
+        kills.add(kept.iter().flat_map(|page| &page.entries), after, through);
+        for pages in self.pages[kept.len()..].chunks(1024) {
+            kills.scan(pages, after, through)?;
+            if let Some(last) = pages.last().filter(|_| kills.len() > MAX_KILLS) {
+                return Ok((kills, last.page.last_op.min(self.horizon)));
+            }
+        }
+        Ok((kills, self.horizon))
+    }
+
+    fn choose_fold(&self, policy: &Policy) -> Result<Era> {
+        if !policy.has_outgrown(self.weight, self.head.live_bytes) {
+            return Ok(policy.must_fold());
+        }
+        let mut by_era = BTreeMap::new();
+        for stored in &self.pages {
+            let page = Page::load(stored)?;
+            let weights = page.entries.iter().map(Entry::weight);
+            for weight in weights.chain(page.markers()?.iter().map(Marker::weight)) {
+                *by_era.entry(weight.oldest_history).or_default() += weight.history_bytes;
+            }
+        }
+        Ok(policy.fold_to_fit(&by_era, self.head.live_bytes))
+    }
+}
+
+struct Rewrite<'a> {
+    store: &'a Store,
+    builder: &'a mut PageBuilder,
+    writer: &'a mut SegmentWriter,
+    kills: Kills,
+    /// Whatever was dead before this era is forgotten.
+    fold: Era,
+    proof: Option<Proof>,
+    ops_in_page: usize,
+    new: Rewritten,
+}
+
+impl Rewrite<'_> {
+    fn run(&mut self, job: &Job, pages: impl Iterator<Item = Result<Page>>) -> Result<(), Stop> {
+        self.builder.begin(job.slot, Point::default());
+        for (stored, page) in job.pages.iter().zip(pages) {
+            let page = page?;
+            if self.can_keep(&page) {
+                self.end_page()?;
+                self.prove(|proof| proof.kept(&page))?;
+                self.new.pages.push(stored.clone());
+                self.new.weight += page.weight;
+                self.builder.begin(job.slot, page.end);
+            } else {
+                self.copy(&page)?;
+            }
+        }
+        self.end_page()?;
+        let horizons = self.new.horizons;
+        self.prove(|proof| proof.conclude(&horizons))
+    }
+
+    fn can_keep(&self, page: &Page) -> bool {
+        page.weight.row_bytes + page.weight.history_bytes >= self.store.options.page_bytes as u64 / 2
+            && !page.weight.has_history_before(self.fold)
+            && page.entries.iter().all(|entry| self.kills.era_of_death(entry.id).is_none())
+    }
+
+    fn copy(&mut self, page: &Page) -> Result<(), Stop> {
+        let markers = page.markers()?;
+        self.prove(|proof| proof.old(page, &markers))?;
+        let mut markers = markers.into_iter().peekable();
+        for (index, entry) in page.entries.iter().enumerate() {
+            while let Some(marker) = markers.next_if(|marker| marker.point.id < entry.id) {
+                self.copy_marker(marker)?;
+            }
+            if let Some(died) = self.kills.era_of_death(entry.id) {
+                self.new.stripped += 1;
+                self.copy_marker(Marker { point: entry.point(), died })?;
+            } else if entry.is_remove() && entry.id.era() < self.fold {
+                self.new.horizons.lost_remove = self.new.horizons.lost_remove.max(entry.id);
+                self.forget(entry.point())?;
+            } else {
+                self.builder.entry(entry, page.row(index)?);
+                self.count_op()?;
+            }
+        }
+        markers.try_for_each(|marker| self.copy_marker(marker))?;
+        self.builder.skip_to(page.end);
+        Ok(())
+    }
+
+    fn copy_marker(&mut self, marker: Marker) -> Result<(), Stop> {
+        if marker.died < self.fold {
+            return self.forget(marker.point);
+        }
+        self.builder.marker(marker);
+        self.count_op()
+    }
+
+    fn forget(&mut self, point: Point) -> Result<(), Stop> {
+        if point.id > self.new.horizons.folded.id {
+            self.new.horizons.folded = point;
+        }
+        self.new.folded += 1;
+        self.builder.skip_to(point);
+        self.count_op()
+    }
+
+    fn count_op(&mut self) -> Result<(), Stop> {
+        self.ops_in_page += 1;
+        let is_full =
+            self.builder.size() >= self.store.options.page_bytes || self.ops_in_page >= MAX_OPS_PER_PAGE;
+        if is_full { self.end_page() } else { Ok(()) }
+    }
+
+    fn end_page(&mut self) -> Result<(), Stop> {
+        if !self.builder.covers_ops() {
+            return Ok(());
+        }
+        let built = self.builder.finish(true);
+        let stored = self.writer.append(self.store, &built)?;
+        // The proof reads the encoded bytes, so it covers the encoder too.
+        let bytes = Bytes::copy_from_slice(built.bytes);
+        self.new.weight += built.weight;
+        self.ops_in_page = 0;
+        self.prove(|proof| proof.new_page(&Page::decode(bytes, &stored)?))?;
+        self.new.pages.push(stored);
+        Ok(())
+    }
+
+    fn prove(&mut self, step: impl FnOnce(&mut Proof) -> Result<(), Disproof>) -> Result<(), Stop> {
+        self.proof.as_mut().map_or(Ok(()), step).map_err(Stop::Disproved)
+    }
+}

@@ -1,0 +1,86 @@
+//! The two threads that keep a store flushed and compact.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::Store;
+use crate::error::{Error, Result};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Wakes one thread. A ring that nobody waits for is kept for the next wait.
+#[derive(Default)]
+pub(crate) struct Bell {
+    rung: Mutex<bool>,
+    condvar: Condvar,
+}
+
+impl Bell {
+    pub fn ring(&self) {
+        *self.rung.lock() = true;
+        self.condvar.notify_one();
+    }
+
+    fn wait(&self, timeout: Duration) {
+        let mut rung = self.rung.lock();
+        self.condvar.wait_while_for(&mut rung, |rung| !*rung, timeout);
+        *rung = false;
+    }
+}
+
+/// Runs until it is dropped. Compaction has one thread, so it takes at most one core.
+pub struct Maintenance {
+    store: Arc<Store>,
+    stopping: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Maintenance {
+    pub fn spawn(store: Arc<Store>) -> Self {
+        let mut maintenance = Self { store, stopping: Arc::default(), threads: Vec::new() };
+        maintenance.repeat("flush", |store| {
+            store.flush_wanted.wait(store.options.flush_interval);
+            if store.has_unsaved() { store.flush() } else { Ok(()) }
+        });
+        maintenance.repeat("compact", |store| {
+            if !store.compact_step()? {
+                store.compaction_wanted.wait(store.options.flush_interval);
+            }
+            Ok(())
+        });
+        maintenance
+    }
+
+    fn repeat(&mut self, name: &'static str, step: fn(&Store) -> Result<()>) {
+        let (store, stopping) = (self.store.clone(), self.stopping.clone());
+        let run = move || {
+            while !stopping.load(SeqCst) {
+                if let Err(error) = step(&store) {
+                    if !matches!(error, Error::Stopped(_)) {
+                        tracing::warn!(%error, "could not {name}; trying again");
+                    }
+                    thread::sleep(RETRY_AFTER);
+                }
+            }
+        };
+        self.threads
+            .push(thread::Builder::new().name(name.into()).spawn(run).expect("a thread can be started"));
+    }
+}
+
+impl Drop for Maintenance {
+    fn drop(&mut self) {
+        self.stopping.store(true, SeqCst);
+        self.store.flush_wanted.ring();
+        self.store.compaction_wanted.ring();
+        for thread in self.threads.drain(..) {
+            // A panic there has been reported by the panic hook already.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A flush starts once this much is unflushed, and applying waits at four times as much.
+    /// At 25,000 changes of 400 bytes a second, 32 MB is three seconds.
+    pub flush_bytes: usize,
+    /// The longest that anything stays unflushed, and so about the most log that a restart replays.
+    pub flush_interval: Duration,
+    /// Row bytes in a full page.
+    pub page_bytes: usize,
+    /// Row bytes after which a data line ends at the next page boundary.
+    pub line_bytes: usize,
+    /// An era is folded no sooner than this after the next one opened, so that downloads that were cut
+    /// off can resume.
+    pub fold_after: Duration,
+    /// History older than this is folded even where it is small.
+    pub keep_history: Duration,
+    /// How often all garbage is purged from the disk, however little there is.
+    pub sweep_interval: Duration,
+    #[cfg(feature = "sabotage")]
+    pub without: Option<Safeguard>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            flush_bytes: 32 << 20,
+            flush_interval: Duration::from_secs(3),
+            page_bytes: 2 * crate::LINE_BYTES,
+            line_bytes: crate::LINE_BYTES,
+            fold_after: HOUR,
+            keep_history: 30 * 24 * HOUR,
+            sweep_interval: 24 * HOUR,
+            #[cfg(feature = "sabotage")]
+            without: None,
+        }
+    }
+}
+
+/// The rules that keep compaction invisible. `docs/compaction.md` argues why each is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// A reader gives up a checkpoint that is older than the horizon of the pages it finds.
+    Retarget,
+    /// Compaction stays behind the checkpoint of every reader that advances.
+    Pins,
+    /// A tablet resumes only where the bucket's checksum is known.
+    KnownSum,
+    /// A tablet resumes only if no REMOVE that it needs was forgotten.
+    KnownRemoves,
+    /// A line's last id says which REMOVEs the tablet can do without.
+    Tags,
+    /// Ops after the horizon are no grounds for a rewrite. Without it, the proof refuses the rewrite.
+    FixedHorizon,
+    /// As `FixedHorizon`, and no proof either.
+    FixedHorizonAndProof,
+    /// Heads are saved as of the same log index as the pages.
+    AtomicHeads,
+}
+
+impl Options {
+    #[cfg(feature = "sabotage")]
+    pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
+        self.without != Some(safeguard)
+    }
+
+    #[cfg(not(feature = "sabotage"))]
+    pub(crate) const fn keeps(&self, _: Safeguard) -> bool {
+        true
+    }
+}

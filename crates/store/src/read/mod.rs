@@ -1,0 +1,22 @@
+//! Reads buckets for tablets.
+//!
+//! A reader leaves out every op that its checkpoint has made useless, whether or not compaction has got to
+//! it. What a tablet downloads is therefore the same on every node, and compaction only saves disk and time.
+
+mod cursor;
+mod kills;
+mod line;
+mod position;
+mod query;
+mod view;
+
+pub use cursor::{Cursor, Step};
+pub(crate) use kills::{KillCache, Kills};
+pub use line::{Line, SentOp};
+pub use position::Position;
+pub use query::PastChecksum;
+pub(crate) use view::adjoin;
+
+/// About 200 rows of 300 bytes. A stock client pays a millisecond for each line, and a tablet that is cut
+/// off downloads the line again.
+pub const LINE_BYTES: usize = 64 << 10;

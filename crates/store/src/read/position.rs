@@ -1,0 +1,61 @@
+//! Where a tablet stands in one bucket.
+
+use bucketsync_model::{Checksum, Era, OpId, WireId};
+
+use crate::disk::page::Point;
+use crate::{Head, Snapshot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    /// The last id that it was sent, tagged with the era before which it needs no REMOVE.
+    pub(super) id: WireId,
+    pub(super) holds: Holds,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Holds {
+    /// It has added up to this, as far as we sent it ourselves.
+    Sum(Checksum),
+    /// It holds the bucket through `id`, from an earlier connection.
+    Claim,
+    /// It holds something that this history never sent.
+    Foreign,
+}
+
+impl Position {
+    /// A tablet that holds nothing of the bucket.
+    pub const EMPTY: Self = Self { id: WireId(0), holds: Holds::Sum(Checksum(0)) };
+
+    /// A tablet that holds all of the bucket at this head.
+    pub fn at(head: &Head) -> Self {
+        Self::sent(Point { id: head.last_op, sum: head.checksum }, Era(0))
+    }
+
+    /// The `after` of a request, which may be any number.
+    pub fn claimed(after: WireId, snapshot: &Snapshot) -> Self {
+        match after {
+            WireId(0) => Self::EMPTY,
+            id if snapshot.0.timeline.contains(id.op()) => Self { id, holds: Holds::Claim },
+            id => Self { id, holds: Holds::Foreign },
+        }
+    }
+
+    pub(super) fn sent(point: Point, tag: Era) -> Self {
+        Self { id: point.id.tagged(tag), holds: Holds::Sum(point.sum) }
+    }
+
+    /// Whether the tablet lacks nothing of a bucket with this head.
+    pub fn has(&self, head: &Head) -> bool {
+        self.holds != Holds::Foreign && self.id.op() >= head.last_op
+    }
+
+    /// The tablet needs no REMOVE at or before this id.
+    pub fn floor(&self) -> OpId {
+        if *self == Self::EMPTY { OpId::MAX } else { self.id.op().max(self.id.tag().start()) }
+    }
+
+    /// Whether it was cut off in a download that began from nothing.
+    pub(super) fn is_tagged(&self) -> bool {
+        self.id.tag() != Era(0)
+    }
+}

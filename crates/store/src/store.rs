@@ -1,0 +1,182 @@
+//! The store itself: opening it, and what it tells of its state.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bucketsync_model::{Catalog, OpId};
+use parking_lot::{Mutex, RwLock};
+
+use crate::bucket::{Bucket, hash_name};
+use crate::compaction::Compactor;
+use crate::disk::root::Root;
+use crate::disk::segment::Segments;
+use crate::disk::{self, manifest::Extent};
+use crate::error::{At, Error, Failure, Result};
+use crate::flush::Flusher;
+use crate::follow::Followers;
+use crate::maintenance::Bell;
+use crate::read::KillCache;
+use crate::state::State;
+use crate::stats::Counters;
+use crate::table::Slot;
+use crate::{BucketKey, Head, Options, Snapshot, transfer};
+
+/// Background work holds the state's lock for this many buckets at a time: some tens of microseconds.
+pub(crate) const SLOTS_PER_LOCK: usize = 256;
+
+/// Blocking and thread-safe. It starts no threads: see [`Maintenance`](crate::Maintenance).
+pub struct Store {
+    pub(crate) dir: PathBuf,
+    pub(crate) options: Options,
+    pub(crate) compactor: Mutex<Compactor>,
+    pub(crate) flusher: Mutex<Flusher>,
+    pub(crate) state: RwLock<State>,
+    pub(crate) followers: Followers,
+    pub(crate) kill_cache: KillCache,
+    pub(crate) durable: AtomicU64,
+    pub(crate) manifest_bytes: AtomicU64,
+    pub(crate) failure: Mutex<Option<Failure>>,
+    pub(crate) compaction_paused: AtomicBool,
+    pub(crate) flush_wanted: Bell,
+    pub(crate) compaction_wanted: Bell,
+    pub(crate) counters: Counters,
+}
+
+impl Store {
+    /// Opens or creates the store in `home`. It reads the manifest, and no page.
+    pub fn open(home: impl AsRef<Path>, options: Options) -> Result<Arc<Self>> {
+        let dir = transfer::settle(home.as_ref())?;
+        let (state, manifest) = load(&dir)?;
+        Ok(Arc::new(Self {
+            dir,
+            options,
+            compactor: Mutex::default(),
+            flusher: Flusher::resume(manifest).into(),
+            durable: state.timeline.applied.into(),
+            manifest_bytes: manifest.len.into(),
+            state: state.into(),
+            followers: Followers::default(),
+            kill_cache: KillCache::default(),
+            failure: Mutex::default(),
+            compaction_paused: false.into(),
+            flush_wanted: Bell::default(),
+            compaction_wanted: Bell::default(),
+            counters: Counters::default(),
+        }))
+    }
+
+    pub fn snapshot(&self) -> Snapshot<'_> {
+        Snapshot(self.state.read())
+    }
+
+    /// The index of the last log entry applied.
+    pub fn applied(&self) -> u64 {
+        self.state.read().timeline.applied
+    }
+
+    /// The index of the last log entry that a restart would find applied.
+    pub fn durable(&self) -> u64 {
+        self.durable.load(SeqCst)
+    }
+
+    pub fn published(&self) -> OpId {
+        self.snapshot().checkpoint()
+    }
+
+    pub fn catalog(&self) -> Option<Arc<Catalog>> {
+        self.snapshot().catalog().cloned()
+    }
+
+    /// The last cold start that the leader has vouched for.
+    pub fn vouched(&self) -> Option<u64> {
+        self.state.read().timeline.vouched
+    }
+
+    pub fn head(&self, name: &str) -> Head {
+        self.snapshot().head(&BucketKey::new(name))
+    }
+
+    /// Visits the published head of each bucket whose name starts with `prefix`.
+    ///
+    /// Checkpoints go on meanwhile. A head is also its bucket's head at any checkpoint from its `last_op` to
+    /// the one published when the call began. `visit` must be quick, and must not call the store.
+    pub fn heads(&self, prefix: &str, mut visit: impl FnMut(&str, Head)) {
+        self.for_each_bucket(|state, _, bucket| {
+            if bucket.name.starts_with(prefix) {
+                visit(&bucket.name, bucket.heads.published(state.timeline.published));
+            }
+        });
+    }
+
+    /// Why the store has stopped, if it has. Its node must then serve nobody.
+    pub fn failure(&self) -> Option<Failure> {
+        self.failure.lock().clone()
+    }
+
+    pub(crate) fn ensure_running(&self) -> Result<()> {
+        self.failure().map_or(Ok(()), |failure| Err(Error::Stopped(failure)))
+    }
+
+    /// Stops the store if the error leaves its contents in doubt.
+    pub(crate) fn note<T>(&self, result: Result<T>) -> Result<T> {
+        if let Some(failure) = result.as_ref().err().and_then(Error::failure) {
+            self.failure.lock().get_or_insert_with(|| {
+                tracing::error!(%failure, "the bucket store has stopped");
+                failure
+            });
+        }
+        result
+    }
+
+    pub(crate) fn for_each_bucket(&self, mut visit: impl FnMut(&State, Slot, &Bucket)) {
+        let end = self.state.read().buckets.end();
+        for first in (0..end).step_by(SLOTS_PER_LOCK) {
+            let state = self.state.read();
+            for slot in (first..).take(SLOTS_PER_LOCK) {
+                if let Some(bucket) = state.buckets.get(slot) {
+                    visit(&state, slot, bucket);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn select(&self, mut is_wanted: impl FnMut(&State, &Bucket) -> bool) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        self.for_each_bucket(|state, slot, bucket| slots.extend(is_wanted(state, bucket).then_some(slot)));
+        slots
+    }
+}
+
+/// Reads the state that the root in `dir` leads to, and deletes the files that it does not.
+pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {
+    let root = match Root::read(dir)? {
+        Some(root) => root,
+        None if fs::read_dir(dir).at(dir)?.flatten().any(|entry| entry.path().extension().is_none()) => {
+            return Err(Error::Damaged(format!("{} has lost its root file", dir.display())));
+        }
+        None => {
+            Root::default().commit(dir)?;
+            dir.parent().map_or(Ok(()), disk::sync_dir)?;
+            Root::default()
+        }
+    };
+    let (cut, sealed) = (root.timeline.last_id(), root.timeline.published);
+    let mut state =
+        State { timeline: root.timeline, cut, sealed, swept_ms: root.swept_ms, ..State::default() };
+    root.manifest.read(dir, |slot, bucket| state.buckets.restore(slot, bucket))?;
+    root.manifest.delete_others(dir)?;
+    state.buckets.index_names();
+
+    let buckets = || (0..state.buckets.end()).filter_map(|slot| state.buckets.get(slot));
+    state.segments = Segments::open(dir, buckets().flat_map(|bucket| bucket.pages.iter().copied()))?;
+    for bucket in buckets() {
+        state.live.replace(&Head::default(), &bucket.heads.newest);
+        if bucket.heads.newest.last_op > sealed {
+            state.unannounced.push(hash_name(&bucket.name));
+        }
+    }
+    Ok((state, root.manifest))
+}

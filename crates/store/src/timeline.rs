@@ -1,0 +1,117 @@
+//! Everything that the log has said which is not about one bucket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_model::codec::Malformed;
+use bucketsync_model::{Batch, Catalog, Era, Event, OpId};
+use serde::{Deserialize, Serialize};
+
+/// The ids that one era used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    opened_ms: u64,
+    last_id: OpId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timeline {
+    /// The index of the last log entry applied.
+    pub applied: u64,
+    pub published: OpId,
+    /// The leader's clock at that checkpoint.
+    pub published_ms: u64,
+    pub catalog: Option<Arc<Catalog>>,
+    pub vouched: Option<u64>,
+    /// Prefixes whose buckets the next flush forgets.
+    pub dropped: Vec<String>,
+    unpublished_events: Vec<Event>,
+    eras: Vec<Span>,
+}
+
+impl Timeline {
+    /// The highest id used, published or not.
+    pub fn last_id(&self) -> OpId {
+        self.eras.last().map_or(OpId::ZERO, |span| span.last_id)
+    }
+
+    pub fn check(&self, batch: &Batch) -> Result<(), Malformed> {
+        let opens_era = batch.after > self.last_id() && batch.after == batch.after.era().start();
+        let continues = batch.after == self.last_id() && batch.after.era() >= Era::FIRST;
+        let is_blank = batch.after == self.last_id() && batch.last_id() == batch.after;
+        if opens_era || continues || is_blank {
+            Ok(())
+        } else {
+            Err(Malformed("its op ids do not follow the previous entry's"))
+        }
+    }
+
+    /// Returns whether another catalog became active.
+    pub fn advance(&mut self, index: u64, batch: &Batch) -> bool {
+        self.applied = index;
+        self.unpublished_events.extend_from_slice(&batch.events);
+        for era in batch.after.era().0.max(Era::FIRST.0)..=batch.last_id().era().0 {
+            let last_id = batch.last_id().min(OpId(Era(era + 1).start().0 - 1));
+            match self.eras.last_mut().filter(|span| span.last_id.era() == Era(era)) {
+                Some(span) => span.last_id = last_id,
+                None => self.eras.push(Span { opened_ms: batch.time_ms, last_id }),
+            }
+        }
+        if !batch.publishes {
+            return false;
+        }
+        (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
+        let mut activated = false;
+        for event in self.unpublished_events.drain(..) {
+            match event {
+                Event::Activate(catalog) => (self.catalog, activated) = (Some(Arc::new(catalog)), true),
+                Event::DropBuckets { prefix } => self.dropped.push(prefix),
+                Event::Vouch { incarnation } => self.vouched = Some(incarnation),
+            }
+        }
+        activated
+    }
+
+    /// Whether this history has published the id. Any other comes from one that was lost.
+    pub fn contains(&self, id: OpId) -> bool {
+        let span = self.eras.get(self.eras.partition_point(|span| span.last_id < id));
+        id <= self.published && span.is_some_and(|span| span.last_id.era() == id.era())
+    }
+
+    /// The latest era that opened at least `age` before the last checkpoint.
+    pub fn era_aged(&self, age: Duration) -> Era {
+        // Eras are hours apart and the answer is near the end. A clock that jumped only moves the fold.
+        let is_aged = |span: &&Span| u128::from(span.opened_ms) + age.as_millis() <= self.published_ms.into();
+        self.eras.iter().rev().find(is_aged).map_or(Era(0), |span| span.last_id.era())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_model::BatchBuilder;
+
+    use super::*;
+
+    fn checkpoint(after: OpId) -> Batch {
+        Batch::decode(&BatchBuilder::new(after).finish(true, 0).unwrap().0).unwrap()
+    }
+
+    #[test]
+    fn ids_that_were_skipped_are_not_part_of_the_history() {
+        let mut timeline = Timeline::default();
+        timeline.advance(1, &checkpoint(Era(1).start()));
+        timeline.advance(2, &checkpoint(Era(3).start()));
+        let known = |era, offset| timeline.contains(Era(era).start().plus(offset));
+        assert!(known(1, 1) && known(3, 1));
+        assert!(!known(0, 5) && !known(1, 2) && !known(2, 1) && !known(3, 2));
+    }
+
+    #[test]
+    fn a_batch_may_not_reuse_or_skip_ids_within_an_era() {
+        let mut timeline = Timeline::default();
+        assert!(timeline.check(&checkpoint(OpId::ZERO)).is_err());
+        timeline.advance(1, &checkpoint(Era(1).start()));
+        let follows = |offset| timeline.check(&checkpoint(Era(1).start().plus(offset))).is_ok();
+        assert_eq!([0, 1, 2].map(follows), [false, true, false]);
+    }
+}

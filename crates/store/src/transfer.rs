@@ -1,0 +1,133 @@
+//! Copies a whole store to a peer: the format number, the log index, then each file's name, length and bytes.
+//!
+//! The receiver fills `incoming`, renames it `ready` once it is whole and checked, and then moves it to
+//! `current`. A crash at any step leaves the old store or the new one.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+use bucketsync_model::codec::Malformed;
+
+use crate::Store;
+use crate::compaction::Compactor;
+use crate::disk::root::{self, FORMAT};
+use crate::disk::{sync_dir, sync_file};
+use crate::error::{At, Error, Result};
+use crate::flush::Flusher;
+use crate::store::load;
+
+const INCOMING: &str = "incoming";
+const READY: &str = "ready";
+const CURRENT: &str = "current";
+
+impl Store {
+    /// Writes everything applied so far, while the store carries on. Returns the log index that it is as of.
+    pub fn export(&self, out: &mut dyn Write) -> Result<u64> {
+        let mut flusher = self.flusher.lock();
+        self.note(flusher.flush(self))?;
+        // Files are only appended to or deleted, so open handles and lengths pin this commit.
+        let open = |path: &Path, len| Ok((path.to_owned(), File::open(path).at(path)?.take(len)));
+        let root = self.dir.join(root::NAME);
+        let mut files = vec![
+            open(&root, fs::metadata(&root).at(&root)?.len())?,
+            open(&flusher.manifest.path(&self.dir), flusher.manifest.len)?,
+        ];
+        let segments: Vec<_> = self.state.read().segments.iter().map(|usage| usage.segment.clone()).collect();
+        for segment in segments {
+            files.push(open(&segment.path, segment.len())?);
+        }
+        let index = self.durable();
+        drop(flusher);
+
+        out.write_all([FORMAT, files.len() as u32].map(u32::to_le_bytes).as_flattened()).at(&self.dir)?;
+        for (path, mut file) in files {
+            let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+            out.write_all(&[&[name.len() as u8], name, &file.limit().to_le_bytes()].concat()).at(&path)?;
+            copy_whole(&mut file, out).at(&path)?;
+        }
+        Ok(index)
+    }
+
+    /// Replaces the contents with a peer's export, and returns its log index. Readers carry on from their
+    /// positions. It reads nothing past the export's end, and no [`Store::apply`] may run meanwhile.
+    pub fn import(&self, input: &mut dyn Read) -> Result<u64> {
+        let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
+        let home = self.dir.parent().expect("a store lives in a folder of its home");
+        let incoming = home.join(INCOMING);
+        remove_dir(&incoming)?;
+        fs::create_dir(&incoming).at(&incoming)?;
+        receive(input, &incoming)?;
+        load(&incoming)?;
+        sync_dir(&incoming)?;
+        fs::rename(&incoming, home.join(READY)).at(&incoming)?;
+
+        // From here on the old files are going, so a store that cannot take up the new ones must stop.
+        let loaded = sync_dir(home).and_then(|()| load(&settle(home)?));
+        let (state, manifest) = self.note(loaded.map_err(|error| Error::Damaged(error.to_string())))?;
+        let index = state.timeline.applied;
+        (*compactor, *flusher) = (Compactor::default(), Flusher::resume(manifest));
+        let mut current = self.state.write();
+        let replaced = std::mem::replace(&mut *current, state);
+        let woken = self.followers.mark_all();
+        drop((current, replaced));
+        self.kill_cache.clear();
+        self.durable.store(index, SeqCst);
+        self.manifest_bytes.store(manifest.len, SeqCst);
+        *self.failure.lock() = None;
+        woken.iter().for_each(|follower| follower.wake());
+        Ok(index)
+    }
+}
+
+/// Finishes or discards an interrupted import, and returns the folder that holds the store's files.
+pub(crate) fn settle(home: &Path) -> Result<PathBuf> {
+    let (ready, current) = (home.join(READY), home.join(CURRENT));
+    remove_dir(&home.join(INCOMING))?;
+    if ready.try_exists().at(&ready)? {
+        remove_dir(&current)?;
+        fs::rename(&ready, &current).at(&ready)?;
+        sync_dir(home)?;
+    }
+    fs::create_dir_all(&current).at(&current)?;
+    Ok(current)
+}
+
+fn receive(input: &mut dyn Read, dir: &Path) -> Result<()> {
+    let found = u32::from_le_bytes(read_array(input).at(dir)?);
+    if found != FORMAT {
+        return Err(Error::Format { found, supported: FORMAT });
+    }
+    for _ in 0..u32::from_le_bytes(read_array(input).at(dir)?) {
+        let [name_len] = read_array(input).at(dir)?;
+        let mut name = String::new();
+        input.take(name_len.into()).read_to_string(&mut name).at(dir)?;
+        if name.is_empty() || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+            return Err(Malformed("a peer sent a file that no store has")).at(dir);
+        }
+        let path = dir.join(name);
+        let len = u64::from_le_bytes(read_array(input).at(&path)?);
+        let mut file = File::create_new(&path).at(&path)?;
+        copy_whole(&mut input.take(len), &mut file).at(&path)?;
+        sync_file(&file, &path)?;
+    }
+    Ok(())
+}
+
+fn read_array<const N: usize>(input: &mut dyn Read) -> io::Result<[u8; N]> {
+    let mut array = [0; N];
+    input.read_exact(&mut array).map(|()| array)
+}
+
+fn copy_whole(from: &mut io::Take<impl Read>, to: &mut dyn Write) -> io::Result<()> {
+    io::copy(&mut io::BufReader::with_capacity(1 << 20, &mut *from), to)?;
+    if from.limit() == 0 { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+fn remove_dir(dir: &Path) -> Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.at(dir),
+    }
+}
