@@ -1,0 +1,133 @@
+//! A tablet's buckets: where it stands in each, and what it has been told of them.
+
+use bucketsync_model::WireId;
+use bucketsync_rules::Reference;
+use bucketsync_store::{Changes, Head, LINE_BYTES, Position, Snapshot};
+use bucketsync_wire::{BucketEntry, BucketPosition, LiveRows, Reason};
+
+use crate::following::{Following, Watched};
+use crate::hub::Rules;
+
+pub(crate) struct Bucket {
+    pub watched: Watched,
+    pub position: Position,
+    pub priority: u8,
+    /// An index into [`Buckets::reasons`].
+    reasons: u32,
+    is_granted: bool,
+    /// Whether the last checkpoint sent lists it.
+    is_listed: bool,
+    /// Whether its entry differs from the one last sent.
+    pub is_changed: bool,
+}
+
+impl Bucket {
+    pub fn is_behind(&self) -> bool {
+        !self.position.has(&self.watched.head)
+    }
+}
+
+pub(crate) struct Buckets {
+    /// In name order.
+    pub all: Vec<Bucket>,
+    /// The distinct lists of subscriptions. Most buckets share one.
+    reasons: Vec<Box<[Reason]>>,
+    /// The request's positions in name order, until the first checkpoint makes the tablet drop the rest.
+    claims: Vec<BucketPosition>,
+    wants_live_rows: bool,
+}
+
+impl Buckets {
+    pub fn new(mut claims: Vec<BucketPosition>, wants_live_rows: bool) -> Self {
+        claims.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Self { all: Vec::new(), reasons: Vec::new(), claims, wants_live_rows }
+    }
+
+    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+        for bucket in &mut self.all {
+            bucket.is_changed |= bucket.watched.refresh(snapshot, changes);
+        }
+    }
+
+    /// Makes these the granted buckets. One that is lost keeps its position until the tablet is told.
+    pub fn grant(&mut self, granted: Vec<bucketsync_rules::Bucket>, rules: &Rules, following: &Following) {
+        self.all.iter_mut().for_each(|bucket| bucket.is_granted = false);
+        let known = self.all.len();
+        self.all.reserve_exact(granted.len().saturating_sub(known));
+        for grant in granted {
+            let name = rules.bucket_name(grant.definition, &grant.parameters);
+            let (priority, reasons) =
+                (grant.priority.try_into().unwrap_or(u8::MAX), self.intern(&grant.references));
+            if let Ok(index) =
+                self.all[..known].binary_search_by(|bucket| bucket.watched.key.name().cmp(&name))
+            {
+                let bucket = &mut self.all[index];
+                bucket.is_changed |= (bucket.priority, bucket.reasons) != (priority, reasons);
+                (bucket.priority, bucket.reasons, bucket.is_granted) = (priority, reasons, true);
+            } else {
+                let claim = self.claims.binary_search_by(|claim| claim.name.cmp(&name));
+                let after = claim.map_or(WireId(0), |index| self.claims[index].after);
+                let position = Position::claimed(after, &following.hub.store().snapshot());
+                let watched = following.watch(name);
+                let (is_granted, is_listed, is_changed) = (true, false, true);
+                self.all.push(Bucket {
+                    watched,
+                    position,
+                    priority,
+                    reasons,
+                    is_granted,
+                    is_listed,
+                    is_changed,
+                });
+            }
+        }
+        self.all.sort_by(|a, b| a.watched.key.name().cmp(b.watched.key.name()));
+    }
+
+    fn intern(&mut self, references: &[Reference]) -> u32 {
+        let reasons = references.iter().map(|reference| match *reference {
+            Reference::Default(index) => Reason::Default(index),
+            Reference::Sub(index) => Reason::Subscription(index),
+        });
+        let known = self.reasons.iter().rposition(|known| known.iter().copied().eq(reasons.clone()));
+        known.unwrap_or_else(|| {
+            self.reasons.push(reasons.collect());
+            self.reasons.len() - 1
+        }) as u32
+    }
+
+    /// Drops the buckets that are no longer granted, and returns those that the tablet must be told of.
+    pub fn take_lost(&mut self, following: &Following) -> Vec<Watched> {
+        let lost: Vec<_> = self.all.extract_if(.., |bucket| !bucket.is_granted).collect();
+        lost.iter().for_each(|bucket| following.unwatch(&bucket.watched));
+        lost.into_iter().filter(|bucket| bucket.is_listed).map(|bucket| bucket.watched).collect()
+    }
+
+    /// The entries that changed, or all of them.
+    pub fn entries(&self, all: bool) -> Vec<BucketEntry<'_>> {
+        let buckets = self.all.iter().filter(|bucket| all || bucket.is_changed);
+        let entries =
+            buckets.map(|Bucket { watched: Watched { key, head }, priority, reasons, .. }| BucketEntry {
+                bucket: key.name(),
+                checksum: head.checksum,
+                count: fresh_op_count(head),
+                priority: *priority,
+                subscriptions: &self.reasons[*reasons as usize],
+                live: self
+                    .wants_live_rows
+                    .then_some(LiveRows { rows: head.live_rows.into(), digest: head.digest }),
+            });
+        entries.collect()
+    }
+
+    pub fn mark_told(&mut self) {
+        self.claims = Vec::new();
+        self.all.shrink_to_fit();
+        self.all.iter_mut().for_each(|bucket| (bucket.is_listed, bucket.is_changed) = (true, false));
+    }
+}
+
+/// What a fresh tablet is sent: the live rows, and about one MOVE for each full line of them.
+fn fresh_op_count(head: &Head) -> u64 {
+    u64::from(head.live_rows) + head.live_bytes / (2 * LINE_BYTES as u64)
+}

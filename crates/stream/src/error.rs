@@ -1,0 +1,14 @@
+use bucketsync_rules::LimitError;
+
+/// Each of these ends the session.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no sync config is active yet")]
+    NoConfig,
+    #[error("this node cannot serve the active sync config: {0}")]
+    BadConfig(String),
+    #[error(transparent)]
+    Limit(#[from] LimitError),
+    #[error(transparent)]
+    Store(#[from] bucketsync_store::Error),
+}

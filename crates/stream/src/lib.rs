@@ -1,0 +1,20 @@
+//! One tablet's sync stream, as a state machine with no socket.
+//!
+//! A [`Session`] works in rounds. A round aims at the newest checkpoint, announces it, sends each bucket's
+//! missing ops in priority order, and completes. Between rounds a session holds positions and no data, so
+//! a slow tablet costs no memory and simply skips the checkpoints that it was too slow for.
+//!
+//! The caller must have passed the read barrier before it opens a session.
+
+mod access;
+mod buckets;
+mod error;
+mod following;
+mod hub;
+mod lines;
+mod round;
+mod session;
+
+pub use error::Error;
+pub use hub::{Grant, Hub, Limits, Stats};
+pub use session::{Progress, Session};

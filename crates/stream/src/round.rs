@@ -1,0 +1,82 @@
+//! Sends what a tablet lacks of one checkpoint: bucket by bucket, the most urgent first.
+
+use bucketsync_model::OpId;
+use bucketsync_store::{Cursor, Position, Step};
+use bucketsync_wire::{Body, Line};
+
+use crate::Error;
+use crate::buckets::Buckets;
+use crate::following::Following;
+
+pub(crate) enum Sent {
+    /// Some work was done, and more is left.
+    Part,
+    All,
+    /// Compaction has passed the checkpoint.
+    Overtaken,
+}
+
+pub(crate) struct Round {
+    /// Indexes of the buckets that are left. The last is the one being sent.
+    queue: Vec<usize>,
+    cursor: Option<Cursor>,
+    pub ops_sent: usize,
+}
+
+impl Round {
+    /// Takes the buckets that changed too, so that a priority with nothing to send is still completed.
+    pub fn new(buckets: &Buckets) -> Self {
+        let all = &buckets.all;
+        let mut queue: Vec<_> =
+            (0..all.len()).filter(|&at| all[at].is_changed || all[at].is_behind()).collect();
+        queue.sort_by_key(|&at| all[at].priority);
+        queue.reverse();
+        Self { queue, cursor: None, ops_sent: 0 }
+    }
+
+    /// The oldest id after which the tablet still needs a REMOVE.
+    pub fn floor(&self, buckets: &Buckets) -> OpId {
+        let behind = self.queue.iter().map(|&at| &buckets.all[at]).filter(|bucket| bucket.is_behind());
+        behind.map(|bucket| bucket.position.floor()).min().unwrap_or(OpId::MAX)
+    }
+
+    pub fn priority(&self, buckets: &Buckets) -> Option<u8> {
+        self.queue.last().map(|&at| buckets.all[at].priority)
+    }
+
+    /// Sends at most one data line.
+    pub fn step(
+        &mut self,
+        buckets: &mut Buckets,
+        following: &Following,
+        body: &mut Body,
+    ) -> Result<Sent, Error> {
+        let Following { hub, checkpoint, .. } = following;
+        while let Some(&at) = self.queue.last() {
+            let bucket = &mut buckets.all[at];
+            let (key, head, priority) = (&bucket.watched.key, bucket.watched.head, bucket.priority);
+            if !bucket.position.has(&head) {
+                let cursor =
+                    self.cursor.get_or_insert_with(|| Cursor::new(bucket.position, head, *checkpoint));
+                match cursor.step(hub.store(), key)? {
+                    Step::Line(line) => {
+                        hub.send(key.name(), &line, body)?;
+                        self.ops_sent += line.op_count();
+                        bucket.position = cursor.position();
+                    }
+                    Step::Skipped | Step::Done => {}
+                    Step::Overtaken => return Ok(Sent::Overtaken),
+                }
+                return Ok(Sent::Part);
+            }
+            bucket.position = Position::at(&head);
+            self.cursor = None;
+            self.queue.pop();
+            if self.priority(buckets).is_some_and(|next| next > priority) {
+                body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
+            }
+        }
+        body.line(&Line::Complete { last_op_id: checkpoint.wire() });
+        Ok(Sent::All)
+    }
+}

@@ -1,0 +1,275 @@
+//! One tablet's stream: when a round begins, what it announces, and when it is given up for a newer one.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bucketsync_model::{OpId, write_checkpoint_bucket};
+use bucketsync_rules::JsonObject;
+use bucketsync_wire::{Body, Line, StreamEntry, StreamError, StreamRequest};
+use serde_json::Value;
+
+use crate::access::{Access, Asker};
+use crate::buckets::Buckets;
+use crate::following::{Following, Watched};
+use crate::round::{Round, Sent};
+use crate::{Error, Hub};
+
+/// Bounds one call where lines are tiny, or ops are only passed over.
+const STEPS_PER_ADVANCE: usize = 128;
+
+/// A long round gives way to a revocation or to a more urgent bucket, but only after this many ops and
+/// only this often. Each time adds to what is left, and a tablet slower than the writes must still finish.
+const OPS_BETWEEN_INTERRUPTIONS: usize = 1000;
+const MAX_INTERRUPTIONS: u8 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// Call [`Session::advance`] again once the body is written.
+    More,
+    /// Wait for [`Session::changed`].
+    Idle,
+}
+
+/// What the tablet has yet to hear of the checkpoint aimed at.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum News {
+    /// Only its buckets' entries, if any changed.
+    Entries,
+    /// That it exists, even if no entry changed.
+    Checkpoint,
+    /// Everything, with the list of streams.
+    Everything,
+}
+
+pub struct Session {
+    following: Following,
+    access: Access,
+    buckets: Buckets,
+    write_bucket: Watched,
+    write_checkpoint: Option<u64>,
+    /// The op of the write bucket that `write_checkpoint` was read at.
+    write_read_at: OpId,
+    news: News,
+    /// Whether [`Session::aim`] has run and its checkpoint is not announced yet.
+    is_aimed: bool,
+    round: Option<Box<Round>>,
+    interruptions: u8,
+    completed: Option<OpId>,
+}
+
+impl Session {
+    pub(crate) fn open(hub: Arc<Hub>, request: StreamRequest, claims: JsonObject) -> Result<Self, Error> {
+        let rules = hub.rules(&hub.store().catalog().ok_or(Error::NoConfig)?)?;
+        let following = Following::new(hub);
+        let write_bucket = following.watch(match claims.get("sub").unwrap_or(&Value::Null) {
+            Value::String(user) => write_checkpoint_bucket(user, &request.client_id),
+            other => write_checkpoint_bucket(&other.to_string(), &request.client_id),
+        });
+        let mut session = Self {
+            following,
+            access: Access::new(rules, &Asker::new(claims, request.parameters, request.streams)),
+            buckets: Buckets::new(request.buckets, request.live_digest),
+            write_bucket,
+            write_checkpoint: None,
+            write_read_at: OpId::ZERO,
+            news: News::Everything,
+            is_aimed: false,
+            round: None,
+            interruptions: 0,
+            completed: None,
+        };
+        session.aim()?;
+        Ok(session)
+    }
+
+    /// Appends whole lines until the body holds `budget` bytes or the tablet is up to date. It may read the disk.
+    pub fn advance(&mut self, body: &mut Body, budget: usize) -> Result<Progress, Error> {
+        if self.should_interrupt() {
+            self.interruptions += 1;
+            self.give_up_round();
+        }
+        for _ in 0..STEPS_PER_ADVANCE {
+            let Some(round) = &mut self.round else {
+                if self.begin_round(body)? {
+                    continue;
+                }
+                self.following.follower.release();
+                return Ok(Progress::Idle);
+            };
+            let counters = &self.following.hub.counters;
+            match round.step(&mut self.buckets, &self.following, body)? {
+                Sent::Part if body.len() >= budget => break,
+                Sent::Part => {}
+                Sent::Overtaken => {
+                    counters.retargets.fetch_add(1, Relaxed);
+                    self.give_up_round();
+                }
+                Sent::All => {
+                    counters.checkpoints_completed.fetch_add(1, Relaxed);
+                    (self.round, self.interruptions, self.completed) =
+                        (None, 0, Some(self.following.checkpoint));
+                    self.following.follower.release();
+                    return Ok(Progress::Idle);
+                }
+            }
+        }
+        Ok(Progress::More)
+    }
+
+    /// Resolves once something that the tablet follows may have changed. It is cancel-safe.
+    pub async fn changed(&self) {
+        self.following.follower.changed().await;
+    }
+
+    /// Tells the session that its tablet has stopped reading. Compaction no longer waits for it, and it
+    /// goes on from its positions to the newest checkpoint if it reads again.
+    pub fn stalled(&mut self) {
+        if self.round.is_some() {
+            self.give_up_round();
+        }
+        self.is_aimed = false;
+        self.following.follower.release();
+    }
+
+    /// Whether the next [`Session::advance`] is part of a download, rather than of keeping up.
+    pub fn is_catching_up(&self) -> bool {
+        self.round.is_some() || self.buckets.all.iter().any(|bucket| bucket.is_behind())
+    }
+
+    /// The last checkpoint completed.
+    pub fn completed(&self) -> Option<OpId> {
+        self.completed
+    }
+
+    fn give_up_round(&mut self) {
+        (self.round, self.news) = (None, self.news.max(News::Checkpoint));
+    }
+
+    fn should_interrupt(&self) -> bool {
+        let Some(round) = self.round.as_ref().filter(|round| round.ops_sent >= OPS_BETWEEN_INTERRUPTIONS)
+        else {
+            return false;
+        };
+        let changes = self.following.follower.changes();
+        if changes.is_empty() || self.interruptions == MAX_INTERRUPTIONS {
+            return false;
+        }
+        let urgent =
+            self.buckets.all.iter().filter(|bucket| Some(bucket.priority) < round.priority(&self.buckets));
+        let snapshot = self.following.hub.store().snapshot();
+        let mut watched = urgent.map(|bucket| &bucket.watched).chain(self.access.lookups());
+        watched
+            .any(|watched| changes.may_include(&watched.key) && snapshot.head(&watched.key) != watched.head)
+    }
+
+    /// Brings every head, the grants and the write checkpoint to one checkpoint, the newest.
+    fn aim(&mut self) -> Result<(), Error> {
+        // A bucket that is new to the session may have changed again since the snapshot. The next attempt
+        // follows it already, so only yet another new bucket can make that one fail.
+        while !self.try_aim()? {}
+        self.is_aimed = true;
+        Ok(())
+    }
+
+    fn try_aim(&mut self) -> Result<bool, Error> {
+        let hub = &self.following.hub;
+        let snapshot = hub.store().snapshot();
+        let changes = self.following.follower.aim(&snapshot);
+        self.following.checkpoint = snapshot.checkpoint();
+        self.access.refresh(&snapshot, changes);
+        self.buckets.refresh(&snapshot, changes);
+        self.write_bucket.refresh(&snapshot, changes);
+        let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
+        let deployed = (!Arc::ptr_eq(catalog, &self.access.rules.catalog)).then(|| catalog.clone());
+        drop(snapshot);
+
+        if let Some(catalog) = deployed {
+            self.access.switch_to(hub.rules(&catalog)?)?;
+            self.news = News::Everything;
+        }
+        if self.access.is_stale {
+            let Some(granted) = self.access.resolve(&self.following)? else { return Ok(false) };
+            self.buckets.grant(granted, &self.access.rules, &self.following);
+            if !self.buckets.all.iter().all(|bucket| self.following.covers(&bucket.watched)) {
+                return Ok(false);
+            }
+        }
+        if self.write_read_at != self.write_bucket.head.last_op {
+            if !self
+                .following
+                .read(&self.write_bucket, |row| self.write_checkpoint = row.data.parse().ok())?
+            {
+                return Ok(false);
+            }
+            (self.write_read_at, self.news) =
+                (self.write_bucket.head.last_op, self.news.max(News::Checkpoint));
+        }
+        Ok(true)
+    }
+
+    /// Announces the newest checkpoint. Returns false if it holds nothing new for this tablet.
+    fn begin_round(&mut self, body: &mut Body) -> Result<bool, Error> {
+        if !self.is_aimed {
+            self.aim()?;
+        }
+        self.is_aimed = false;
+        let lost = self.buckets.take_lost(&self.following);
+        let news = std::mem::replace(&mut self.news, News::Entries);
+        let entries = self.buckets.entries(news == News::Everything);
+        let (last_op_id, write_checkpoint) = (self.following.checkpoint.wire(), self.write_checkpoint);
+        if news == News::Everything {
+            let statuses = self.access.querier.streams(&self.access.rules.plan);
+            let errors: Vec<Vec<_>> = statuses
+                .iter()
+                .map(|status| {
+                    status
+                        .errors
+                        .iter()
+                        .map(|each| StreamError { subscription: each.subscription, message: each.message })
+                        .collect()
+                })
+                .collect();
+            let streams = statuses.iter().zip(&errors);
+            let streams: Vec<_> = streams
+                .map(|(status, errors)| StreamEntry {
+                    name: status.name,
+                    is_default: status.is_default,
+                    errors,
+                })
+                .collect();
+            body.line(&Line::Checkpoint {
+                last_op_id,
+                write_checkpoint,
+                buckets: &entries,
+                streams: &streams,
+            });
+        } else if news == News::Checkpoint || !entries.is_empty() || !lost.is_empty() {
+            let removed: Vec<_> = lost.iter().map(|watched| watched.key.name()).collect();
+            body.line(&Line::CheckpointDiff {
+                last_op_id,
+                write_checkpoint,
+                updated: &entries,
+                removed: &removed,
+            });
+        } else {
+            return Ok(false);
+        }
+
+        let round = Round::new(&self.buckets);
+        self.following
+            .follower
+            .keep_history_after(round.floor(&self.buckets).max(self.completed.unwrap_or_default()));
+        self.round = Some(Box::new(round));
+        self.buckets.mark_told();
+        Ok(true)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let buckets = self.buckets.all.iter().map(|bucket| &bucket.watched);
+        for watched in buckets.chain(self.access.lookups()).chain([&self.write_bucket]) {
+            self.following.unwatch(watched);
+        }
+    }
+}
