@@ -5,6 +5,7 @@
 
 mod certificates;
 mod cluster;
+mod nginx;
 mod port;
 mod postgres;
 mod process;
@@ -14,6 +15,7 @@ mod wait;
 
 pub use certificates::Certificates;
 pub use cluster::{Cluster, ClusterBuilder, Node};
+pub use nginx::Nginx;
 pub use port::Port;
 pub use postgres::{Postgres, PostgresBuilder};
 pub use proxy::Proxy;
