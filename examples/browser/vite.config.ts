@@ -1,0 +1,23 @@
+import { readFileSync } from 'node:fs';
+import { defineConfig, type Plugin } from 'vite';
+import { backend } from './backend.ts';
+
+/** Emits the service worker, with the list of built files that it must keep. */
+const serviceWorker: Plugin = {
+  name: 'service-worker',
+  generateBundle(_options, bundle) {
+    const files = JSON.stringify(['/', ...Object.keys(bundle)]);
+    const script = readFileSync(new URL('src/service-worker.js', import.meta.url), 'utf8');
+    this.emitFile({
+      type: 'asset',
+      fileName: 'service-worker.js',
+      source: script.replace("['BUILT_FILES']", files),
+    });
+  },
+};
+
+export default defineConfig({
+  plugins: [backend, serviceWorker],
+  worker: { format: 'es' },
+  preview: { host: '127.0.0.1' },
+});

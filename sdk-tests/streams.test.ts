@@ -1,0 +1,87 @@
+import { describe, expect, test } from 'vitest';
+import { CLIENTS } from './support/clients.ts';
+import { useCluster } from './support/world.ts';
+
+const { source, newDevice } = useCluster(`
+config:
+  edition: 3
+with:
+  my_lists: SELECT list_id FROM members WHERE user_id = auth.user_id()
+streams:
+  lists:
+    auto_subscribe: true
+    priority: 1
+    query: SELECT * FROM lists WHERE id IN my_lists
+  todos:
+    query: SELECT * FROM todos WHERE list_id = subscription.parameter('list') AND list_id IN my_lists
+`);
+
+describe.each(CLIENTS)('$name', (client) => {
+  test('holds the default streams, and a list only while it is subscribed and allowed', async () => {
+    const { user, list } = await source.user(40);
+    const other = await source.list(user, 30);
+    const { list: strangers } = await source.user(20);
+    const device = await newDevice(client, user, 1);
+    await device.connect();
+    await device.expectSynced({ todosOf: [] });
+
+    await device.app.subscribe('todos', { list: strangers });
+    await device.app.subscribe('todos', { list });
+    await device.app.subscribe('todos', { list: other });
+    await source.churn(list, 5);
+    await device.expectSynced({ todosOf: [list, other] });
+    await expect
+      .poll(() => device.app.streams())
+      .toEqual(
+        expect.arrayContaining([
+          { name: 'lists', parameters: null, active: true, isDefault: true, hasSynced: true, priority: 1 },
+          {
+            name: 'todos',
+            parameters: { list },
+            active: true,
+            isDefault: false,
+            hasSynced: true,
+            priority: 3,
+          },
+        ]),
+      );
+
+    await source.revoke(user, other);
+    await device.expectSynced({ todosOf: [list] });
+
+    await device.app.unsubscribe('todos', { list });
+    await device.app.disconnect();
+    await device.connect();
+    await device.expectSynced({ todosOf: [] });
+  });
+
+  test('can do without the default streams', async () => {
+    const { user, list } = await source.user(10);
+    const device = await newDevice(client, user, 2);
+    await device.app.subscribe('todos', { list });
+    await device.connect({ includeDefaultStreams: false });
+    await expect.poll(() => device.app.tables()).toEqual({ ...(await source.expected(user)), lists: [] });
+  });
+
+  test('shows urgent streams while the rest is still downloading', async () => {
+    const { user, list: bulk } = await source.user(4000);
+    const urgent = await source.list(user, 10);
+    const warm = await newDevice(client, user);
+    await warm.connect();
+    await warm.expectSynced({ todosOf: [] });
+
+    const device = await newDevice(client, user);
+    await device.app.subscribe('todos', { list: bulk });
+    await device.app.subscribe('todos', { list: urgent }, 2);
+    await device.link.degrade({ bytesPerSecond: 20_000 });
+    await device.connect();
+    await device.expectSynced({ todosOf: [urgent] });
+    const latest = async () => (await device.app.history()).statuses.at(-1);
+    await expect
+      .poll(latest)
+      .toMatchObject({ hasSynced: false, syncedPriorities: expect.arrayContaining([2]) as number[] });
+
+    await device.link.degrade({});
+    await device.expectSynced();
+  });
+});
