@@ -1,0 +1,47 @@
+# shellcheck shell=bash
+# Installs missing programs with apt or Homebrew. Sourced by the other scripts.
+
+fail() {
+  echo "error: $*" >&2
+  exit 1
+}
+
+have() { command -v "$1" >/dev/null; }
+
+apt_packages=()
+brew_packages=()
+
+# want APT_PACKAGE BREW_PACKAGE: adds a package to those that install_wanted installs.
+want() {
+  apt_packages+=("$1")
+  brew_packages+=("$2")
+}
+
+# What building the workspace and starting a private Postgres need.
+want_basics() {
+  have cargo || fail "Rust is not installed: see https://rustup.rs"
+  have cc || want build-essential gcc
+  have make || want make make
+  have pgrep || want procps proctools
+  # The same places that crates/testkit looks in.
+  [[ -n ${BUCKETSYNC_PG_BIN:-} ]] || have initdb ||
+    compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
+    compgen -G '/opt/homebrew/opt/*/bin/initdb' >/dev/null ||
+    compgen -G '/usr/local/opt/*/bin/initdb' >/dev/null ||
+    want postgresql postgresql@17
+}
+
+install_wanted() {
+  ((${#apt_packages[@]} > 0)) || return 0
+  if have apt-get; then
+    echo "Installing ${apt_packages[*]}"
+    local as_root=(env DEBIAN_FRONTEND=noninteractive)
+    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+    "${as_root[@]}" apt-get update -qq
+    "${as_root[@]}" apt-get install -qq --yes --no-install-recommends "${apt_packages[@]}" >/dev/null
+  elif have brew; then
+    brew install "${brew_packages[@]}"
+  else
+    fail "install these with your package manager, and run this again: ${apt_packages[*]}"
+  fi
+}
