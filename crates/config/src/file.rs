@@ -32,7 +32,7 @@ sections! {
         api: Option<Api>,
         system: Option<System>,
         tls: Option<Spanned<Tls>>,
-        peer_tls: Option<Spanned<PeerTls>>,
+        peer_tls: Field,
         tuning: Option<Tuning>,
         storage: Unused,
         telemetry: Unused,
@@ -108,11 +108,12 @@ sections! {
     System { logging: Option<Logging> }
     Logging { level: Field, format: Field }
     Tls { certificate_file: Field, private_key_file: Field }
-    PeerTls { certificate_file: Field, private_key_file: Field, ca_file: Field }
     Tuning {
         page_cache_mb: Field,
         row_index_cache_mb: Field,
         compaction: Field,
+        keep_history_days: Field,
+        purge_interval_hours: Field,
         scrub_interval_hours: Field,
         drain_seconds: Field,
     }

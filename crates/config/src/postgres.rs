@@ -2,57 +2,14 @@
 
 use std::time::Duration;
 
-use percent_encoding::percent_decode_str;
-use url::Url;
+use bucketsync_source::SlotName;
 
 use crate::file::{Connection, Replication};
 use crate::reader::Reader;
-use crate::{Identity, Secret, Source, SslMode};
+use crate::{ConnectOptions, Secret, Source, SslMode};
 
-/// Postgres allows 63 bytes in a slot's name, and the rest is ours.
-const MAX_SLOT_PREFIX: usize = 24;
-
-#[derive(Default)]
-struct Uri {
-    host: Option<String>,
-    port: Option<u16>,
-    database: Option<String>,
-    user: Option<String>,
-    password: Option<String>,
-    has_parameters: bool,
-}
-
-/// No error repeats the text, which may hold a password.
-fn parse_uri(text: &str) -> Result<Uri, String> {
-    let url = Url::parse(text.trim()).map_err(|error| {
-        format!("`uri` is not a URL ({error}); in a password, write # / ? as %23 %2F %3F, or use `password`")
-    })?;
-    if !matches!(url.scheme(), "postgres" | "postgresql") {
-        return Err("`uri` must start with postgresql://".into());
-    }
-    let part = |encoded: &str| match percent_decode_str(encoded).decode_utf8() {
-        Ok(text) => Ok(Some(text.into_owned()).filter(|text| !text.is_empty())),
-        Err(_) => Err("`uri` has a % escape that is not UTF-8".to_owned()),
-    };
-    Ok(Uri {
-        host: part(url.host_str().unwrap_or_default().trim_matches(['[', ']']))?,
-        port: url.port(),
-        database: part(url.path().trim_start_matches('/'))?,
-        user: part(url.username())?,
-        password: part(url.password().unwrap_or_default())?,
-        has_parameters: url.query().is_some(),
-    })
-}
-
-fn slot_prefix(text: &str) -> Result<String, String> {
-    let allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
-    if text.len() <= MAX_SLOT_PREFIX && text.bytes().all(allowed) {
-        Ok(text.to_owned())
-    } else {
-        Err(format!(
-            "`slot_name_prefix` takes up to {MAX_SLOT_PREFIX} lower-case letters, digits and underscores"
-        ))
-    }
+fn message(error: bucketsync_source::Error) -> String {
+    error.to_string()
 }
 
 impl Reader<'_> {
@@ -66,52 +23,46 @@ impl Reader<'_> {
         self.unused_connection_keys(keys);
         self.choice(&keys.r#type, &[("postgresql", ())]);
 
-        let errors_before = self.errors.len();
-        let uri = self.with(&keys.uri, parse_uri).unwrap_or_default();
-        if uri.has_parameters {
-            self.notice(at, "parameters after `?` in `uri` are not read; set `sslmode` as a key beside it");
+        if keys.uri.is_none()
+            && [&keys.hostname, &keys.database, &keys.username].iter().any(|key| key.is_none())
+        {
+            self.error::<()>(at, "the source needs `uri`, or `hostname`, `database` and `username`");
         }
-        let host = self.text(&keys.hostname).or(uri.host);
-        let database = self.text(&keys.database).or(uri.database);
-        let user = self.text(&keys.username).or(uri.user);
-        if self.errors.len() == errors_before {
-            for (key, value) in [("hostname", &host), ("database", &database), ("username", &user)] {
-                if value.is_none() {
-                    self.error::<()>(at, format!("the source has no {key}; give it in `uri` or as `{key}`"));
-                }
-            }
-        }
-
         if keys.client_certificate.is_some() != keys.client_private_key.is_some() {
             self.error::<()>(at, "`client_certificate` and `client_private_key` go together");
         }
-        let client_identity = self.text(&keys.client_certificate).zip(self.text(&keys.client_private_key));
-        let modes = [
-            ("verify-full", SslMode::VerifyFull),
-            ("verify-ca", SslMode::VerifyCa),
-            ("disable", SslMode::Disable),
-        ];
-        let ssl_mode = self.choice(&keys.sslmode, &modes).unwrap_or(SslMode::VerifyFull);
+        let ssl_mode = self.with(&keys.sslmode, |text| text.parse().map_err(message)).unwrap_or_default();
         if ssl_mode == SslMode::VerifyCa && keys.cacert.is_none() {
             self.error::<()>(at, "`sslmode: verify-ca` needs `cacert`, or any public certificate would pass");
         }
+        let uri = self
+            .with(&keys.uri, |uri| Ok((ConnectOptions::from_uri(uri).map_err(message)?, uri.contains('?'))));
+        let (base, has_parameters) = uri.unwrap_or_default();
+        if has_parameters {
+            self.notice(at, "parameters after `?` in `uri` are not read; set `sslmode` as a key beside it");
+        }
 
+        let timeout = self.number(&keys.connect_timeout, 1..=3600).map(Duration::from_secs);
+        let prefix = |prefix: &str| SlotName::new(prefix, 0).map(|_| prefix.to_owned()).map_err(message);
         Some(Source {
-            port: self.number(&keys.port, 1..=65_535).or(uri.port).unwrap_or(5432),
-            password: self.text(&keys.password).or(uri.password).map(Secret),
-            ssl_mode,
-            ca_certificate: self.text(&keys.cacert),
-            client_identity: client_identity
-                .map(|(certificate, key)| Identity { certificate, private_key: Secret(key) }),
-            tls_server_name: self.text(&keys.tls_servername),
+            connection: ConnectOptions {
+                host: self.text(&keys.hostname).unwrap_or(base.host),
+                port: self.number(&keys.port, 1..=65_535).unwrap_or(base.port),
+                database: self.text(&keys.database).unwrap_or(base.database),
+                user: self.text(&keys.username).unwrap_or(base.user),
+                password: self.text(&keys.password).map(Secret).or(base.password),
+                ssl_mode,
+                ca_pem: self.text(&keys.cacert),
+                client_cert_pem: self.text(&keys.client_certificate),
+                client_key_pem: self.text(&keys.client_private_key).map(Secret),
+                tls_server_name: self.text(&keys.tls_servername),
+                connect_timeout: timeout.unwrap_or(base.connect_timeout),
+                ..base
+            },
             publication: self.text(&keys.publication).unwrap_or_else(|| "powersync".into()),
             slot_name_prefix: self
-                .with(&keys.slot_name_prefix, slot_prefix)
+                .with(&keys.slot_name_prefix, prefix)
                 .unwrap_or_else(|| "powersync_".into()),
-            connect_timeout: self.number(&keys.connect_timeout, 1..=3600).map(Duration::from_secs),
-            host: host?,
-            database: database?,
-            user: user?,
         })
     }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde_json::{Map, Value};
 use serde_saphyr::{Location, Spanned};
 
-use crate::file::{self, Field, File};
+use crate::file::{self, File};
 use crate::reader::Reader;
-use crate::{ClientAuth, Config, Identity, Limits, LogFormat, Logging, PeerTls, Secret, SyncConfig, Tuning};
+use crate::{ClientAuth, Config, Identity, Limits, LogFormat, Logging, Secret, SyncConfig, Tuning};
 
 const DEFAULT_MAX_BUCKETS: usize = 10_000;
 const MAX_COUNT: u64 = 100_000_000;
@@ -38,14 +38,8 @@ impl Reader<'_> {
             admin_tokens: self.admin_tokens(api.tokens.unwrap_or_default()),
             limits: self.limits(api.parameters.unwrap_or_default()),
             logging: self.logging(file.system.and_then(|system| system.logging).unwrap_or_default()),
-            tls: file.tls.and_then(|Spanned { value, referenced, .. }| {
-                self.identity(&value.certificate_file, &value.private_key_file, referenced)
-            }),
-            peer_tls: file.peer_tls.and_then(|Spanned { value, referenced, .. }| {
-                let identity = self.identity(&value.certificate_file, &value.private_key_file, referenced);
-                let ca_certificate = self.required_file("ca_file", &value.ca_file, referenced)?;
-                Some(PeerTls { identity: identity?, ca_certificate })
-            }),
+            tls: file.tls.and_then(|section| self.tls(&section.value, section.referenced)),
+            peer_tls: self.flag(&file.peer_tls).unwrap_or(true),
             tuning: self.tuning(file.tuning.unwrap_or_default()),
             source: source?,
         })
@@ -157,21 +151,25 @@ impl Reader<'_> {
         }
     }
 
-    fn identity(&mut self, certificate: &Field, private_key: &Field, at: Location) -> Option<Identity> {
-        let certificate = self.required_file("certificate_file", certificate, at);
-        let private_key = Secret(self.required_file("private_key_file", private_key, at)?);
+    fn tls(&mut self, keys: &file::Tls, at: Location) -> Option<Identity> {
+        let certificate = self.required_file("certificate_file", &keys.certificate_file, at);
+        let private_key = Secret(self.required_file("private_key_file", &keys.private_key_file, at)?);
         Some(Identity { certificate: certificate?, private_key })
     }
 
     fn tuning(&mut self, keys: file::Tuning) -> Tuning {
-        let mut megabytes = |field| self.number::<usize>(field, 1..=1 << 20).map(|mb| mb << 20);
+        const MOST_MB: u64 = 1 << 20;
+        const HOURS_A_YEAR: u64 = 365 * 24;
+        let mut hours = |field| self.number(field, 1..=HOURS_A_YEAR).map(Duration::from_hours);
         Tuning {
-            page_cache_bytes: megabytes(&keys.page_cache_mb),
-            row_index_cache_bytes: megabytes(&keys.row_index_cache_mb),
+            purge_interval: hours(&keys.purge_interval_hours),
+            scrub_interval: hours(&keys.scrub_interval_hours).unwrap_or(Duration::from_hours(24)),
+            keep_history: self
+                .number(&keys.keep_history_days, 1..=3650)
+                .map(|days: u64| Duration::from_hours(24 * days)),
+            page_cache_bytes: self.number(&keys.page_cache_mb, 1..=MOST_MB).map(|mb: usize| mb << 20),
+            row_index_cache_bytes: self.number(&keys.row_index_cache_mb, 1..=MOST_MB).map(|mb: u64| mb << 20),
             compaction_enabled: self.flag(&keys.compaction).unwrap_or(true),
-            scrub_interval: Duration::from_hours(
-                self.number(&keys.scrub_interval_hours, 1..=8760).unwrap_or(24),
-            ),
             drain: Duration::from_secs(self.number(&keys.drain_seconds, 0..=3600).unwrap_or(20)),
         }
     }

@@ -1,17 +1,8 @@
 //! A config after checking, with defaults filled in and files read.
 
-use std::fmt;
 use std::time::Duration;
 
-/// Text that stays out of `Debug` output.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Secret(pub String);
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("<secret>")
-    }
-}
+pub use bucketsync_source::{ConnectOptions, Secret, SslMode};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
@@ -27,32 +18,16 @@ pub struct Config {
     pub logging: Logging,
     /// TLS on the client port.
     pub tls: Option<Identity>,
-    pub peer_tls: Option<PeerTls>,
+    /// TLS between nodes, which the cluster secret authenticates.
+    pub peer_tls: bool,
     pub tuning: Tuning,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Source {
-    pub host: String,
-    pub port: u16,
-    pub database: String,
-    pub user: String,
-    pub password: Option<Secret>,
-    pub ssl_mode: SslMode,
-    /// PEM.
-    pub ca_certificate: Option<String>,
-    pub client_identity: Option<Identity>,
-    pub tls_server_name: Option<String>,
+    pub connection: ConnectOptions,
     pub publication: String,
     pub slot_name_prefix: String,
-    pub connect_timeout: Option<Duration>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SslMode {
-    VerifyFull,
-    VerifyCa,
-    Disable,
 }
 
 /// A certificate chain and its key, both as PEM.
@@ -60,13 +35,6 @@ pub enum SslMode {
 pub struct Identity {
     pub certificate: String,
     pub private_key: Secret,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PeerTls {
-    pub identity: Identity,
-    /// PEM. It signs every node's certificate.
-    pub ca_certificate: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,8 +83,12 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
     pub page_cache_bytes: Option<usize>,
-    pub row_index_cache_bytes: Option<usize>,
+    pub row_index_cache_bytes: Option<u64>,
     pub compaction_enabled: bool,
+    /// The longest that a tablet may be away and still get only what changed.
+    pub keep_history: Option<Duration>,
+    /// How often all garbage, and so every deleted row, is purged from the disk.
+    pub purge_interval: Option<Duration>,
     /// How often every stored byte is read and checked.
     pub scrub_interval: Duration,
     /// The time over which a draining node lets its tablets go.

@@ -29,7 +29,7 @@ fn a_powersync_file_loads_with_a_notice_for_each_unused_key() {
         ("PS_ADMIN_TOKEN", "hunter2"),
     ]);
     let loaded = load(None, &environment).unwrap();
-    let (config, source) = (&loaded.config, &loaded.config.source);
+    let (config, source) = (&loaded.config, &loaded.config.source.connection);
     assert_eq!((&*source.host, source.port, &*source.database), ("::1", 6432, "field line"));
     assert_eq!((&source.password, source.ssl_mode), (&Some(Secret("p@ss".into())), SslMode::Disable));
     assert_eq!((config.port, config.logging.level, config.logging.format), (9000, "debug", LogFormat::Json));
@@ -50,7 +50,10 @@ fn a_powersync_file_loads_with_a_notice_for_each_unused_key() {
 #[test]
 fn the_defaults_verify_the_source_close_the_admin_routes_and_suit_a_large_fleet() {
     let config = config(SOURCE);
-    assert_eq!((config.source.ssl_mode, &*config.source.publication), (SslMode::VerifyFull, "powersync"));
+    assert_eq!(
+        (config.source.connection.ssl_mode, &*config.source.publication),
+        (SslMode::VerifyFull, "powersync")
+    );
     assert_eq!((config.limits.max_buckets, config.limits.max_connections), (10_000, None));
     assert_eq!(config.admin_tokens, []);
 }
@@ -67,7 +70,7 @@ fn json_windows_line_ends_and_empty_sections_read_the_same() {
 fn a_password_that_looks_like_a_number_stays_as_written() {
     for password in ["0123", "1e3", "no", "0x10"] {
         let config = config(&format!("{SOURCE}      password: {password}\n"));
-        assert_eq!(config.source.password, Some(Secret(password.into())));
+        assert_eq!(config.source.connection.password, Some(Secret(password.into())));
     }
 }
 
@@ -78,7 +81,7 @@ fn both_configs_can_come_from_the_environment() {
     let environment =
         environment(&[("POWERSYNC_CONFIG_B64", &wrapped), ("POWERSYNC_SYNC_CONFIG_B64", &sync)]);
     let config = load(None, &environment).unwrap().config;
-    assert_eq!((&*config.source.host, &*config.sync_config.unwrap().text), ("db", "streams: {}"));
+    assert_eq!((&*config.source.connection.host, &*config.sync_config.unwrap().text), ("db", "streams: {}"));
 }
 
 #[test]
@@ -96,9 +99,9 @@ fn a_misspelt_key_gets_its_line_and_a_suggestion() {
 #[test]
 fn every_bad_value_is_reported_in_one_run() {
     let text =
-        format!("{SOURCE}      sslmode: require\nport: 70000\napi:\n  tokens: [!env PS_NO, !env HOME, '']\n");
+        format!("{SOURCE}      sslmode: maybe\nport: 70000\napi:\n  tokens: [!env PS_NO, !env HOME, '']\n");
     let expected = [
-        "f:4:16: expected one of verify-full, verify-ca, disable, not `require`",
+        r#"f:4:16: unknown sslmode "maybe"; use verify-full, verify-ca, require, prefer or disable"#,
         "f:5:7: expected a whole number from 0 to 65535, not `70000`",
         "f:7:17: the environment variable PS_NO is not set",
         "f:7:29: `!env` reads only variables that start with PS_, not `HOME`",
@@ -111,8 +114,8 @@ fn every_bad_value_is_reported_in_one_run() {
 fn a_source_that_cannot_be_used_is_refused_without_showing_its_password() {
     for (text, expected) in [
         (String::new(), "must list the source database"),
-        (SOURCE.replace("app@", "app:sec/ret@"), "is not a URL"),
-        (SOURCE.replace("/main", ""), "the source has no database"),
+        (SOURCE.replace("app@", "app:sec/ret@"), "invalid Postgres URI"),
+        (SOURCE.replace("uri:", "hostname:"), "the source needs `uri`"),
         (format!("{SOURCE}      type: mysql\n"), "expected one of postgresql"),
         (format!("{SOURCE}      sslmode: verify-ca\n"), "needs `cacert`"),
         (format!("{SOURCE}    - uri: postgres://a:secret@b/c\n"), "only one source"),
