@@ -35,6 +35,22 @@ pub enum IndexError {
     Transfer(#[from] io::Error),
 }
 
+impl IndexError {
+    /// Whether the files are not what was written, so that only a peer's copy helps.
+    pub fn is_damage(&self) -> bool {
+        use fjall::{Error, LsmError};
+        match self {
+            Self::Storage(Error::Io(error) | Error::Storage(LsmError::Io(error))) => {
+                matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
+            }
+            Self::Storage(Error::Poisoned | Error::Locked | Error::InvalidVersion(_)) | Self::Transfer(_) => {
+                false
+            }
+            Self::Storage(_) | Self::Malformed(_) => true,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct IndexStats {
     pub applied: u64,
@@ -58,8 +74,12 @@ pub struct RowIndex {
 impl RowIndex {
     /// Opens the index in this directory, or creates an empty one.
     pub fn open(directory: &Path) -> Result<Arc<Self>, IndexError> {
+        Self::open_with_cache(directory, None)
+    }
+
+    pub fn open_with_cache(directory: &Path, cache_bytes: Option<u64>) -> Result<Arc<Self>, IndexError> {
         let database = Database::builder(directory)
-            .cache_size(CACHE_BYTES)
+            .cache_size(cache_bytes.unwrap_or(CACHE_BYTES))
             .max_journaling_size(JOURNAL_BYTES)
             .manual_journal_persist(true)
             .max_cached_files(Some(256))
@@ -170,6 +190,14 @@ impl RowIndex {
         self.applied.store(index, Ordering::Release);
         self.durable.store(index, Ordering::Release);
         Ok(index)
+    }
+
+    /// Durably forgets every row, as a read replica does, and carries on from `index`.
+    pub fn clear(&self, index: u64) -> Result<(), IndexError> {
+        let mut empty_snapshot = Vec::new();
+        write_block(&mut empty_snapshot, &applied_value(index))?;
+        write_block(&mut empty_snapshot, &[])?;
+        self.import(&mut empty_snapshot.as_slice()).map(drop)
     }
 
     pub fn stats(&self) -> IndexStats {
