@@ -27,6 +27,10 @@ impl TokenSigner {
         Self { secret: random_secret() }
     }
 
+    pub fn with_secret(secret: &str) -> Self {
+        Self { secret: secret.to_owned() }
+    }
+
     /// The HMAC key is the bytes of this text.
     pub fn secret(&self) -> &str {
         &self.secret

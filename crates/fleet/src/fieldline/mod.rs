@@ -1,0 +1,15 @@
+//! Fieldline, a utility-inspection company: its tables, its data and the writes of its working day.
+
+mod database;
+mod layout;
+mod load;
+mod plan;
+mod record;
+mod schema;
+mod writer;
+
+pub use database::Database;
+pub use layout::{Layout, Mix, Rules, Shape, Table, technician_id};
+pub use record::Stamps;
+pub use schema::expected_rows;
+pub use writer::{Pace, Stretch, Writer, Written};

@@ -1,0 +1,184 @@
+//! Decides what each transaction changes. No I/O happens here.
+//!
+//! Work is split into *lanes*, one a connection. Every lane draws the same sequence of transactions and keeps those
+//! of its own crews, so the skew is that of one Zipf distribution. No two lanes share a row: they never wait for
+//! each other's locks, and a row's stamps rise in commit order.
+
+use anyhow::{Result, ensure};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+
+use super::layout::{Layout, SEATS, Table};
+use super::record::Content;
+use super::schema::Action;
+
+/// A prime above any number of work orders. Multiplying by it scatters the popular ones over the crews.
+const SCATTER: u128 = (1 << 61) - 1;
+
+/// One transaction of the shared sequence.
+#[derive(Clone, Copy, Debug)]
+pub struct Transaction {
+    /// How many changes all lanes make before it.
+    pub changes_before: u64,
+    pub rows: u64,
+    order: u64,
+}
+
+/// The arguments of the procedure that writes changes, an element a change.
+#[derive(Default)]
+pub struct Changes {
+    pub actions: Vec<i16>,
+    pub slots: Vec<i64>,
+    pub parents: Vec<i64>,
+    pub statuses: Vec<&'static str>,
+    pub readings: Vec<f64>,
+    pub bodies: Vec<String>,
+    pub dues: Vec<i64>,
+    pub peers: Vec<i64>,
+    pub commit_after: Vec<bool>,
+    pub body_bytes: usize,
+}
+
+pub struct Lane {
+    layout: Layout,
+    index: u64,
+    lanes: u64,
+    popularity: Option<Zipf<f64>>,
+    /// In step with every other lane's.
+    shared: SmallRng,
+    own: SmallRng,
+    changes: u64,
+}
+
+impl Lane {
+    pub fn new(layout: &Layout, seed: u64, index: u64, lanes: u64) -> Result<Self> {
+        let notices = layout.notice_slots(0).count() as u64;
+        ensure!(
+            (1..=notices).contains(&lanes),
+            "a writer needs from 1 to {notices} connections on this database"
+        );
+        let orders = layout.orders();
+        Ok(Self {
+            layout: layout.clone(),
+            index,
+            lanes,
+            popularity: (orders > 0).then(|| Zipf::new(orders as f64, layout.mix.skew)).transpose()?,
+            shared: SmallRng::seed_from_u64(seed),
+            own: SmallRng::seed_from_u64(seed.rotate_left(16) ^ !index),
+            changes: 0,
+        })
+    }
+
+    /// The next transaction of the sequence, and whether it is this lane's.
+    pub fn next(&mut self) -> (Transaction, bool) {
+        let rows = self.shared.random_range(1..=self.layout.mix.transaction_rows);
+        let (order, lane) = match self.popularity {
+            Some(popularity) => {
+                let rank = self.shared.sample(popularity) as u128;
+                let order = (rank * SCATTER % u128::from(self.layout.orders())) as u64;
+                (order, order / self.layout.orders_per_crew % self.lanes)
+            }
+            None => (0, self.shared.random_range(0..self.lanes)),
+        };
+        let transaction = Transaction { changes_before: self.changes, rows, order };
+        self.changes += rows;
+        (transaction, lane == self.index)
+    }
+
+    /// Appends the transaction's changes, stamped with `due_us`.
+    pub fn fill(&mut self, transaction: Transaction, due_us: u64, changes: &mut Changes) {
+        let mut ring = Vec::new();
+        let first_row = self.own.random_range(0..=self.layout.inspections_per_order);
+        for step in 0..transaction.rows {
+            let (action, slot, parent) = self.choose(transaction.order, first_row + step);
+            let body_bytes = match action {
+                Action::Update(table) | Action::Delete(table) => {
+                    ring.push(changes.slots.len());
+                    self.layout.body_bytes(table)
+                }
+                // Enough text to draw the new technician by.
+                Action::Reassign => 16,
+            };
+            let Content { status, reading, body } = Content::random(&mut self.own, body_bytes);
+            changes.actions.push(action.code());
+            changes.slots.push(slot as i64);
+            changes.parents.push(parent as i64);
+            changes.statuses.push(status);
+            changes.readings.push(reading);
+            changes.body_bytes += body.len();
+            changes.bodies.push(body);
+            changes.dues.push(due_us as i64);
+            changes.peers.push(0);
+            changes.commit_after.push(false);
+        }
+        for (&change, &next) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            changes.peers[change] = changes.slots[next];
+        }
+    }
+
+    /// An action, its slot and its parent. `row` counts on from the work order's first row into the crew's next orders.
+    fn choose(&mut self, order: u64, row: u64) -> (Action, u64, u64) {
+        let (layout, random) = (&self.layout, &mut self.own);
+        let (mix, orders) = (layout.mix, layout.orders_per_crew);
+        let crew = order.checked_div(orders).unwrap_or(0);
+        let draw: f64 = random.random();
+        let slot = if draw < mix.notices {
+            let slots = layout.notice_slots(layout.region_of(crew));
+            let own_slots = (slots.end - slots.start - self.index).div_ceil(self.lanes);
+            slots.start + self.index + random.random_range(0..own_slots) * self.lanes
+        } else if draw < mix.notices + mix.crew_notes {
+            random.random_range(layout.note_slots(crew))
+        } else if draw < mix.notices + mix.crew_notes + mix.assignments {
+            return (Action::Reassign, order * SEATS + random.random_range(0..SEATS), crew);
+        } else {
+            let rows = 1 + layout.inspections_per_order;
+            layout.order_slots(crew * orders).start + (order % orders * rows + row) % (orders * rows)
+        };
+        match layout.place(slot) {
+            (table @ Table::WorkOrders, parent) => (Action::Update(table), slot, parent),
+            (table, parent) if random.random_bool(mix.deletes) => (Action::Delete(table), slot, parent),
+            (table @ Table::Inspections, _) if random.random_bool(mix.moves) => {
+                (Action::Update(table), slot, crew * orders + random.random_range(0..orders))
+            }
+            (table, parent) => (Action::Update(table), slot, parent),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use clap::ValueEnum;
+
+    use super::*;
+    use crate::Shape;
+
+    #[test]
+    fn lanes_share_no_row_and_together_make_every_transaction_once() {
+        for &shape in Shape::value_variants() {
+            let layout = Layout { inspection_bytes: 10, ..Layout::new(shape, 200) };
+            let (mut owners, mut made) = (HashMap::new(), 0);
+            for index in 0..7 {
+                let (mut lane, mut changes) = (Lane::new(&layout, 5, index, 7).unwrap(), Changes::default());
+                for _ in 0..3000 {
+                    if let (transaction, true) = lane.next() {
+                        lane.fill(transaction, 1, &mut changes);
+                        made += 1;
+                    }
+                }
+                for (&slot, &action) in changes.slots.iter().zip(&changes.actions) {
+                    let reassigns = action == Action::Reassign.code();
+                    assert_eq!(
+                        *owners.entry((slot, reassigns)).or_insert(index),
+                        index,
+                        "{shape:?} slot {slot}"
+                    );
+                    assert!(reassigns || (2..layout.slots() as i64).contains(&slot), "{shape:?} slot {slot}");
+                }
+            }
+            assert_eq!(made, 3000, "{shape:?}");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The SQL that makes Fieldline's tables, and the procedure through which all changes are written.
+
+use super::layout::{Layout, SEATS, Table};
+
+pub const COLUMNS: &str = "status, reading, body, due_us, written_us, peer";
+
+/// What [`PROCEDURE_CALL`] does with one element of its arrays. Each changes exactly one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Updates the slot's row, or inserts one if the slot is empty.
+    Update(Table),
+    /// Deletes the slot's row, or inserts one if the slot is empty.
+    Delete(Table),
+    /// Gives the assignment `slot` to a member of the crew `parent` who does not have its work order.
+    Reassign,
+}
+
+impl Action {
+    pub fn code(self) -> i16 {
+        match self {
+            Self::Update(table) => table as i16 * 2,
+            Self::Delete(table) => table as i16 * 2 + 1,
+            Self::Reassign => -1,
+        }
+    }
+}
+
+pub const PROCEDURE_CALL: &str = "CALL fieldline_write($1, $2, $3, $4, $5, $6, $7, $8, $9)";
+
+/// The tables, without their indexes, which are quicker to build afterwards.
+pub fn tables(layout: &Layout) -> String {
+    let synced = Table::ALL.map(|table| {
+        format!(
+            "CREATE TABLE {} (
+                id bigint NOT NULL, slot bigint NOT NULL, {} bigint NOT NULL,
+                status text NOT NULL, reading float8 NOT NULL, body text NOT NULL,
+                due_us bigint NOT NULL, written_us bigint NOT NULL, peer bigint NOT NULL
+            ) WITH (fillfactor = 80);",
+            table.name(),
+            table.parent()
+        )
+    });
+    format!(
+        "CREATE TABLE fieldline_state (layout text NOT NULL, runs bigint NOT NULL, fence bigint);
+         CREATE TABLE technicians (id text NOT NULL, crew_id bigint NOT NULL, region_id bigint NOT NULL);
+         CREATE TABLE assignments (id bigint NOT NULL, work_order_id bigint NOT NULL, technician_id text NOT NULL);
+         {}
+         CREATE SEQUENCE fieldline_ids START {} CACHE 1000;
+         CREATE PUBLICATION powersync FOR TABLE technicians, assignments, {};
+         {}",
+        synced.concat(),
+        layout.slots(),
+        Table::ALL.map(Table::name).join(", "),
+        procedure(),
+    )
+}
+
+/// Scripts that can run side by side, the longest first.
+pub fn indexes() -> Vec<String> {
+    let mut tables = vec![("assignments", "technician_id", false), ("technicians", "crew_id", false)];
+    tables.extend(Table::ALL.map(|table| (table.name(), table.parent(), true)));
+    let script = |(table, parent, has_slots)| {
+        let slots = if has_slots { format!("CREATE UNIQUE INDEX ON {table} (slot);") } else { String::new() };
+        format!(
+            "ALTER TABLE {table} ADD PRIMARY KEY (id); CREATE INDEX ON {table} ({parent}); {slots} ANALYZE {table}"
+        )
+    };
+    tables.into_iter().map(script).collect()
+}
+
+fn procedure() -> String {
+    let branches = Table::ALL.map(|table| {
+        let (name, parent) = (table.name(), table.parent());
+        let (update, delete) = (Action::Update(table).code(), Action::Delete(table).code());
+        let values = "parents[i], statuses[i], readings[i], bodies[i], dues[i], now_us, peers[i]";
+        format!(
+            "ELSIF act >= {update} THEN
+                IF act = {delete} THEN
+                    DELETE FROM {name} WHERE slot = slots[i];
+                ELSE
+                    UPDATE {name} SET ({parent}, {COLUMNS}) = ({values}) WHERE slot = slots[i];
+                END IF;
+                IF NOT FOUND THEN
+                    INSERT INTO {name} VALUES (nextval('fieldline_ids'), slots[i], {values});
+                END IF;"
+        )
+    });
+    let branches: String = branches.into_iter().rev().collect();
+    let reassign = Action::Reassign.code();
+    format!(
+        "CREATE PROCEDURE fieldline_write(
+            actions int2[], slots int8[], parents int8[], statuses text[], readings float8[], bodies text[],
+            dues int8[], peers int8[], commit_after bool[]
+        ) LANGUAGE plpgsql AS $$
+        DECLARE
+            now_us int8 := date_part('epoch', clock_timestamp()) * 1e6::float8;
+            act int2;
+        BEGIN
+            FOR i IN 1..cardinality(actions) LOOP
+                act := actions[i];
+                IF act = {reassign} THEN
+                    UPDATE assignments SET technician_id = (
+                        SELECT id FROM technicians WHERE crew_id = parents[i] AND id <> ALL (ARRAY(
+                            SELECT technician_id FROM assignments
+                            WHERE id >= slots[i] / {SEATS} * {SEATS} AND id < (slots[i] / {SEATS} + 1) * {SEATS}
+                        )) ORDER BY md5(id || bodies[i]) LIMIT 1
+                    ) WHERE id = slots[i];
+                {branches}
+                END IF;
+                IF commit_after[i] THEN
+                    COMMIT;
+                END IF;
+            END LOOP;
+        END $$;"
+    )
+}
+
+/// The table, id and JSON of each row that the technician `$1` should have. It restates the sync config in plain SQL.
+pub fn expected_rows() -> String {
+    let query = |table: Table| {
+        let (name, parent) = (table.name(), table.parent());
+        let mine = match table {
+            Table::Notices | Table::CrewNotes => "technicians WHERE id",
+            Table::WorkOrders | Table::Inspections => "assignments WHERE technician_id",
+        };
+        format!(
+            "SELECT '{name}', r.id::text, row_to_json(r)::text FROM {name} r
+             WHERE {parent} = ANY (ARRAY(SELECT {parent} FROM {mine} = $1))"
+        )
+    };
+    Table::ALL.map(query).join(" UNION ALL ")
+}

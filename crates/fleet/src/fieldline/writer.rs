@@ -1,0 +1,208 @@
+//! Writes Fieldline's changes to Postgres, on a schedule that does not slow down when Postgres does.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_postgres::{Client, Statement};
+
+use super::plan::{Changes, Lane};
+use super::{Database, schema};
+use crate::{Latencies, clock};
+
+/// An unpaced call to Postgres carries this many changes, or this much text.
+const CALL_CHANGES: usize = 500;
+const CALL_BYTES: usize = 4 << 20;
+
+/// A time of steady writing.
+#[derive(Clone, Copy, Debug)]
+pub struct Stretch {
+    pub changes_per_second: f64,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Pace {
+    /// Each transaction is sent when it is due, and waits for its flush.
+    Timed(Vec<Stretch>),
+    /// The same transactions, as fast as Postgres takes them.
+    Backlog { changes: u64 },
+    /// Faster still, for making history: about a hundred transactions commit as one.
+    Bulk { changes: u64 },
+}
+
+impl Pace {
+    /// Until the writer is stopped.
+    pub fn steady(changes_per_second: f64) -> Self {
+        Self::Timed(vec![Stretch { changes_per_second, seconds: f64::INFINITY }])
+    }
+
+    /// How many seconds after the start the change with this number is due. `None` if it is past the end.
+    fn due(&self, change: u64) -> Option<f64> {
+        match self {
+            Self::Backlog { changes } | Self::Bulk { changes } => (change < *changes).then_some(0.0),
+            Self::Timed(stretches) => {
+                let (mut left, mut start) = (change as f64, 0.0);
+                for Stretch { changes_per_second, seconds } in stretches {
+                    if left < changes_per_second * seconds {
+                        return Some(start + left / changes_per_second);
+                    }
+                    left -= changes_per_second * seconds;
+                    start += seconds;
+                }
+                None
+            }
+        }
+    }
+}
+
+/// What a writer did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Written {
+    pub changes: u64,
+    pub started_us: u64,
+    /// The stamp that it raised the fence to, which is also when it ended.
+    pub fence: u64,
+    /// From when each transaction was due until Postgres confirmed it. Only a timed writer has these.
+    pub delays: Latencies,
+}
+
+impl Written {
+    pub fn seconds(&self) -> f64 {
+        self.fence.saturating_sub(self.started_us) as f64 / 1e6
+    }
+}
+
+/// A running writer. Dropping it stops the writes but leaves the fence down.
+pub struct Writer {
+    database: Database,
+    /// Holds the lock that keeps other writers out.
+    control: Client,
+    lanes: JoinSet<Result<Latencies>>,
+    changes: Arc<AtomicU64>,
+    stop: watch::Sender<bool>,
+    started_us: u64,
+}
+
+impl Writer {
+    /// Enough for 100,000 changes a second when a flush takes half a millisecond.
+    pub const CONNECTIONS: u64 = 32;
+
+    pub async fn start(database: &Database, pace: Pace, connections: u64) -> Result<Self> {
+        if let Pace::Timed(stretches) = &pace {
+            let valid = |stretch: &Stretch| {
+                stretch.changes_per_second.is_normal() && stretch.changes_per_second > 0.0
+            };
+            ensure!(stretches.iter().all(valid), "a write rate must be above zero");
+        }
+        Lane::new(database.layout(), 0, 0, connections)?;
+        let sessions = try_join_all((0..connections).map(|_| Session::open(database, &pace))).await?;
+        let control = database.connect().await?;
+        let seed = database.layout().seed.rotate_left(32) ^ database.lower_fence(&control).await?;
+
+        let (changes, stop) = (Arc::new(AtomicU64::new(0)), watch::Sender::new(false));
+        let (started_us, mut lanes) = (clock::now(), JoinSet::new());
+        for (index, session) in (0..).zip(sessions) {
+            let lane = Lane::new(database.layout(), seed, index, connections)?;
+            lanes.spawn(session.run(lane, pace.clone(), started_us, changes.clone(), stop.subscribe()));
+        }
+        Ok(Self { database: database.clone(), control, lanes, changes, stop, started_us })
+    }
+
+    /// How many changes have been committed.
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Ordering::Relaxed)
+    }
+
+    /// Waits for the end of the pace, and raises the fence.
+    pub async fn finish(mut self) -> Result<Written> {
+        let mut delays = Latencies::default();
+        while let Some(lane) = self.lanes.join_next().await {
+            delays.merge(&lane??);
+        }
+        let fence = self.database.raise_fence(&self.control).await?;
+        Ok(Written { changes: self.changes(), started_us: self.started_us, fence, delays })
+    }
+
+    /// Begins no more transactions, and raises the fence.
+    pub async fn stop(self) -> Result<Written> {
+        self.stop.send_replace(true);
+        self.finish().await
+    }
+}
+
+struct Session {
+    client: Client,
+    call: Statement,
+}
+
+impl Session {
+    async fn open(database: &Database, pace: &Pace) -> Result<Self> {
+        let client = database.connect().await?;
+        client.batch_execute("SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off").await?;
+        // Postgres decodes only what it has flushed, so timed writes must keep waiting for their flush.
+        if !matches!(pace, Pace::Timed(_)) {
+            client.batch_execute("SET synchronous_commit = off").await?;
+        }
+        Ok(Self { call: client.prepare(schema::PROCEDURE_CALL).await?, client })
+    }
+
+    async fn run(
+        self,
+        mut lane: Lane,
+        pace: Pace,
+        started_us: u64,
+        total: Arc<AtomicU64>,
+        mut stop: watch::Receiver<bool>,
+    ) -> Result<Latencies> {
+        let (mut delays, mut changes, mut stamp) = (Latencies::default(), Changes::default(), 0);
+        while !*stop.borrow() {
+            let (transaction, ours) = lane.next();
+            let Some(due) = pace.due(transaction.changes_before) else { break };
+            let due_us = started_us + (due * 1e6) as u64;
+            match pace {
+                // A lane with no crews has nothing else to wait for.
+                Pace::Timed(_) if !ours && due_us < clock::now() + 1_000_000 => {}
+                Pace::Timed(_) => {
+                    tokio::select! {
+                        () = clock::sleep_until(due_us - u64::from(!ours) * 500_000) => {}
+                        _ = stop.changed() => break,
+                    }
+                    if ours {
+                        lane.fill(transaction, due_us, &mut changes);
+                        self.send(&mut changes, &total).await?;
+                        delays.record(clock::now().saturating_sub(due_us));
+                    }
+                }
+                _ if !ours => tokio::task::consume_budget().await,
+                _ => {
+                    stamp = clock::now().max(stamp + 1);
+                    lane.fill(transaction, stamp, &mut changes);
+                    if let (Pace::Backlog { .. }, Some(last)) = (&pace, changes.commit_after.last_mut()) {
+                        *last = true;
+                    }
+                    if changes.slots.len() >= CALL_CHANGES || changes.body_bytes >= CALL_BYTES {
+                        self.send(&mut changes, &total).await?;
+                    }
+                }
+            }
+        }
+        self.send(&mut changes, &total).await?;
+        Ok(delays)
+    }
+
+    async fn send(&self, changes: &mut Changes, total: &AtomicU64) -> Result<()> {
+        let Changes {
+            actions, slots, parents, statuses, readings, bodies, dues, peers, commit_after, ..
+        } = &std::mem::take(changes);
+        let arguments: [&(dyn tokio_postgres::types::ToSql + Sync); _] =
+            [actions, slots, parents, statuses, readings, bodies, dues, peers, commit_after];
+        self.client.execute(&self.call, &arguments).await?;
+        total.fetch_add(slots.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+}

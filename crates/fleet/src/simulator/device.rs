@@ -1,0 +1,221 @@
+//! A technician's tablet, which also knows what Fieldline's rows mean. No I/O happens here.
+
+use std::collections::HashMap;
+
+use bucketsync_client::{Counters, Data, Event, Fault, Format, Mode, OpKind, RowChange, Tablet};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Tally;
+use crate::fieldline::{Stamps, Table, technician_id};
+use crate::{Layout, clock};
+
+/// How long a tablet has been gone when the wave comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Class {
+    /// It has never synced: 1% of tablets
+    Fresh,
+    /// Since last evening: 94%
+    Night,
+    /// For three days: 5%
+    Away,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Fresh, Self::Night, Self::Away];
+
+    pub fn of(tablet: u64) -> Self {
+        match lot(tablet, "class") {
+            ..0.01 => Self::Fresh,
+            ..0.06 => Self::Away,
+            _ => Self::Night,
+        }
+    }
+}
+
+/// A number in 0..1 that is fixed for a tablet, and independent of its lots for other purposes.
+pub fn lot(tablet: u64, purpose: &str) -> f64 {
+    (xxh3_64_with_seed(purpose.as_bytes(), tablet) >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// The newest fence that a tablet has verified, and when it did.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Fence {
+    pub stamp: u64,
+    pub verified_us: u64,
+}
+
+/// What a line amounted to.
+pub enum Step {
+    Data,
+    /// A checkpoint passed. It changed rows that this many bytes of ops would have carried.
+    Verified {
+        needed_bytes: u64,
+    },
+    Other,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Device {
+    number: u64,
+    tablet: Tablet,
+    /// The id of its region's fence row.
+    fence_id: String,
+    fence_received: u64,
+    fence: Fence,
+    /// The stamps of each published row, by slot.
+    stamps: HashMap<u64, Stamps>,
+    /// Set once the open connection has verified a checkpoint, from when changes are live rather than history.
+    #[serde(skip)]
+    live: bool,
+    /// Live changes that no checkpoint has completed yet.
+    #[serde(skip)]
+    in_flight: Vec<Stamps>,
+}
+
+impl Device {
+    pub fn new(layout: &Layout, number: u64, mode: Mode) -> Self {
+        Self {
+            number,
+            tablet: Tablet::new(technician_id(number), mode),
+            fence_id: layout.fence_slot_of_tablet(number).to_string(),
+            fence_received: 0,
+            fence: Fence::default(),
+            stamps: HashMap::new(),
+            live: false,
+            in_flight: Vec::new(),
+        }
+    }
+
+    /// Every tablet of the company, each keeping its rows.
+    pub fn all(layout: &Layout) -> Vec<Self> {
+        (0..layout.tablets).map(|number| Self::new(layout, number, Mode::Full)).collect()
+    }
+
+    /// Keeps rows if the tablet falls in a sample of this share. The two rare classes are sampled five times as often.
+    pub fn sampled(layout: &Layout, number: u64, share: f64) -> Self {
+        let share = if Class::of(number) == Class::Night { share } else { share * 5.0 };
+        Self::new(layout, number, if lot(number, "sample") < share { Mode::Full } else { Mode::Light })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn class(&self) -> Class {
+        Class::of(self.number)
+    }
+
+    /// Its client id is also its user's id.
+    pub fn tablet(&self) -> &Tablet {
+        &self.tablet
+    }
+
+    pub(super) fn fence(&self) -> Fence {
+        self.fence
+    }
+
+    pub(super) fn connect(&mut self) -> Vec<u8> {
+        self.live = false;
+        self.in_flight = Vec::new();
+        self.tablet.connect()
+    }
+
+    /// Takes a line, and records in the tally what it showed. The tally is locked only after the heavy work.
+    pub(super) fn receive<T: std::ops::DerefMut<Target = Tally>>(
+        &mut self,
+        format: Format,
+        line: &[u8],
+        tally: impl FnOnce() -> T,
+    ) -> Result<Step, Fault> {
+        let (mut wrongs, mut live_ops) = (Vec::new(), 0);
+        let step = self.tablet.receive(format, line).map(|event| match event {
+            Event::Data(data) => {
+                match self.read_stamps(&data) {
+                    Ok(ops) => live_ops = ops,
+                    Err(error) => {
+                        wrongs.push(format!("a row of {} is not Fieldline's: {error}", &*data.bucket))
+                    }
+                }
+                Step::Data
+            }
+            Event::Complete(completion) => {
+                wrongs.extend(self.check_transactions(&completion.changes).err());
+                Step::Verified {
+                    needed_bytes: completion.changes.iter().map(|row| u64::from(row.op_bytes)).sum(),
+                }
+            }
+            _ => Step::Other,
+        });
+        let counters @ Counters { regressions, .. } = self.tablet.take_counters();
+        wrongs.extend((regressions > 0).then(|| "a checkpoint is older than the one before it".to_owned()));
+        wrongs.extend(step.as_ref().err().map(Fault::to_string));
+
+        let mut tally = tally();
+        tally.counters += counters;
+        tally.live_ops += live_ops;
+        wrongs.iter().for_each(|wrong| tally.wrong.note(self.tablet.client_id(), wrong));
+        if let Ok(Step::Verified { .. }) = step {
+            let now = clock::now();
+            for stamps in std::mem::take(&mut self.in_flight) {
+                tally.from_commit.record(now.saturating_sub(stamps.written_us));
+                tally.from_due.record(now.saturating_sub(stamps.due_us));
+            }
+            if self.fence_received > self.fence.stamp {
+                self.fence = Fence { stamp: self.fence_received, verified_us: now };
+            }
+            self.live = true;
+        }
+        step
+    }
+
+    /// Looks for the fence and for live changes, and returns how many of those there were.
+    fn read_stamps(&mut self, data: &Data<'_>) -> serde_json::Result<u64> {
+        let (live, mut live_ops) = (self.live && data.incremental, 0);
+        for op in &data.ops {
+            let row = op.row();
+            match op.op {
+                OpKind::Put if row.object_id == self.fence_id && row.object_type == Table::Notices.name() => {
+                    self.fence_received = serde_json::from_str::<Stamps>(row.data)?.due_us;
+                }
+                OpKind::Put if live => {
+                    self.in_flight.push(serde_json::from_str(row.data)?);
+                    live_ops += 1;
+                }
+                OpKind::Remove if live => live_ops += 1,
+                _ => {}
+            }
+        }
+        Ok(live_ops)
+    }
+
+    /// Checks that the rows just published belong to whole transactions, and are no older than those they replace.
+    fn check_transactions(&mut self, changes: &[RowChange]) -> Result<(), String> {
+        let parse = |data: &Option<std::sync::Arc<str>>| {
+            data.as_deref().map(serde_json::from_str::<Stamps>).transpose().map_err(|error| error.to_string())
+        };
+        let (mut arrived, mut verdict) = (Vec::new(), Ok(()));
+        for change in changes {
+            let (old, new) = (parse(&change.old)?, parse(&change.new)?);
+            if let Some(old) = old {
+                self.stamps.remove(&old.slot);
+                if new.is_some_and(|new| new.due_us < old.due_us) {
+                    verdict = Err(format!("{} went back in time, from {old:?} to {new:?}", change.row));
+                }
+            }
+            arrived.extend(new);
+        }
+        for row in &arrived {
+            if let Some(deleted) = self.stamps.insert(row.slot, *row) {
+                verdict = Err(format!("a deleted row stayed: {deleted:?} is still there beside {row:?}"));
+            }
+        }
+        for row in &arrived {
+            if let Some(peer) = self.stamps.get(&row.peer).filter(|peer| peer.due_us < row.due_us) {
+                verdict =
+                    Err(format!("a torn transaction: {row:?} is visible, but its peer is still {peer:?}"));
+            }
+        }
+        verdict
+    }
+}

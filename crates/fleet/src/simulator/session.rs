@@ -1,0 +1,204 @@
+//! One tablet's life on the network: arrive, sync, drop out, retry.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bucketsync_client::{Connection, Mode, TransportError};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::device::{Step, lot};
+use super::{Arrival, Device, Download, Shared};
+use crate::clock;
+use crate::fieldline::technician_id;
+
+/// Why a connection ended.
+enum End {
+    /// The visit is over.
+    Done,
+    DroppedOut,
+    Failed(Failure),
+}
+
+enum Failure {
+    Transport(TransportError),
+    Silence,
+    Closed,
+    /// Already in the tally.
+    WrongAnswer(String),
+}
+
+/// The way to a tablet's first verified checkpoint.
+struct Approach {
+    due_us: u64,
+    download: Download,
+    excused: Duration,
+}
+
+struct Session {
+    shared: Arc<Shared>,
+    device: Arc<Mutex<Device>>,
+    index: usize,
+    number: u64,
+    approach: Option<Approach>,
+}
+
+pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: usize) {
+    let number = device.lock().number();
+    let (due_us, _turn) = match shared.arrival {
+        Arrival::Wave { start, over } => (clock::micros(start + over.mul_f64(lot(number, "arrival"))), None),
+        Arrival::Visit { .. } => {
+            let turn = shared.visitors.acquire().await;
+            (clock::now(), Some(turn))
+        }
+    };
+    clock::sleep_until(due_us).await;
+    let approach = Some(Approach { due_us, download: Download::default(), excused: Duration::ZERO });
+    Session { shared: shared.clone(), device, index, number, approach }.live().await;
+}
+
+impl Session {
+    async fn live(mut self) {
+        let (habits, servers) = (self.shared.habits, self.shared.service.endpoints.len());
+        let mut server = rand::random_range(0..servers);
+        loop {
+            match self.sync(server).await {
+                End::Done => return,
+                End::DroppedOut => self.dawdle(around(habits.offline)).await,
+                End::Failed(failure) => {
+                    self.record(server, failure);
+                    sleep(habits.retry).await;
+                }
+            }
+            server = (server + rand::random_range(1..servers.max(2))) % servers;
+        }
+    }
+
+    async fn sync(&mut self, server: usize) -> End {
+        let shared = self.shared.clone();
+        let (service, habits) = (&shared.service, shared.habits);
+        let transport = service.transports[self.index % service.transports.len()];
+        let opening = Box::pin(async {
+            let (jwt, request) =
+                (service.signer.token(&technician_id(self.number)), self.device.lock().connect());
+            timeout(habits.silence, Connection::open(&service.endpoints[server], &jwt, &request, transport))
+                .await
+        });
+        let mut connection = match opening.await {
+            Ok(Ok(connection)) => connection,
+            Ok(Err(error)) => return End::Failed(Failure::Transport(error)),
+            Err(_) => return End::Failed(Failure::Silence),
+        };
+        shared.tally(self.index).connections += 1;
+        let _connected = Counted::new(&shared.connected);
+
+        let leaves_at = habits.online.map(|online| Instant::now() + around(online));
+        let slow = lot(self.number, "slow") < habits.slow_share;
+        let (mut stalls, mut wire_bytes) = (lot(self.number, "stall") < habits.stall_share, 0);
+        loop {
+            let unruly = !*shared.calm.borrow();
+            let gives_up_at = Instant::now() + habits.silence;
+            let leaves_at = leaves_at.filter(|&at| unruly && at < gives_up_at);
+            if leaves_at.is_some_and(|at| at <= Instant::now()) {
+                return End::DroppedOut;
+            }
+            let line = match timeout_at(leaves_at.unwrap_or(gives_up_at), connection.next_line()).await {
+                Ok(Ok(Some(line))) => line,
+                Ok(Ok(None)) => return End::Failed(Failure::Closed),
+                Ok(Err(error)) => return End::Failed(Failure::Transport(error)),
+                Err(_) if leaves_at.is_some() => return End::DroppedOut,
+                Err(_) => return End::Failed(Failure::Silence),
+            };
+            let step = self.device.lock().receive(transport.format(), line, || shared.tally(self.index));
+            let sent = line.len() as u64;
+            let wire = connection.wire_bytes() - std::mem::replace(&mut wire_bytes, connection.wire_bytes());
+            if wire > 0 {
+                shared.tally(self.index).wire_bytes += wire;
+            }
+            if let Some(approach) = &mut self.approach {
+                approach.download += Download { sent, wire, needed: 0 };
+            }
+            match step {
+                Err(fault) => return End::Failed(Failure::WrongAnswer(fault.to_string())),
+                Ok(Step::Verified { needed_bytes }) if self.arrive(needed_bytes) => return End::Done,
+                Ok(Step::Data) if unruly && rand::random_bool(habits.cut_chance) => return End::DroppedOut,
+                Ok(Step::Data) if stalls && rand::random_bool(0.2) => {
+                    stalls = false;
+                    self.dawdle(habits.stall).await;
+                }
+                Ok(Step::Data) if slow => {
+                    self.dawdle(Duration::from_secs_f64(sent as f64 / habits.slow_rate)).await
+                }
+                Ok(_) => {}
+            }
+        }
+    }
+
+    /// Notes a verified checkpoint, and returns whether it ends a visit.
+    fn arrive(&mut self, needed: u64) -> bool {
+        let Some(approach) = &mut self.approach else { return false };
+        let device = self.device.lock();
+        approach.download.needed += needed;
+        if matches!(self.shared.arrival, Arrival::Visit { fence, .. } if device.fence().stamp < fence) {
+            return false;
+        }
+        let (waited, class) = (clock::since(approach.due_us), device.class() as usize);
+        let mut tally = self.shared.tally(self.index);
+        tally.arrivals[class].record(waited.as_micros() as u64);
+        tally.arrivals_excused.record(waited.saturating_sub(approach.excused).as_micros() as u64);
+        if device.tablet().mode() == Mode::Full {
+            tally.downloads[class] += approach.download;
+        }
+        self.approach = None;
+        self.shared.arrived.fetch_add(1, Ordering::Relaxed);
+        matches!(self.shared.arrival, Arrival::Visit { .. })
+    }
+
+    fn record(&mut self, server: usize, failure: Failure) {
+        let mut tally = self.shared.tally(self.index);
+        match &failure {
+            Failure::Transport(TransportError::Refused(_)) => tally.refusals += 1,
+            Failure::Transport(error @ TransportError::Malformed(_)) => {
+                tally.wrong.note(&technician_id(self.number), error);
+            }
+            Failure::WrongAnswer(_) => {}
+            _ => tally.failures += 1,
+        }
+        if let (Failure::Transport(TransportError::Io(_)), Some(approach)) = (&failure, &mut self.approach) {
+            approach.excused = self.shared.habits.retry;
+        }
+        let reason = match failure {
+            Failure::Transport(error) => error.to_string(),
+            Failure::Silence => format!("nothing came for {:?}", self.shared.habits.silence),
+            Failure::Closed => "the server ended the stream".into(),
+            Failure::WrongAnswer(reason) => reason,
+        };
+        *self.shared.last_failure.lock() = format!("{}: {reason}", self.shared.service.endpoints[server]);
+    }
+
+    /// Waits, unless the fleet is called back to be judged.
+    async fn dawdle(&self, time: Duration) {
+        let _ = timeout(time, self.shared.calm.subscribe().wait_for(|&calm| calm)).await;
+    }
+}
+
+fn around(mean: Duration) -> Duration {
+    mean.mul_f64(rand::random_range(0.0..2.0))
+}
+
+/// Counts itself for as long as it lives, even if its task is aborted.
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
