@@ -96,7 +96,7 @@ impl Body {
     /// If the block was made for another format or encoding.
     pub fn block(&mut self, block: &Block) {
         assert_eq!(block.kind, (self.format, self.encoding), "a block must suit its body");
-        self.compress_plain();
+        self.compress_pending();
         if self.encoding == Encoding::Gzip {
             self.crc.combine(&Hasher::new_with_initial_len(block.crc, block.plain_len.into()));
             self.plain_total = self.plain_total.wrapping_add(block.plain_len);
@@ -121,7 +121,7 @@ impl Body {
     /// Hands over all that is pending, for one vectored write. No chunk is empty, and without compression
     /// each holds whole lines.
     pub fn take(&mut self) -> Vec<Bytes> {
-        self.compress_plain();
+        self.compress_pending();
         self.cut_tail();
         self.plain = Vec::new();
         self.chunks_len = 0;
@@ -130,7 +130,7 @@ impl Body {
 
     /// Appends what ends the response. Only [`Body::take`] may follow.
     pub fn finish(&mut self) {
-        self.compress_plain();
+        self.compress_pending();
         if self.encoding == Encoding::Gzip {
             self.tail.extend_from_slice(&compress::DEFLATE_END);
             self.tail.extend_from_slice(&self.crc.clone().finalize().to_le_bytes());
@@ -138,7 +138,8 @@ impl Body {
         }
     }
 
-    fn compress_plain(&mut self) {
+    /// Compresses the lines so far, which [`Body::take`] would otherwise do, perhaps on a busier thread.
+    pub fn compress_pending(&mut self) {
         if self.plain.is_empty() {
             return;
         }

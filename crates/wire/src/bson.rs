@@ -1,6 +1,6 @@
 //! BSON, with the same shape as the JSON: op ids and row data are still strings.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::document::{Document, Key};
 
@@ -111,13 +111,16 @@ impl Document for Bson<'_> {
     }
 }
 
-/// Splits a chunk of an uncompressed BSON [`Body`](crate::Body) into its lines, without copying.
+/// Takes the first line off a chunk of an uncompressed BSON [`Body`](crate::Body), without copying.
 ///
 /// # Panics
-/// If the chunk came from anywhere else and ends inside a document.
+/// If the chunk does not start with a whole document.
+pub fn take_document(chunk: &mut Bytes) -> Bytes {
+    let len = (&chunk[..]).get_u32_le();
+    chunk.split_to(len as usize)
+}
+
+/// All the lines of such a chunk.
 pub fn split_documents(mut chunk: Bytes) -> impl Iterator<Item = Bytes> {
-    std::iter::from_fn(move || {
-        let len = u32::from_le_bytes(*chunk.first_chunk()?);
-        Some(chunk.split_to(len as usize))
-    })
+    std::iter::from_fn(move || (!chunk.is_empty()).then(|| take_document(&mut chunk)))
 }

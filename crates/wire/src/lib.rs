@@ -12,7 +12,7 @@ mod line;
 mod request;
 
 pub use body::{Block, Body};
-pub use bson::split_documents;
+pub use bson::{split_documents, take_document};
 pub use line::{BucketEntry, Line, LiveRows, Reason, StreamEntry, StreamError, WireOp};
 pub use request::{BucketPosition, StreamRequest, Streams, Subscription};
 
