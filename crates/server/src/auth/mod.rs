@@ -1,0 +1,166 @@
+//! Turns an `Authorization` header into a user, or says which check failed.
+
+mod jwks;
+mod key;
+mod ranges;
+mod token;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::engine::{DecodePaddingMode, GeneralPurpose, general_purpose};
+use serde_json::{Map, Value};
+
+use self::jwks::Jwks;
+use self::key::Key;
+use self::ranges::RejectedRanges;
+pub use self::token::{Identity, unix_now};
+use self::token::{Policy, Token};
+use crate::refusal::{Reason, Refusal, excerpt};
+use crate::{AuthOptions, InvalidOptions, Timeouts};
+
+/// Keys in config files are often padded, although the standard says otherwise.
+const BASE64_URL: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::URL_SAFE,
+    general_purpose::NO_PAD.with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
+const MAX_LIFETIME: Duration = Duration::from_hours(24);
+const SUPABASE_MAX_LIFETIME: Duration = Duration::from_mins(7 * 24 * 60 + 20);
+
+pub struct Authenticator {
+    configured: Vec<(Key, Policy)>,
+    published: Vec<Arc<Jwks>>,
+}
+
+impl Authenticator {
+    pub fn new(options: &AuthOptions, timeouts: &Timeouts) -> Result<Self, InvalidOptions> {
+        let own = Policy { audience: options.audience.clone(), max_lifetime: MAX_LIFETIME };
+        let mut supabase = Policy { max_lifetime: SUPABASE_MAX_LIFETIME, ..own.clone() };
+        supabase.audience.push("authenticated".into());
+
+        let mut configured = Vec::new();
+        for (index, json) in options.keys.iter().enumerate() {
+            let key = serde_json::from_str(json).map_err(|error| error.to_string()).and_then(Key::from_jwk);
+            let key =
+                key.map_err(|why| InvalidOptions(format!("jwks.keys[{index}] cannot be used: {why}")))?;
+            configured.push((key, own.clone()));
+        }
+        match options.supabase_jwt_secret.as_deref() {
+            Some("") => return Err(InvalidOptions("supabase_jwt_secret is empty".into())),
+            Some(secret) => configured.push((Key::hs256(secret.as_bytes()), supabase.clone())),
+            None => {}
+        }
+
+        let ranges = RejectedRanges::parse(&options.jwks_reject_ip_ranges)?;
+        let uris = options.jwks_uris.iter().map(|uri| (uri, &own));
+        let published = uris
+            .chain(options.supabase_jwks_uri.iter().map(|uri| (uri, &supabase)))
+            .map(|(uri, policy)| Jwks::new(uri, policy.clone(), &ranges, timeouts))
+            .collect::<Result<_, _>>()?;
+        Ok(Self { configured, published })
+    }
+
+    /// Fetches every JWKS that the rate limit allows.
+    pub async fn refresh(&self) {
+        futures::future::join_all(self.published.iter().map(Jwks::refresh)).await;
+    }
+
+    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Identity, Refusal> {
+        let text = authorization
+            .and_then(|header| header.strip_prefix("Token ").or_else(|| header.strip_prefix("Bearer ")))
+            .ok_or_else(|| {
+                Reason::TokenMissing.because("Send `Authorization: Token <jwt>` or `Bearer <jwt>`")
+            })?;
+        let token = Token::parse(text.trim())?;
+        let mut verdict = self.verify(&token);
+        let unknown =
+            |refusal: &Refusal| matches!(refusal.reason, Reason::KeyUnknown | Reason::JwksUnavailable);
+        if verdict.as_ref().is_err_and(unknown) && token.header.alg.hmac().is_none() {
+            // The issuer may have just rotated its keys.
+            self.refresh().await;
+            verdict = self.verify(&token);
+        }
+        verdict
+    }
+
+    /// What an operator should compare a refused token with. It holds no secret.
+    pub fn expectations(&self) -> String {
+        let policies = self.configured.iter().map(|(_, policy)| policy);
+        let policies = policies.chain(self.published.iter().map(|jwks| &jwks.policy));
+        let audience: std::collections::BTreeSet<_> = policies.flat_map(|policy| &policy.audience).collect();
+        let published: Vec<_> = self.published.iter().filter_map(Jwks::keys).collect();
+        let keys =
+            self.configured.iter().map(|(key, _)| key).chain(published.iter().flat_map(|keys| keys.iter()));
+        let ids: Vec<_> = keys.map(|key| key.id.as_deref().unwrap_or("(none)")).collect();
+        format!("aud {audience:?}, kid {ids:?}")
+    }
+
+    /// Keys with the token's `kid` are final. If there are none, each key without a `kid` is tried.
+    fn verify(&self, token: &Token<'_>) -> Result<Identity, Refusal> {
+        let (algorithm, kid) = (token.header.alg, &token.header.kid);
+        let sets = if algorithm.hmac().is_some() { &[] } else { &self.published[..] };
+        let published: Vec<_> = sets.iter().filter_map(|jwks| Some((jwks.keys()?, &jwks.policy))).collect();
+        let all = (self.configured.iter().map(|(key, policy)| (key, policy)))
+            .chain(published.iter().flat_map(|(keys, policy)| keys.iter().map(|key| (key, *policy))));
+
+        let named = kid.is_some() && all.clone().any(|(key, _)| key.id == *kid);
+        let candidates = all.filter(|(key, _)| if named { key.id == *kid } else { key.id.is_none() });
+        if let Some((_, policy)) = candidates.clone().find(|(key, _)| token.is_signed_by(key)) {
+            return token.identity(policy);
+        }
+
+        let tried = candidates.clone().any(|(key, _)| key.suits(algorithm));
+        let kid = kid.as_deref().map_or("no `kid`".into(), |kid| format!("`kid` {:?}", excerpt(kid)));
+        Err(if tried && (named || sets.is_empty()) {
+            Reason::SignatureWrong.because("The token's signature does not match the key")
+        } else if named {
+            Reason::SignatureWrong.because(format!("The key with {kid} is not a key for {algorithm:?}"))
+        } else if published.len() < sets.len() {
+            Reason::JwksUnavailable.because("The token's key may be in a JWKS that could not be fetched")
+        } else {
+            Reason::KeyUnknown.because(format!("No known key verifies this {algorithm:?} token with {kid}"))
+        })
+    }
+}
+
+impl AuthOptions {
+    /// Checks the keys, URLs and ranges as [`Server::new`](crate::Server::new) does, without fetching anything.
+    pub fn check(&self) -> Result<(), InvalidOptions> {
+        Authenticator::new(self, &Timeouts::default()).map(drop)
+    }
+}
+
+/// Signs a token for `user_id` with the first shared secret in `auth`. `claims` are added to it.
+pub fn development_token(
+    auth: &AuthOptions,
+    user_id: &str,
+    lifetime: Duration,
+    mut claims: Map<String, Value>,
+) -> Result<String, InvalidOptions> {
+    let authenticator = Authenticator::new(auth, &Timeouts::default())?;
+    let no_secret = || InvalidOptions("signing needs a key with `kty: oct`, or a supabase_jwt_secret".into());
+    let (key, policy) =
+        authenticator.configured.iter().find(|(key, _)| key.secret().is_some()).ok_or_else(no_secret)?;
+    let audience = policy.audience.first().ok_or(InvalidOptions("signing needs an `audience`".into()))?;
+    if lifetime > policy.max_lifetime {
+        return Err(InvalidOptions(format!("a token may last {} s at most", policy.max_lifetime.as_secs())));
+    }
+    let now = unix_now().as_secs();
+    claims.insert("sub".into(), user_id.into());
+    claims.entry("aud").or_insert(audience.as_str().into());
+    claims.entry("iat").or_insert(now.into());
+    claims.entry("exp").or_insert((now + lifetime.as_secs()).into());
+    token::sign(key, &claims).ok_or_else(no_secret)
+}
+
+/// Where a hosted Supabase project publishes its keys, given how its database is reached: directly, or through
+/// the pooler, which has the project in the user name.
+pub fn supabase_jwks_uri(database_host: &str, database_user: &str) -> Option<String> {
+    let project = if database_host.ends_with(".pooler.supabase.com") {
+        database_user.rsplit_once('.')?.1
+    } else {
+        database_host.strip_prefix("db.")?.strip_suffix(".supabase.co")?
+    };
+    (!project.is_empty() && project.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+        .then(|| format!("https://{project}.supabase.co/auth/v1/.well-known/jwks.json"))
+}

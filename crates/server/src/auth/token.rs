@@ -1,0 +1,135 @@
+//! A JWT: taking one apart, judging its claims, and signing one for development.
+
+use std::time::{Duration, SystemTime};
+
+use base64::Engine;
+use ring::hmac;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::BASE64_URL;
+use super::key::{Algorithm, Key};
+use crate::refusal::{Reason, Refusal, excerpt};
+
+/// How far the issuer's clock may differ from ours, in seconds.
+const CLOCK_SKEW: f64 = 60.0;
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub alg: Algorithm,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kid: Option<String>,
+    #[serde(skip_serializing)]
+    crit: Option<IgnoredAny>,
+}
+
+/// A token that is not yet verified.
+pub struct Token<'a> {
+    pub header: Header,
+    signed: &'a str,
+    claims: &'a str,
+    signature: Vec<u8>,
+}
+
+/// What a source of keys demands of the tokens that they sign.
+#[derive(Clone)]
+pub struct Policy {
+    pub audience: Vec<String>,
+    pub max_lifetime: Duration,
+}
+
+/// Who a verified token speaks for.
+pub struct Identity {
+    pub user_id: String,
+    pub claims: Map<String, Value>,
+    /// From when it was verified. Zero for a token that only the allowance for clock skew lets in.
+    pub expires_in: Duration,
+}
+
+impl<'a> Token<'a> {
+    pub fn parse(text: &'a str) -> Result<Self, Refusal> {
+        let parts = text.rsplit_once('.').and_then(|(signed, signature)| {
+            Some((signed, signed.split_once('.')?, BASE64_URL.decode(signature).ok()?))
+        });
+        let (signed, (header, claims), signature) =
+            parts.ok_or_else(|| Reason::TokenMalformed.because("The token is not a signed JWT"))?;
+        let header: Header = decode("header", header)?;
+        if header.crit.is_some() {
+            return Err(
+                Reason::TokenMalformed.because("The token demands extensions (`crit`), and none is known")
+            );
+        }
+        Ok(Self { header, signed, claims, signature })
+    }
+
+    pub fn is_signed_by(&self, key: &Key) -> bool {
+        key.verifies(self.header.alg, self.signed.as_bytes(), &self.signature)
+    }
+
+    /// Judges the claims of a token whose signature is good.
+    pub fn identity(&self, policy: &Policy) -> Result<Identity, Refusal> {
+        let claims: Map<String, Value> = decode("payload", self.claims)?;
+        let invalid =
+            |name, kind| Reason::ClaimInvalid.because(format!("The token's `{name}` must be {kind}"));
+        let time =
+            |name| claims.get(name).and_then(Value::as_f64).ok_or_else(|| invalid(name, "a time in seconds"));
+
+        let user_id = match claims.get("sub") {
+            Some(Value::String(text)) => text.clone(),
+            Some(Value::Number(number)) => number.to_string(),
+            _ => return Err(invalid("sub", "a string or a number")),
+        };
+        let (issued, expires, now) = (time("iat")?, time("exp")?, unix_now().as_secs_f64());
+        if claims.contains_key("nbf") && time("nbf")? > now + CLOCK_SKEW {
+            return Err(Reason::ClaimInvalid.because("The token is not valid yet (`nbf`)"));
+        }
+        if expires < now - CLOCK_SKEW {
+            let ago = now - expires;
+            return Err(Reason::TokenExpired.because(format!("The token expired {ago:.0} s ago")));
+        }
+        let (lifetime, limit) = (expires - issued, policy.max_lifetime.as_secs_f64());
+        if lifetime > limit {
+            let why =
+                format!("The token lasts {lifetime:.0} s from `iat` to `exp`, and the limit is {limit} s");
+            return Err(Reason::LifetimeTooLong.because(why));
+        }
+        let audience = claims.get("aud").unwrap_or(&Value::Null);
+        let named = audience.as_array().map_or(std::slice::from_ref(audience), Vec::as_slice);
+        if !named.iter().any(|name| policy.audience.iter().any(|accepted| name == accepted)) {
+            let why =
+                format!("The token's `aud` is {}, which is not accepted", excerpt(&audience.to_string()));
+            return Err(Reason::AudienceWrong.because(why));
+        }
+        if claims.get("parameters").is_some_and(|parameters| !parameters.is_object() && !parameters.is_null())
+        {
+            return Err(invalid("parameters", "an object"));
+        }
+        // An `iat` in the future is allowed, so `exp` alone has no bound.
+        let expires_in = Duration::from_secs_f64((expires - now).clamp(0.0, limit));
+        Ok(Identity { user_id, claims, expires_in })
+    }
+}
+
+/// None unless the key is a shared secret.
+pub fn sign(key: &Key, claims: &Map<String, Value>) -> Option<String> {
+    let header = Header { alg: key.algorithm.unwrap_or(Algorithm::HS256), kid: key.id.clone(), crit: None };
+    let secret = hmac::Key::new(header.alg.hmac()?, key.secret()?);
+    let signed = format!("{}.{}", encode(&header), encode(claims));
+    Some(format!("{signed}.{}", BASE64_URL.encode(hmac::sign(&secret, signed.as_bytes()))))
+}
+
+pub fn unix_now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn encode(part: &impl Serialize) -> String {
+    BASE64_URL.encode(serde_json::to_vec(part).expect("its keys are strings"))
+}
+
+fn decode<T: DeserializeOwned>(name: &str, part: &str) -> Result<T, Refusal> {
+    let malformed =
+        |why: &str| Reason::TokenMalformed.because(format!("The token's {name} is invalid: {why}"));
+    let json = BASE64_URL.decode(part).map_err(|_| malformed("it is not base64url"))?;
+    serde_json::from_slice(&json).map_err(|error| malformed(excerpt(&error.to_string())))
+}

@@ -1,0 +1,290 @@
+//! The part of RSocket 1.0 that PowerSync's clients use: one request-stream on each WebSocket, with credits.
+
+use std::collections::VecDeque;
+
+use bson::{RawBsonRef, RawDocument};
+use bytes::{Buf, BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use super::outbox::Outbox;
+use super::websocket::{self, Message};
+use crate::refusal::{Reason, Refusal, excerpt};
+
+const SETUP: u16 = 0x01;
+const KEEPALIVE: u16 = 0x03;
+const REQUEST_STREAM: u16 = 0x06;
+const REQUEST_N: u16 = 0x08;
+const CANCEL: u16 = 0x09;
+const PAYLOAD: u16 = 0x0A;
+const ERROR: u16 = 0x0B;
+
+const IGNORABLE: u16 = 0x200;
+const HAS_METADATA: u16 = 0x100;
+/// On SETUP it asks to resume, on KEEPALIVE for a reply, and on a request it announces more fragments.
+const FLAG_80: u16 = 0x80;
+const COMPLETE: u16 = 0x40;
+const NEXT: u16 = 0x20;
+
+const REJECTED_SETUP: u32 = 0x003;
+const APPLICATION_ERROR: u32 = 0x201;
+const FRAME_HEADER_BYTES: usize = 6;
+/// A client that asks for replies and does not read them gets no more than this queued.
+const MAX_REPLY_BYTES: usize = 4096;
+/// The same as for JSON.
+const MAX_BSON_DEPTH: usize = 128;
+
+/// A frame that the connection's owner must act on.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Setup { metadata: Content, data_is_bson: bool },
+    Request { metadata: Bytes, data: Bytes },
+    Left,
+}
+
+/// What a client sent, as JSON or as BSON.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Content {
+    pub bytes: Bytes,
+    pub is_bson: bool,
+}
+
+#[derive(Default)]
+pub struct RSocket {
+    pub reader: websocket::Reader,
+    /// Zero until the client asks for its stream.
+    stream_id: u32,
+    credits: u32,
+    /// Runs of whole lines that wait for credit.
+    lines: VecDeque<Bytes>,
+    lines_len: usize,
+    /// Answers to keepalives and pings. They need no credit.
+    replies: Vec<u8>,
+}
+
+impl RSocket {
+    /// Handles the input so far, up to the first frame that it cannot handle alone.
+    pub fn next_event(&mut self, limit: usize) -> Result<Option<Event>, Refusal> {
+        while let Some(message) = self.reader.next(limit)? {
+            match message {
+                Message::Close => return Ok(Some(Event::Left)),
+                Message::Ping(payload) if self.replies.len() < MAX_REPLY_BYTES => {
+                    websocket::put_header(&mut self.replies, websocket::PONG, payload.len());
+                    self.replies.put(payload);
+                }
+                Message::Ping(_) => {}
+                Message::Binary(frame) => {
+                    let malformed =
+                        || Reason::BadRequest.because("An RSocket frame is malformed or unsupported");
+                    if let Some(event) = self.handle(frame).ok_or_else(malformed)? {
+                        return Ok(Some(event));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// None if the frame is bad.
+    fn handle(&mut self, mut frame: Bytes) -> Option<Option<Event>> {
+        let stream_id = frame.try_get_u32().ok()?;
+        let flags = frame.try_get_u16().ok()?;
+        let ours = stream_id != 0 && stream_id == self.stream_id;
+        match flags >> 10 {
+            SETUP if stream_id == 0 && flags & FLAG_80 == 0 => {
+                // The version, and two intervals that concern only the client.
+                take(&mut frame, 12).filter(|fixed| fixed.starts_with(&[0, 1]))?;
+                let mut is_bson = || Some(take_sized(&mut frame, 1)? == "application/bson");
+                let (metadata_is_bson, data_is_bson) = (is_bson()?, is_bson()?);
+                let metadata =
+                    Content { bytes: take_metadata(&mut frame, flags)?, is_bson: metadata_is_bson };
+                return Some(Some(Event::Setup { metadata, data_is_bson }));
+            }
+            REQUEST_STREAM if stream_id != 0 && self.stream_id == 0 && flags & FLAG_80 == 0 => {
+                (self.stream_id, self.credits) = (stream_id, frame.try_get_u32().ok()?);
+                return Some(Some(Event::Request {
+                    metadata: take_metadata(&mut frame, flags)?,
+                    data: frame,
+                }));
+            }
+            REQUEST_N if ours => self.credits = self.credits.saturating_add(frame.try_get_u32().ok()?),
+            CANCEL if ours => return Some(Some(Event::Left)),
+            ERROR => return Some(Some(Event::Left)),
+            KEEPALIVE if flags & FLAG_80 != 0 && self.replies.len() + frame.len() < MAX_REPLY_BYTES => {
+                put_header(&mut self.replies, 0, KEEPALIVE << 10, frame.len());
+                self.replies.put(frame);
+            }
+            KEEPALIVE | REQUEST_N | CANCEL => {}
+            _ if flags & IGNORABLE != 0 => {}
+            _ => return None,
+        }
+        Some(None)
+    }
+
+    pub fn queue(&mut self, chunks: Vec<Bytes>) {
+        self.lines_len += chunks.iter().map(Bytes::len).sum::<usize>();
+        self.lines.extend(chunks);
+    }
+
+    /// The bytes of lines that wait for credit.
+    pub fn held(&self) -> usize {
+        self.lines_len
+    }
+
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    /// Moves all that may be sent now into the outbox.
+    pub fn release(&mut self, outbox: &mut Outbox) {
+        if self.has_replies() && outbox.len() == 0 {
+            outbox.push(std::mem::take(&mut self.replies).into());
+        }
+        while self.credits > 0
+            && let Some(run) = self.lines.front_mut()
+        {
+            let line = bucketsync_wire::take_document(run);
+            self.lines.pop_front_if(|run| run.is_empty());
+            self.credits -= 1;
+            self.lines_len -= line.len();
+            send(outbox, self.stream_id, PAYLOAD << 10 | NEXT, line);
+        }
+        if self.lines.is_empty() {
+            self.lines = VecDeque::new();
+        }
+    }
+
+    /// Ends the stream and the WebSocket. Lines that have no credit are dropped.
+    pub fn finish(&mut self, refusal: Option<&Refusal>, outbox: &mut Outbox) {
+        self.release(outbox);
+        (self.lines, self.lines_len) = Default::default();
+        if let Some(refusal) = refusal {
+            let code = if self.stream_id == 0 { REJECTED_SETUP } else { APPLICATION_ERROR };
+            let error = [&code.to_be_bytes(), refusal.to_string().as_bytes()].concat();
+            send(outbox, self.stream_id, ERROR << 10, error.into());
+        } else if self.stream_id != 0 {
+            send(outbox, self.stream_id, PAYLOAD << 10 | COMPLETE, Bytes::new());
+        }
+        let mut close = Vec::new();
+        websocket::put_header(&mut close, websocket::CLOSE, 2);
+        close.put_u16(1000);
+        outbox.copy(&close);
+    }
+}
+
+fn put_header(out: &mut impl BufMut, stream_id: u32, type_and_flags: u16, len: usize) {
+    websocket::put_header(out, websocket::BINARY, FRAME_HEADER_BYTES + len);
+    out.put_u32(stream_id);
+    out.put_u16(type_and_flags);
+}
+
+fn send(outbox: &mut Outbox, stream_id: u32, type_and_flags: u16, data: Bytes) {
+    let mut header = [0; 16];
+    let mut unused = &mut header[..];
+    put_header(&mut unused, stream_id, type_and_flags, data.len());
+    let used = 16 - unused.len();
+    outbox.copy(&header[..used]);
+    outbox.push(data);
+}
+
+fn take(frame: &mut Bytes, len: usize) -> Option<Bytes> {
+    (len <= frame.len()).then(|| frame.split_to(len))
+}
+
+/// Bytes that follow their own length, which is `width` bytes wide.
+fn take_sized(frame: &mut Bytes, width: usize) -> Option<Bytes> {
+    let len = frame.try_get_uint(width).ok()?;
+    take(frame, len as usize)
+}
+
+fn take_metadata(frame: &mut Bytes, flags: u16) -> Option<Bytes> {
+    if flags & HAS_METADATA == 0 { Some(Bytes::new()) } else { take_sized(frame, 3) }
+}
+
+impl Content {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
+        let parsed = if self.is_bson {
+            let document = RawDocument::from_bytes(&self.bytes).ok();
+            let value =
+                document.and_then(|document| bson_to_json(RawBsonRef::Document(document), MAX_BSON_DEPTH));
+            serde_json::from_value(
+                value.ok_or_else(|| Reason::BadRequest.because("The request is invalid BSON"))?,
+            )
+        } else {
+            serde_json::from_slice(&self.bytes)
+        };
+        parsed.map_err(|error| {
+            Reason::BadRequest.because(format!("The request is invalid: {}", excerpt(&error.to_string())))
+        })
+    }
+}
+
+/// The library's own conversion recurses without limit. None for what JSON cannot say.
+fn bson_to_json(value: RawBsonRef<'_>, depth: usize) -> Option<Value> {
+    let inner = |value| bson_to_json(value, depth.checked_sub(1)?);
+    Some(match value {
+        RawBsonRef::Document(fields) => {
+            let fields =
+                fields.into_iter().map(|field| field.ok().and_then(|(k, v)| Some((k.into(), inner(v)?))));
+            Value::Object(fields.collect::<Option<_>>()?)
+        }
+        RawBsonRef::Array(items) => {
+            Value::Array(items.into_iter().map(|item| inner(item.ok()?)).collect::<Option<_>>()?)
+        }
+        RawBsonRef::String(text) => text.into(),
+        RawBsonRef::Int32(number) => number.into(),
+        RawBsonRef::Int64(number) => number.into(),
+        // JavaScript writes whole numbers above 2^31 as doubles.
+        RawBsonRef::Double(number) if number as i64 as f64 == number => (number as i64).into(),
+        RawBsonRef::Double(number) => number.into(),
+        RawBsonRef::Boolean(flag) => flag.into(),
+        RawBsonRef::Null | RawBsonRef::Undefined => Value::Null,
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn deeply_nested_bson_is_refused_without_recursing_to_the_bottom() {
+        let nested = |depth: u32| {
+            let opening =
+                (1..=depth).rev().flat_map(|level| [&(5 + 8 * level).to_le_bytes()[..], b"\x03a\0"].concat());
+            let bytes = opening.chain([5, 0, 0, 0, 0]).chain((0..depth).map(|_| 0)).collect();
+            Content { bytes, is_bson: true }.parse::<Value>()
+        };
+        assert_eq!(nested(2), Ok(serde_json::json!({"a": {"a": {}}})));
+        assert_eq!(nested(200_000).unwrap_err().reason, Reason::BadRequest);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn no_run_of_frames_panics_or_queues_unbounded_replies(
+            frames in prop::collection::vec(
+                (0..3u32, 0..13u16, 0..1024u16, prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..600)),
+                1..40,
+            ),
+        ) {
+            let mut rsocket = RSocket::default();
+            for (stream_id, kind, flags, rest) in frames {
+                let frame = [&stream_id.to_be_bytes()[..], &(kind << 10 | flags).to_be_bytes(), &rest].concat();
+                rsocket.handle(frame.into());
+                prop_assert!(rsocket.replies.len() < MAX_REPLY_BYTES + 16);
+            }
+        }
+
+        #[test]
+        fn damaged_bson_is_an_error_or_an_object(damage in prop::collection::vec((0..60usize, any::<u8>()), 1..4)) {
+            let mut bytes = bson::to_vec(&bson::doc! {"buckets": [{"name": "a[]", "after": "1"}], "n": 1.5}).unwrap();
+            damage.into_iter().for_each(|(index, byte)| bytes[index] = byte);
+            let parsed = Content { bytes: bytes.into(), is_bson: true }.parse::<Value>();
+            prop_assert!(parsed.map_or_else(|refusal| refusal.reason == Reason::BadRequest, |value| value.is_object()));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Picks a stream's format and compression from the request's headers.
+
+use axum::http::header::{ACCEPT, ACCEPT_ENCODING};
+use axum::http::{HeaderMap, HeaderName};
+use bucketsync_wire::{Encoding, Format};
+
+/// BSON only for a client that names it and prefers it. Every client reads NDJSON.
+pub fn format(headers: &HeaderMap) -> Format {
+    let liking = |format: Format| quality(headers, &ACCEPT, format.content_type());
+    if liking(Format::Bson) > liking(Format::Ndjson) { Format::Bson } else { Format::Ndjson }
+}
+
+pub fn encoding(headers: &HeaderMap) -> Encoding {
+    let liking = |encoding: Encoding| quality(headers, &ACCEPT_ENCODING, encoding.name());
+    let (zstd, gzip) = (liking(Encoding::Zstd), liking(Encoding::Gzip));
+    if zstd > 0.0 && zstd >= gzip {
+        Encoding::Zstd
+    } else if gzip > 0.0 {
+        Encoding::Gzip
+    } else {
+        Encoding::Identity
+    }
+}
+
+/// The `q` that a list such as `gzip, zstd;q=0.5` gives to `wanted`, or 0 if it does not name it.
+fn quality(headers: &HeaderMap, header: &HeaderName, wanted: &str) -> f32 {
+    let lists = headers.get_all(header).iter().filter_map(|value| value.to_str().ok());
+    let given = lists.flat_map(|list| list.split(',')).find_map(|item| {
+        let mut parts = item.split(';').map(str::trim);
+        let named = parts.next()?.eq_ignore_ascii_case(wanted);
+        named.then(|| parts.find_map(|part| part.strip_prefix("q=")?.parse().ok()).unwrap_or(1.0))
+    });
+    given.unwrap_or(0.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn headers(name: HeaderName, value: &str) -> HeaderMap {
+        HeaderMap::from_iter([(name, value.parse().unwrap())])
+    }
+
+    #[test]
+    fn each_client_gets_what_it_prefers() {
+        for (accept, expected) in [
+            ("application/vnd.powersync.bson-stream;q=0.9,application/x-ndjson;q=0.8", Format::Bson),
+            ("application/vnd.powersync.bson-stream; q=0.5, application/x-ndjson", Format::Ndjson),
+            ("application/vnd.powersync.bson-stream", Format::Bson),
+            ("*/*", Format::Ndjson),
+        ] {
+            assert_eq!(format(&headers(ACCEPT, accept)), expected, "{accept}");
+        }
+        for (accept, expected) in [
+            ("gzip, deflate, br, zstd", Encoding::Zstd),
+            ("GZIP, deflate", Encoding::Gzip),
+            ("zstd;q=0, gzip", Encoding::Gzip),
+            ("gzip;q=0, br", Encoding::Identity),
+        ] {
+            assert_eq!(encoding(&headers(ACCEPT_ENCODING, accept)), expected, "{accept}");
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! From a request to an open session, on either transport. The cheapest refusals come first.
+
+use std::future::poll_fn;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bucketsync_model::{bucket_prefix, write_checkpoint_bucket};
+use bucketsync_store::Store;
+use bucketsync_stream::Session;
+use bucketsync_wire::{Encoding, Format, StreamRequest};
+use serde::Deserialize;
+
+use crate::auth::Identity;
+use crate::http::MAX_HEAD_BYTES;
+use crate::link::{Content, Event, Link};
+use crate::metrics::Share;
+use crate::pump::Pump;
+use crate::refusal::{Reason, Refusal, excerpt};
+use crate::registry::{Origin, Registration};
+use crate::server::Shared;
+
+/// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
+const MAX_CLIENT_ID_BYTES: usize = 256;
+
+/// A place among the node's streams.
+pub struct Admission(#[expect(dead_code, reason = "it counts until it is dropped")] Share);
+
+pub struct Opened {
+    pub session: Session,
+    pub format: Format,
+    pub encoding: Encoding,
+    pub token_expires: Instant,
+    pub registration: Registration,
+    pub admission: Admission,
+}
+
+pub fn admit(shared: &Shared) -> Result<Admission, Refusal> {
+    shared.readiness()?;
+    if shared.catch_ups.is_overloaded() {
+        return Err(Reason::Overloaded.because("This node has too many downloads waiting"));
+    }
+    let place = shared.metrics.streams.add_one_below(shared.max_streams);
+    place
+        .map(Admission)
+        .ok_or_else(|| Reason::Overloaded.because("This node has as many streams as it can hold"))
+}
+
+pub fn check_client_id(client_id: &str) -> Result<(), Refusal> {
+    if client_id.len() > MAX_CLIENT_ID_BYTES {
+        return Err(Reason::BadRequest.because(format!("`client_id` is over {MAX_CLIENT_ID_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+pub async fn open(
+    shared: &Shared,
+    admission: Admission,
+    origin: Origin,
+    identity: Identity,
+    request: StreamRequest,
+    (format, encoding): (Format, Encoding),
+) -> Result<Box<Opened>, Refusal> {
+    check_client_id(&request.client_id)?;
+    let Identity { user_id, claims, expires_in } = identity;
+    let registered = Instant::now();
+    let registration = shared.registry.register(origin, &user_id, &request.client_id);
+    let session = async {
+        // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
+        shared.readiness()?;
+        shared.ask(shared.backend.read_barrier()).await?;
+        shared.metrics.read_barrier.record(registered.elapsed());
+        if needs_write_checkpoint(shared.hub.store(), &user_id, &request) {
+            shared.ask(shared.backend.write_checkpoint(user_id, request.client_id.clone(), None)).await?;
+            shared.ask(shared.backend.read_barrier()).await?;
+        }
+        if registration.record.dismissal().is_some() {
+            return Err(Reason::NotReady.because("This node stopped serving"));
+        }
+        Ok(shared.hub.open(request, claims)?)
+    };
+    match session.await {
+        Ok(session) => {
+            shared.metrics.streams_started.fetch_add(1, Relaxed);
+            let token_expires = registered + expires_in;
+            Ok(Box::new(Opened { session, format, encoding, token_expires, registration, admission }))
+        }
+        Err(refusal) => {
+            registration.end(refusal.reason.name(), Some(refusal.description.to_string()));
+            Err(refusal)
+        }
+    }
+}
+
+/// A device that last synced with another service may be waiting for a write checkpoint that that service
+/// promised. It publishes nothing until it sees one as high, and it will not ask again. Ours are higher than any
+/// of those, so one of ours releases it.
+fn needs_write_checkpoint(store: &Store, user_id: &str, request: &StreamRequest) -> bool {
+    let Some(catalog) = store.catalog() else { return false };
+    let is_ours = |name: &str| catalog.prefixes.values().any(|prefix| prefix == bucket_prefix(name));
+    !request.buckets.is_empty()
+        && !request.buckets.iter().any(|bucket| is_ours(&bucket.name))
+        && store.head(&write_checkpoint_bucket(user_id, &request.client_id)).live_rows == 0
+}
+
+/// Takes a new WebSocket through RSocket's SETUP and REQUEST_STREAM.
+pub async fn over_rsocket(shared: &Shared, mut link: Link, origin: Origin) -> Option<Box<Pump>> {
+    match rsocket_handshake(shared, &mut link, origin).await {
+        Ok(Some(opened)) => return Some(Pump::new(shared, opened, link)),
+        Ok(None) => link.close(None).await,
+        Err(refusal) => {
+            shared.count_refusal(&refusal);
+            link.close(Some(&refusal)).await;
+        }
+    }
+    None
+}
+
+/// None if the client left.
+async fn rsocket_handshake(
+    shared: &Shared,
+    link: &mut Link,
+    mut origin: Origin,
+) -> Result<Option<Box<Opened>>, Refusal> {
+    #[derive(Deserialize)]
+    struct Credentials {
+        token: Option<String>,
+        user_agent: Option<String>,
+    }
+    #[derive(Deserialize)]
+    struct Route {
+        path: String,
+    }
+
+    let mut next = async |limit| {
+        let late = |_| Reason::TooSlow.because("RSocket's opening frames did not arrive in time");
+        tokio::time::timeout(shared.timeouts.request, poll_fn(|cx| link.poll_event(cx, limit)))
+            .await
+            .map_err(late)?
+    };
+    let out_of_order = || Reason::BadRequest.because("Expected SETUP, and then REQUEST_STREAM");
+
+    let (credentials, data_is_bson) = match next(MAX_HEAD_BYTES).await? {
+        Event::Setup { metadata, data_is_bson } => (metadata, data_is_bson),
+        Event::Request { .. } => return Err(out_of_order()),
+        Event::Left => return Ok(None),
+    };
+    let admission = match admit(shared) {
+        Ok(admission) => admission,
+        // Some clients throw their token away if the upgrade or SETUP is refused, so the request is instead.
+        Err(refusal) => {
+            let _ = next(MAX_HEAD_BYTES).await;
+            return Err(refusal);
+        }
+    };
+    let Credentials { token, user_agent } = credentials.parse()?;
+    let identity = shared.authenticate(token.as_deref()).await?;
+    if let Some(user_agent) = user_agent {
+        origin.user_agent = excerpt(&user_agent).into();
+    }
+
+    let (route, request) = match next(shared.limits.max_request_bytes).await? {
+        Event::Request { metadata, data } => (
+            Content { bytes: metadata, is_bson: credentials.is_bson },
+            Content { bytes: data, is_bson: data_is_bson },
+        ),
+        Event::Setup { .. } => return Err(out_of_order()),
+        Event::Left => return Ok(None),
+    };
+    if route.parse::<Route>()?.path != "/sync/stream" {
+        return Err(Reason::NotFound.because("There is nothing at this path"));
+    }
+    open(shared, admission, origin, identity, request.parse()?, (Format::Bson, Encoding::Identity))
+        .await
+        .map(Some)
+}

@@ -1,0 +1,265 @@
+//! The life of an open stream: take a bounded step from the session, write all of it, and repeat.
+//!
+//! Nothing is taken from the session while anything is unwritten. A slow reader therefore holds one step's
+//! bytes, and finds the newest checkpoint when it is ready for more.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use bucketsync_stream::{Progress, Session};
+use bucketsync_wire::{Body, Line};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
+
+use crate::link::Link;
+use crate::opening::{Admission, Opened};
+use crate::refusal::{Reason, Refusal};
+use crate::registry::{End, Registration};
+use crate::server::Shared;
+use crate::socket::LINGER;
+
+/// A client that is told that its token has at most 30 s left gets a new one and reconnects without its usual wait.
+const RENEWAL_NOTICE: Duration = Duration::from_secs(20);
+
+const STEP_BYTES: usize = 256 << 10;
+/// For when many sockets are full. A step is still at least one line.
+const STEP_BYTES_UNDER_PRESSURE: usize = 16 << 10;
+
+pub struct Pump {
+    /// Absent while a catch-up thread has it.
+    source: Option<Box<Source>>,
+    link: Link,
+    token_expires: Instant,
+    next_notice: Instant,
+    /// When the download in progress began, and the bytes that the connection had sent by then.
+    download: (Instant, u64),
+    /// Why the session failed, if it did.
+    failure: Option<Refusal>,
+    registration: Registration,
+    _admission: Admission,
+}
+
+struct Source {
+    session: Session,
+    body: Body,
+}
+
+impl Source {
+    fn step(&mut self, bytes: usize) -> Result<Progress, bucketsync_stream::Error> {
+        let progress = self.session.advance(&mut self.body, bytes);
+        self.body.compress_pending();
+        progress
+    }
+}
+
+impl Pump {
+    pub fn new(shared: &Shared, opened: Box<Opened>, link: Link) -> Box<Self> {
+        let Opened { session, format, encoding, token_expires, registration, admission } = *opened;
+        let (now, token_expires) = (Instant::now(), token_expires.into());
+        Box::new(Self {
+            source: Some(Box::new(Source { session, body: Body::new(format, encoding) })),
+            link,
+            token_expires,
+            next_notice: next_notice(now, token_expires, shared.timeouts.keepalive),
+            download: (now, 0),
+            failure: None,
+            registration,
+            _admission: admission,
+        })
+    }
+
+    pub async fn run(mut self: Box<Self>, shared: &Shared) {
+        let end = {
+            let mut timer = pin!(sleep_until(self.next_notice));
+            loop {
+                if let Err(end) = self.round(shared, timer.as_mut()).await {
+                    break end;
+                }
+            }
+        };
+        shared.metrics.ended.count(end.name());
+        if end != End::Stalled && (end != End::ClientLeft || self.link.expects_goodbye()) {
+            Box::pin(self.say_goodbye(end)).await;
+        }
+        self.count_written(shared);
+        self.registration.end(end.name(), self.failure.map(|failure| failure.description.into()));
+    }
+
+    /// Brings the tablet up to date, and waits until it no longer is.
+    async fn round(&mut self, shared: &Shared, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
+        loop {
+            self.check_clock(shared)?;
+            let progress = self.step(shared).await?;
+            self.send(shared, timer.as_mut()).await?;
+            self.note_completion(shared);
+            match progress {
+                Progress::More => tokio::task::coop::consume_budget().await,
+                Progress::Idle => break,
+            }
+        }
+        let rested = Instant::now() + shared.pacer.gap();
+        while !self.changed_before_notice(timer.as_mut()).await? {
+            self.check_clock(shared)?;
+            self.send(shared, timer.as_mut()).await?;
+        }
+        if Instant::now() < rested {
+            timer.as_mut().reset(rested);
+            timer.await;
+        }
+        shared.pacer.count_write();
+        self.download = (Instant::now(), self.registration.record.bytes_sent.load(Relaxed));
+        Ok(())
+    }
+
+    fn source(&mut self) -> &mut Source {
+        self.source.as_mut().expect("the stream ends if a step loses its source")
+    }
+
+    /// Ends the stream if its time has come, and otherwise adds a keepalive if one is due.
+    fn check_clock(&mut self, shared: &Shared) -> Result<(), End> {
+        let now = Instant::now();
+        if let Some(why) = self.registration.record.dismissal() {
+            return Err(why);
+        }
+        if now >= self.token_expires {
+            return Err(End::TokenExpired);
+        }
+        if now >= self.next_notice {
+            let seconds = (self.token_expires - now).as_secs_f32().ceil() as i32;
+            self.source().body.line(&Line::TokenExpiresIn(seconds));
+            self.next_notice = next_notice(now, self.token_expires, shared.timeouts.keepalive);
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self, shared: &Shared) -> Result<Progress, End> {
+        let has_room = shared.metrics.bytes_unsent.get() < shared.limits.max_unsent_bytes / 4;
+        let bytes = if has_room { STEP_BYTES } else { STEP_BYTES_UNDER_PRESSURE };
+        let outcome = if let Some(mut source) = self.source.take_if(|source| source.session.is_catching_up())
+        {
+            let (began, sent_before) = self.download;
+            let had = self.registration.record.bytes_sent.load(Relaxed) - sent_before;
+            let step = shared.catch_ups.run(began.into(), had, move || {
+                let outcome = source.step(bytes);
+                (source, outcome)
+            });
+            let (source, outcome) = step.await.map_err(|_| End::Failed)?;
+            self.source = Some(source);
+            outcome
+        } else {
+            self.source().step(bytes)
+        };
+        outcome.map_err(|error| {
+            let failure = self.failure.insert(error.into());
+            if failure.reason == Reason::TooManyBuckets { End::TooManyBuckets } else { End::Failed }
+        })
+    }
+
+    /// Writes all that the body holds.
+    async fn send(&mut self, shared: &Shared, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
+        let chunks = self.source().body.take();
+        self.link.queue(chunks);
+        // Nearly always, the socket takes it all at once.
+        if let Poll::Ready(end) = poll_fn(|cx| Poll::Ready(self.link.poll_end(cx))).await {
+            return Err(end);
+        }
+        let timeouts = &shared.timeouts;
+        let (mut least_unsent, mut progressed) = (usize::MAX, None);
+        while !self.link.is_flushed() {
+            self.count_written(shared);
+            let (now, unsent) = (Instant::now(), self.link.unsent());
+            if unsent < least_unsent {
+                (least_unsent, progressed) = (unsent, Some(now));
+            }
+            let _counted = shared.metrics.bytes_unsent.add(unsent);
+            let pressed = shared.metrics.bytes_unsent.get() > shared.limits.max_unsent_bytes;
+            let stuck = progressed.map_or(Duration::ZERO, |at| now - at);
+            if stuck >= if pressed { timeouts.abandoned_under_pressure } else { timeouts.abandoned } {
+                return Err(End::Stalled);
+            }
+            if now >= self.token_expires {
+                return Err(End::TokenExpired);
+            }
+            if stuck >= timeouts.stalled {
+                self.source().session.stalled();
+            }
+            let look_again = now + timeouts.stalled.min(timeouts.abandoned_under_pressure) / 4;
+            timer.as_mut().reset(look_again.min(self.token_expires));
+            poll_fn(|cx| match (self.link.poll_end(cx), self.registration.record.poll_dismissal(cx)) {
+                (Poll::Ready(end), _) | (_, Poll::Ready(end)) => Poll::Ready(Err(end)),
+                _ if self.link.is_flushed() => Poll::Ready(Ok(())),
+                _ => timer.as_mut().poll(cx).map(Ok),
+            })
+            .await?;
+        }
+        self.count_written(shared);
+        Ok(())
+    }
+
+    /// Idles until something that the tablet follows has changed (true), or a keepalive is due (false).
+    async fn changed_before_notice(&mut self, mut timer: Pin<&mut Sleep>) -> Result<bool, End> {
+        if timer.deadline() != self.next_notice {
+            timer.as_mut().reset(self.next_notice);
+        }
+        let Self { source, link, registration, .. } = self;
+        let mut changed = pin!(source.as_mut().expect("no step is running").session.changed());
+        poll_fn(|cx| match (link.poll_end(cx), registration.record.poll_dismissal(cx)) {
+            (Poll::Ready(end), _) | (_, Poll::Ready(end)) => Poll::Ready(Err(end)),
+            _ if changed.as_mut().poll(cx).is_ready() => Poll::Ready(Ok(true)),
+            _ => timer.as_mut().poll(cx).map(|()| Ok(false)),
+        })
+        .await
+    }
+
+    fn count_written(&mut self, shared: &Shared) {
+        let written = self.link.take_written();
+        self.registration.record.bytes_sent.fetch_add(written, Relaxed);
+        shared.metrics.bytes_sent.fetch_add(written, Relaxed);
+    }
+
+    fn note_completion(&mut self, shared: &Shared) {
+        let Some(checkpoint) = self.source().session.completed() else { return };
+        let record = &self.registration.record;
+        let previous = record.complete(checkpoint);
+        if previous.is_none() {
+            shared.metrics.first_checkpoint.record(record.origin.arrived.elapsed());
+        }
+        if previous != Some(checkpoint) {
+            shared.metrics.checkpoints_completed.fetch_add(1, Relaxed);
+        }
+    }
+
+    async fn say_goodbye(&mut self, end: End) {
+        // The session is dropped first, so that a lingering socket holds nothing back.
+        if let Some(Source { mut body, .. }) = self.source.take().map(|source| *source)
+            && self.failure.is_none()
+        {
+            match end {
+                End::TokenExpired => body.line(&Line::TokenExpiresIn(0)),
+                // A stream that merely ends costs its client a retry wait of 5 s. This notice does not, provided
+                // that the stream is still open when the client has its new token.
+                End::Drained => {
+                    body.line(&Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32));
+                    self.link.queue(body.take());
+                    let _ = timeout(LINGER, poll_fn(|cx| self.link.poll_end(cx))).await;
+                }
+                _ => {}
+            }
+            body.finish();
+            self.link.queue(body.take());
+        }
+        self.link.close(self.failure.as_ref()).await;
+    }
+}
+
+/// A notice is due after each keepalive period, when it is time to renew, and at expiry. None is due at once,
+/// since a client whose tokens are short-lived would then reconnect in a tight loop.
+fn next_notice(now: Instant, token_expires: Instant, keepalive: Duration) -> Instant {
+    // Tablets that came in one wave should not stay in step.
+    let periodic = now + keepalive.mul_f32(rand::random_range(0.9..1.1));
+    let renew =
+        token_expires.checked_sub(RENEWAL_NOTICE).filter(|&renew| renew > now + Duration::from_secs(1));
+    periodic.min(renew.unwrap_or(token_expires))
+}

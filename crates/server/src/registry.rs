@@ -1,0 +1,185 @@
+//! The open streams, so that they can be told to end, and the latest ended ones, so that an operator can ask why.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use bucketsync_model::OpId;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use slab::Slab;
+
+use crate::Connection;
+use crate::auth::unix_now;
+
+/// Why a stream that had started came to an end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    ClientLeft,
+    ProtocolError,
+    TokenExpired,
+    Stalled,
+    Drained,
+    NotReady,
+    TooManyBuckets,
+    Failed,
+}
+
+impl End {
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::ClientLeft => "client_left",
+            Self::ProtocolError => "protocol_error",
+            Self::TokenExpired => "token_expired",
+            Self::Stalled => "stalled",
+            Self::Drained => "drained",
+            Self::NotReady => "not_ready",
+            Self::TooManyBuckets => "too_many_buckets",
+            Self::Failed => "failed",
+        }
+    }
+}
+
+/// Where a request came from.
+pub struct Origin {
+    pub address: SocketAddr,
+    pub transport: &'static str,
+    pub user_agent: Box<str>,
+    pub arrived: Instant,
+}
+
+/// What is known of one stream.
+pub struct Record {
+    pub origin: Origin,
+    pub bytes_sent: AtomicU64,
+    user_id: Box<str>,
+    client_id: Box<str>,
+    /// Zero before the first.
+    last_checkpoint: AtomicU64,
+    dismissal: OnceLock<End>,
+    waker: AtomicWaker,
+}
+
+impl Record {
+    /// Asks the stream to end. The first reason given stands.
+    pub fn dismiss(&self, why: End) {
+        let _ = self.dismissal.set(why);
+        self.waker.wake();
+    }
+
+    pub fn dismissal(&self) -> Option<End> {
+        self.dismissal.get().copied()
+    }
+
+    pub fn poll_dismissal(&self, cx: &Context<'_>) -> Poll<End> {
+        self.waker.register(cx.waker());
+        self.dismissal().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Returns the checkpoint that was completed before.
+    pub fn complete(&self, checkpoint: OpId) -> Option<OpId> {
+        Some(OpId(self.last_checkpoint.swap(checkpoint.0, Relaxed))).filter(|&id| id != OpId::ZERO)
+    }
+
+    fn report(&self, outcome: Option<&Outcome>) -> Connection {
+        let Origin { address, transport, user_agent, arrived } = &self.origin;
+        Connection {
+            user_id: self.user_id.to_string(),
+            client_id: self.client_id.to_string(),
+            user_agent: user_agent.to_string(),
+            address: address.to_string(),
+            transport,
+            started_unix_ms: unix_now().saturating_sub(arrived.elapsed()).as_millis() as u64,
+            duration_ms: (outcome.map_or_else(Instant::now, |outcome| outcome.at) - *arrived).as_millis()
+                as u64,
+            bytes_sent: self.bytes_sent.load(Relaxed),
+            last_checkpoint: Some(OpId(self.last_checkpoint.load(Relaxed))).filter(|&id| id != OpId::ZERO),
+            ended: outcome.map(|outcome| outcome.reason),
+            detail: outcome.and_then(|outcome| outcome.detail.clone()),
+        }
+    }
+}
+
+struct Outcome {
+    at: Instant,
+    reason: &'static str,
+    detail: Option<String>,
+}
+
+#[derive(Default)]
+struct Records {
+    open: Slab<Arc<Record>>,
+    /// Oldest first.
+    ended: VecDeque<(Arc<Record>, Outcome)>,
+}
+
+pub struct Registry {
+    records: Mutex<Records>,
+    remembered: usize,
+}
+
+/// A stream's place among the open ones. Dropping it moves the record to the ended ones.
+pub struct Registration {
+    pub record: Arc<Record>,
+    registry: Arc<Registry>,
+    key: usize,
+    reason: &'static str,
+    detail: Option<String>,
+}
+
+impl Registry {
+    pub fn new(remembered: usize) -> Arc<Self> {
+        Arc::new(Self { records: Mutex::default(), remembered })
+    }
+
+    pub fn register(self: &Arc<Self>, origin: Origin, user_id: &str, client_id: &str) -> Registration {
+        let (bytes_sent, last_checkpoint, dismissal, waker) = Default::default();
+        let (user_id, client_id) = (user_id.into(), client_id.into());
+        let record =
+            Arc::new(Record { origin, bytes_sent, user_id, client_id, last_checkpoint, dismissal, waker });
+        let key = self.records.lock().open.insert(record.clone());
+        // A connection that hangs up while it is being opened is simply dropped.
+        Registration { record, registry: self.clone(), key, reason: End::ClientLeft.name(), detail: None }
+    }
+
+    pub fn open(&self) -> Vec<Arc<Record>> {
+        self.records.lock().open.iter().map(|(_, record)| record.clone()).collect()
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.records.lock().open.len()
+    }
+
+    pub fn connections(&self, user_id: &str) -> Vec<Connection> {
+        let records = self.records.lock();
+        let open = records.open.iter().map(|(_, record)| (record, None));
+        let all = open.chain(records.ended.iter().map(|(record, outcome)| (record, Some(outcome))));
+        let mut found: Vec<_> = all.filter(|(record, _)| *record.user_id == *user_id).collect();
+        found.sort_by_key(|(record, _)| std::cmp::Reverse(record.origin.arrived));
+        found.into_iter().map(|(record, outcome)| record.report(outcome)).collect()
+    }
+}
+
+impl Registration {
+    pub fn end(mut self, reason: &'static str, detail: Option<String>) {
+        (self.reason, self.detail) = (reason, detail);
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        // A waker would keep the task's memory for as long as the record is remembered.
+        self.record.waker.take();
+        let outcome = Outcome { at: Instant::now(), reason: self.reason, detail: self.detail.take() };
+        let mut records = self.registry.records.lock();
+        let record = records.open.remove(self.key);
+        if records.ended.len() >= self.registry.remembered.max(1) {
+            records.ended.pop_front();
+        }
+        records.ended.push_back((record, outcome));
+    }
+}

@@ -1,0 +1,185 @@
+//! The protocol's HTTP endpoints, and the probes.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Instant, SystemTime};
+
+use axum::extract::Query;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::{Body, Incoming};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tower::ServiceExt;
+
+use crate::link::Content;
+use crate::negotiate;
+use crate::opening::{self, Opened};
+use crate::refusal::{Reason, Refusal, excerpt};
+use crate::registry::Origin;
+use crate::server::Shared;
+
+type Request = hyper::Request<Incoming>;
+
+pub enum Answer {
+    Respond(Response),
+    TakeOver(Takeover),
+}
+
+pub enum Takeover {
+    Stream { opened: Box<Opened>, version: Version },
+    WebSocket { key: HeaderValue, origin: Origin },
+}
+
+enum Endpoint {
+    Stream,
+    WriteCheckpoint,
+    CheckpointRequest,
+    Alive,
+    Ready,
+}
+
+pub async fn answer(shared: &Shared, request: Request, address: SocketAddr, admin: &Router) -> Answer {
+    let endpoint = match request.uri().path() {
+        "/sync/stream" => Endpoint::Stream,
+        "/write-checkpoint2.json" => Endpoint::WriteCheckpoint,
+        "/sync/checkpoint-request" => Endpoint::CheckpointRequest,
+        "/probes/startup" | "/probes/liveness" => Endpoint::Alive,
+        "/probes/readiness" => Endpoint::Ready,
+        _ => return Answer::Respond(admin.clone().oneshot(request).await.into_response()),
+    };
+    let outcome = match (endpoint, request.method()) {
+        (_, &Method::OPTIONS) => Ok(preflight(request.headers())),
+        (Endpoint::Stream, &Method::POST | &Method::GET) => match stream(shared, request, address).await {
+            Ok(takeover) => return Answer::TakeOver(takeover),
+            Err(refusal) => Err(refusal),
+        },
+        (Endpoint::WriteCheckpoint, &Method::GET) => write_checkpoint(shared, request).await,
+        (Endpoint::CheckpointRequest, &Method::POST) => checkpoint_request(shared, request).await,
+        (Endpoint::Alive, &Method::GET | &Method::HEAD) => Ok(probe(shared, StatusCode::OK)),
+        (Endpoint::Ready, &Method::GET | &Method::HEAD) => Ok(probe(shared, StatusCode::BAD_REQUEST)),
+        _ => Err(Reason::NotFound.because("This path takes another method")),
+    };
+    let response = outcome.unwrap_or_else(|refusal| {
+        shared.count_refusal(&refusal);
+        // The client waits seconds before it retries, and should hold no descriptor meanwhile.
+        ([(header::CONNECTION, "close")], refusal).into_response()
+    });
+    let always = [
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "Content-Type"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    Answer::Respond((always, response).into_response())
+}
+
+/// Any origin may send any header: a request is authorised by its token, which a browser never adds by itself.
+fn preflight(headers: &HeaderMap) -> Response {
+    let usual = HeaderValue::from_static("Content-Type, Authorization, User-Agent, X-User-Agent");
+    let asked = headers.get(header::ACCESS_CONTROL_REQUEST_HEADERS).cloned();
+    let allowed = [
+        (header::ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET,HEAD,POST")),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, asked.unwrap_or(usual)),
+        (header::ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("3600")),
+    ];
+    (StatusCode::NO_CONTENT, allowed).into_response()
+}
+
+fn probe(shared: &Shared, status_if_not_ready: StatusCode) -> Response {
+    let readiness = shared.readiness();
+    let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    let mut body = json!({"ready": readiness.is_ok(), "started": true, "touched_at": now});
+    let Err(why) = readiness else { return Json(body).into_response() };
+    body["reason"] = why.0.into();
+    (status_if_not_ready, Json(body)).into_response()
+}
+
+async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Takeover, Refusal> {
+    let (head, body) = request.into_parts();
+    let headers = &head.headers;
+    let agent = text(headers, HeaderName::from_static("x-user-agent")).or(text(headers, header::USER_AGENT));
+    let user_agent = excerpt(agent.unwrap_or_default()).into();
+    let origin = |transport| Origin { address, transport, user_agent, arrived: Instant::now() };
+
+    if head.method == Method::GET {
+        let is_upgrade = text(headers, header::UPGRADE)
+            .is_some_and(|to| to.eq_ignore_ascii_case("websocket"))
+            && text(headers, header::SEC_WEBSOCKET_VERSION) == Some("13");
+        let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| is_upgrade).cloned();
+        let key =
+            key.ok_or_else(|| Reason::BadRequest.because("A stream needs a POST or a WebSocket upgrade"))?;
+        return Ok(Takeover::WebSocket { key, origin: origin("websocket") });
+    }
+    let origin = origin("http");
+    let admission = opening::admit(shared)?;
+    let identity = shared.authenticate(text(headers, header::AUTHORIZATION)).await?;
+    let wanted = json_body(shared, body).await?;
+    let form = (negotiate::format(headers), negotiate::encoding(headers));
+    let opened = opening::open(shared, admission, origin, identity, wanted, form).await?;
+    Ok(Takeover::Stream { opened, version: head.version })
+}
+
+async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response, Refusal> {
+    #[derive(Deserialize)]
+    struct Parameters {
+        #[serde(default)]
+        client_id: String,
+    }
+
+    let (head, _) = request.into_parts();
+    let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    let Query(Parameters { client_id }) =
+        Query::try_from_uri(&head.uri).map_err(|error| Reason::BadRequest.because(error.body_text()))?;
+    let number = record_write_checkpoint(shared, identity.user_id, client_id, None).await?;
+    Ok(Json(json!({"data": {"write_checkpoint": number.to_string()}})).into_response())
+}
+
+async fn checkpoint_request(shared: &Shared, request: Request) -> Result<Response, Refusal> {
+    #[derive(Deserialize)]
+    struct Asked {
+        client_id: String,
+        checkpoint_request_id: Value,
+    }
+
+    let (head, body) = request.into_parts();
+    let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    let Asked { client_id, checkpoint_request_id: id } = json_body(shared, body).await?;
+    let requested = (id.as_i64().or_else(|| id.as_str()?.parse().ok()))
+        .filter(|&id| id >= 1)
+        .ok_or_else(|| Reason::BadRequest.because("`checkpoint_request_id` must be from 1 to 2^63-1"))?;
+    let number = record_write_checkpoint(shared, identity.user_id, client_id, Some(requested as u64)).await?;
+    Ok(Json(json!({"data": {"checkpoint_request_id": number.to_string()}})).into_response())
+}
+
+async fn record_write_checkpoint(
+    shared: &Shared,
+    user_id: String,
+    client_id: String,
+    requested: Option<u64>,
+) -> Result<u64, Refusal> {
+    opening::check_client_id(&client_id)?;
+    let number = shared.ask(shared.backend.write_checkpoint(user_id, client_id, requested)).await?;
+    shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
+    Ok(number)
+}
+
+fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+    headers.get(name)?.to_str().ok()
+}
+
+async fn json_body<T: DeserializeOwned>(shared: &Shared, body: Incoming) -> Result<T, Refusal> {
+    let limit = shared.limits.max_request_bytes;
+    let too_large = || Reason::TooLarge.because(format!("The request's body is over {limit} bytes"));
+    if body.size_hint().lower() > limit as u64 {
+        return Err(too_large());
+    }
+    match tokio::time::timeout(shared.timeouts.request, Limited::new(body, limit).collect()).await {
+        Ok(Ok(body)) => Content { bytes: body.to_bytes(), is_bson: false }.parse(),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
+        Ok(Err(_)) => Err(Reason::BadRequest.because("The request's body is cut off")),
+        Err(_) => Err(Reason::TooSlow.because("The request's body did not arrive in time")),
+    }
+}

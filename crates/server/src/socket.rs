@@ -1,0 +1,66 @@
+//! A client's connection, with or without TLS.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+
+use crate::{InvalidOptions, TlsOptions};
+
+/// TLS state is over a kilobyte, which plain connections should not pay for.
+pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// How long a connection that is being closed gets, to take our last bytes and to hang up.
+pub const LINGER: Duration = Duration::from_secs(2);
+
+/// Sets what accepted sockets inherit, which saves system calls on each.
+pub fn tune(listener: &TcpListener) -> io::Result<()> {
+    let socket = socket2::SockRef::from(listener);
+    socket.set_tcp_nodelay(true)?;
+    // Left alone, the kernel queues megabytes for each reader that has stopped. Bytes in flight do not count
+    // against this mark, so a fast link stays full.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(128 << 10)?;
+    // A connection that overflows the backlog waits a second for its retry. The kernel caps this figure.
+    socket.listen(65_535)
+}
+
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds with no more than a C compiler"
+)]
+pub fn tls_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+pub fn tls_acceptor(options: &TlsOptions) -> Result<TlsAcceptor, InvalidOptions> {
+    let invalid = |what: &str, error: &dyn std::fmt::Display| InvalidOptions(format!("TLS {what}: {error}"));
+    let chain = CertificateDer::pem_slice_iter(options.certificate_chain.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|error| invalid("certificate", &error))?;
+    let key = PrivateKeyDer::from_pem_slice(options.private_key.as_bytes())
+        .map_err(|_| invalid("private key", &"it is not a key in PEM form"))?;
+    let mut config = rustls::ServerConfig::builder_with_provider(tls_provider())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| invalid("certificate and key", &error))?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+/// Closing a socket with unread input resets it, and the peer may lose what was last sent. So this says that
+/// no more will come, and reads until the peer agrees.
+pub async fn close(socket: &mut Socket) {
+    let goodbye = async {
+        socket.shutdown().await?;
+        tokio::io::copy(socket, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(LINGER, goodbye).await;
+}

@@ -1,0 +1,110 @@
+//! A bad request gets a clear error, and affects nobody else.
+
+use std::time::Duration;
+
+use bucketsync_client::Transport;
+use futures::{SinkExt, StreamExt};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::node::*;
+use crate::raw::{read_reply, request};
+use crate::rsocket::Client;
+
+#[tokio::test]
+async fn bad_bodies_get_the_protocols_errors() {
+    let mut options = options();
+    options.limits.max_request_bytes = 200_000;
+    let node = Node::start(options).await;
+    let (stream, ask) = ("POST /sync/stream", "POST /sync/checkpoint-request");
+    let asking = |id| json!({"client_id": "c", "checkpoint_request_id": id}).to_string();
+    for (line, body, status, code) in [
+        (stream, "{".into(), 400, "PSYNC_S2001"),
+        (stream, json!({"buckets": [{"name": "a", "after": "-1"}]}).to_string(), 400, "PSYNC_S2001"),
+        (stream, json!({"client_id": "x".repeat(300)}).to_string(), 400, "PSYNC_S2001"),
+        (stream, format!("{{\"parameters\":{{\"a\":{}", "[".repeat(100_000)), 400, "PSYNC_S2001"),
+        (stream, " ".repeat(200_001), 413, "PSYNC_S2001"),
+        (stream, json!({"parameters": {"lists": Vec::from_iter(0..20_000)}}).to_string(), 500, "PSYNC_S2305"),
+        ("GET /sync/stream", String::new(), 400, "PSYNC_S2001"),
+        ("DELETE /sync/stream", String::new(), 404, "PSYNC_S2002"),
+        (ask, asking(json!(0)), 400, "PSYNC_S2001"),
+        (ask, asking(json!("9223372036854775808")), 400, "PSYNC_S2001"),
+        (ask, asking(json!(1.5)), 400, "PSYNC_S2001"),
+    ] {
+        let reply = node.call(line, &token("ann"), &body).await;
+        assert_eq!(
+            (reply.status, error_code(&reply.body)),
+            (status, code),
+            "{line} {body:.60}: {}",
+            reply.body
+        );
+    }
+
+    let head = format!("{stream} HTTP/1.1\r\nAuthorization: Token {}\r\n", token("ann"));
+    let endless = format!("{head}Transfer-Encoding: chunked\r\n\r\nffffff\r\n{}", " ".repeat(200_001));
+    assert_eq!(read_reply(&mut node.send(endless).await).await.status, 413);
+    let huge_head = format!("{head}X: {}", "x".repeat(200_000));
+    assert_eq!(read_reply(&mut node.send(huge_head).await).await.status, 431);
+    assert_eq!(node.server.stats().streams_started, 0);
+}
+
+#[tokio::test]
+async fn a_request_that_never_finishes_loses_its_socket() {
+    let mut options = options();
+    options.timeouts.request = Duration::from_millis(500);
+    let node = Node::start(options).await;
+    let whole = request("POST /sync/stream", &token("ann"), "{}");
+    let mut no_body = node.send(&whole[..whole.len() - 1]).await;
+    let _others = (node.send("").await, node.send(&whole[..30]).await, Client::upgrade(&node, "").await);
+    assert_eq!(read_reply(&mut no_body).await.status, 408);
+    eventually("all four are closed", || node.server.stats().open_sockets == 0).await;
+    assert_eq!(node.server.stats().refused["request_too_slow"], 2);
+}
+
+fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
+    for _ in 0..random.random_range(1..4) {
+        let place = random.random_range(0..bytes.len());
+        match random.random_range(0..4) {
+            0 => bytes.truncate(place + 1),
+            1 => bytes.insert(place, random.random()),
+            _ => bytes[place] = random.random(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn damaged_requests_and_frames_end_only_their_own_connection() {
+    let node = Node::start(options()).await;
+    let mut bystander = node.connect("bob", Transport::WebSocket).await;
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..300 {
+        let mut bytes =
+            request("POST /sync/stream", &token("ann"), r#"{"buckets":[{"name":"a","after":"1"}]}"#).into();
+        damage(&mut bytes, &mut random);
+        let mut socket = node.send(bytes).await;
+        let _ = socket.shutdown().await;
+        let _ = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
+
+        let mut client = Client::upgrade(&node, ["application/json", "application/bson"][round % 2]).await;
+        let mut frames = client.opening_frames(&token("ann"), 10);
+        damage(&mut frames[random.random_range(0..2)], &mut random);
+        for frame in frames {
+            let _ = client.socket.send(Message::binary(frame)).await;
+        }
+        let _ = client.socket.close(None).await;
+        let mut closed = false;
+        while let Some(Ok(message)) = timeout(PATIENCE, client.socket.next()).await.unwrap() {
+            closed = message.is_close();
+        }
+        // A task that had panicked would have dropped its socket with no closing frame.
+        assert!(closed, "round {round}");
+    }
+    node.write("bob", 0..3, 50);
+    node.assert_catches_up(&mut bystander, "bob").await;
+    eventually("only the bystander is left", || node.server.stats().open_sockets == 1).await;
+    assert_eq!(node.server.stats().open_streams, 1);
+}

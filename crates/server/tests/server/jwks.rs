@@ -1,0 +1,129 @@
+//! Keys from a URL. The issuer is a small server on loopback.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bucketsync_server::Options;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+use crate::keys::{Signer, claims};
+use crate::node::*;
+use crate::raw::read_through;
+
+#[derive(Default)]
+struct Issuer {
+    /// Without any it answers 500.
+    keys: Mutex<Option<Vec<Value>>>,
+    fetches: AtomicUsize,
+}
+
+impl Issuer {
+    async fn start(keys: &[&Value], host: &str) -> (Arc<Self>, Options) {
+        let (issuer, listener) = (Arc::new(Self::default()), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        issuer.publish(keys);
+        let mut options = options();
+        options.auth.jwks_uris =
+            vec![format!("http://{host}:{}/jwks", listener.local_addr().unwrap().port())];
+        let serving = issuer.clone();
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                read_through(&mut socket, "\r\n\r\n").await;
+                let keys = serving.keys.lock().clone();
+                let status = if keys.is_some() { 200 } else { 500 };
+                let reply =
+                    format!("HTTP/1.1 {status} -\r\nConnection: close\r\n\r\n{}", json!({"keys": keys}));
+                serving.fetches.fetch_add(1, SeqCst);
+                socket.write_all(reply.as_bytes()).await.unwrap();
+            }
+        });
+        (issuer, options)
+    }
+
+    fn publish(&self, keys: &[&Value]) {
+        *self.keys.lock() = Some(keys.iter().copied().cloned().collect());
+    }
+}
+
+#[tokio::test]
+async fn a_rotated_key_works_at_once_and_the_old_one_stops() {
+    let (old, new) = (Signer::generate("ES256").named("old"), Signer::generate("ES256").named("new"));
+    let secret = Signer::generate("HS256").named("secret");
+    let unusable = json!({"kty": "EC", "crv": "secp256k1", "alg": "ES256K"});
+    let (issuer, mut options) =
+        Issuer::start(&[&unusable, &json!(7), &secret.jwk, &old.jwk], "127.0.0.1").await;
+    options.timeouts.jwks_retry = Duration::ZERO;
+    let node = Node::start(options).await;
+    assert_eq!(node.try_stream(&old.token()).await.status, 200);
+    assert_eq!(node.try_stream(&secret.token()).await.status, 401);
+
+    issuer.publish(&[&new.jwk]);
+    assert_eq!(node.try_stream(&new.token()).await.status, 200);
+    assert_eq!(node.try_stream(&old.token()).await.status, 401);
+}
+
+#[tokio::test]
+async fn unknown_keys_cannot_flood_the_issuer() {
+    let (issuer, mut options) = Issuer::start(&[], "127.0.0.1").await;
+    options.timeouts.jwks_retry = Duration::from_secs(3600);
+    let node = Node::start(options).await;
+    let attempt =
+        async |n: u32| node.try_stream(&Signer::generate("EdDSA").named(&n.to_string()).token()).await.status;
+    assert_eq!(futures::future::join_all((0..50).map(attempt)).await, [401; 50]);
+    assert_eq!(issuer.fetches.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn known_keys_outlast_an_outage_but_not_for_ever() {
+    for (jwks_expiry, during_outage) in
+        [(Duration::from_secs(3600), ""), (Duration::from_secs(2), "PSYNC_S2204")]
+    {
+        let signer = Signer::generate("EdDSA").named("a");
+        let (issuer, mut options) = Issuer::start(&[&signer.jwk], "127.0.0.1").await;
+        options.timeouts.jwks_retry = Duration::ZERO;
+        options.timeouts.jwks_refresh = Duration::ZERO;
+        options.timeouts.jwks_expiry = jwks_expiry;
+        let node = Node::start(options).await;
+        assert_eq!(node.try_stream(&signer.token()).await.status, 200);
+
+        *issuer.keys.lock() = None;
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        let fetches = issuer.fetches.load(SeqCst);
+        assert_eq!(error_code(&node.try_stream(&signer.token()).await.body), during_outage);
+        eventually("old keys are fetched again on use", || issuer.fetches.load(SeqCst) > fetches).await;
+        assert_eq!(error_code(&node.try_stream(&signer.token()).await.body), during_outage);
+        assert_eq!(node.try_stream(&token("ann")).await.status, 200);
+
+        issuer.publish(&[&signer.jwk]);
+        assert_eq!(node.try_stream(&signer.token()).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_rejected_range_is_never_dialled() {
+    let signer = Signer::generate("EdDSA").named("a");
+    for (range, code, fetches) in [("local", "PSYNC_S2204", 0), ("10.0.0.0/8", "", 1)] {
+        let (issuer, mut options) = Issuer::start(&[&signer.jwk], "localhost").await;
+        options.auth.jwks_reject_ip_ranges = vec![range.into()];
+        let node = Node::start(options).await;
+        assert_eq!(error_code(&node.try_stream(&signer.token()).await.body), code);
+        assert_eq!(issuer.fetches.load(SeqCst), fetches);
+    }
+
+    let (_, mut options) = Issuer::start(&[], "127.0.0.1").await;
+    options.auth.jwks_reject_ip_ranges = vec!["local".into()];
+    assert!(options.auth.check().unwrap_err().0.contains("rejected range 127.0.0.0/8"));
+}
+
+#[tokio::test]
+async fn supabases_published_keys_take_its_audience() {
+    let signer = Signer::generate("ES256").named("a");
+    let (_issuer, mut options) = Issuer::start(&[&signer.jwk], "127.0.0.1").await;
+    options.auth.supabase_jwks_uri = options.auth.jwks_uris.pop();
+    let node = Node::start(options).await;
+    assert_eq!(node.try_stream(&signer.sign(&claims(json!({"aud": "authenticated"})))).await.status, 200);
+}

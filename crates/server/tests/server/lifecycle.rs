@@ -1,0 +1,166 @@
+//! How streams end, and what happens when there are too many or they are too slow.
+
+use std::time::Duration;
+
+use bucketsync_client::{Encoding, Format, Transport};
+use bucketsync_server::Unavailable;
+use serde_json::json;
+
+use crate::keys::{Signer, claims, now};
+use crate::node::*;
+use crate::raw::{read_reply, read_through, request};
+
+fn expiring_in(seconds: f64) -> String {
+    Signer::usual().sign(&claims(json!({"exp": now() + seconds})))
+}
+
+#[tokio::test]
+async fn keepalives_count_down_to_a_clean_end_at_expiry() {
+    let mut options = options();
+    options.timeouts.keepalive = Duration::from_millis(200);
+    let node = Node::start(options).await;
+    let run = async |transport| {
+        let mut device = node.connect("ann", transport).await;
+        device.connection = node.open(&expiring_in(3.0), &device.tablet.connect(), transport).await.unwrap();
+        let notices = device.notices_until_end().await;
+        assert!(notices.len() > 2 && notices.is_sorted_by(|a, b| a >= b) && notices[0] <= 3, "{notices:?}");
+        assert_eq!(notices.iter().position(|&left| left == 0), Some(notices.len() - 1));
+    };
+    futures::future::join_all(every_transport().map(run)).await;
+    assert_eq!(node.server.stats().ended["token_expired"], 7);
+}
+
+#[tokio::test]
+async fn a_token_that_just_expired_gets_one_line_and_no_data() {
+    let node = Node::start(options()).await;
+    let mut connection = node.open(&expiring_in(-10.0), b"{}", Transport::default()).await.unwrap();
+    assert_eq!(connection.next_line().await.unwrap().unwrap().trim_ascii(), br#"{"token_expires_in":0}"#);
+    assert_eq!(connection.next_line().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn expiry_closes_a_stream_that_is_not_being_read() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..2000, 4000);
+    let _unread = node.send(request("POST /sync/stream", &expiring_in(1.5), "{}")).await;
+    assert_eq!(node.end_of("ann").await, "token_expired");
+    assert_eq!(node.server.connections("ann")[0].last_checkpoint, None);
+}
+
+#[tokio::test]
+async fn a_node_that_is_not_ready_lets_its_tablets_go_and_refuses_until_it_is() {
+    let node = Node::start(options()).await;
+    let mut device = node.connect("ann", Transport::Http(Format::Ndjson, Encoding::Gzip)).await;
+    device.next_completion().await;
+    assert_eq!(node.call("GET /probes/readiness", "", "").await.body["ready"], true);
+
+    node.cluster.readiness.send_replace(Err(Unavailable("cut off".into()))).unwrap();
+    assert_eq!(device.notices_until_end().await, [0; 0]);
+    let probe = node.call("GET /probes/readiness", "", "").await;
+    assert_eq!(
+        (probe.status, &probe.body["ready"], &probe.body["reason"]),
+        (400, &json!(false), &json!("cut off"))
+    );
+    assert_eq!(node.call("GET /probes/liveness", "", "").await.status, 200);
+    assert_eq!(node.try_stream(&token("bob")).await.status, 503);
+    assert_eq!(node.end_of("ann").await, "not_ready");
+
+    node.cluster.readiness.send_replace(Ok(())).unwrap_err();
+    assert_eq!(node.try_stream(&token("ann")).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_drain_lets_tablets_go_one_by_one_and_tells_them_to_reconnect() {
+    let node = Node::start(options()).await;
+    let mut devices = Vec::new();
+    for _ in 0..3 {
+        devices.push(node.connect("ann", Transport::default()).await);
+    }
+    let server = node.server.clone();
+    let slow_drain = tokio::spawn(async move { server.drain(Duration::from_secs(3600)).await });
+    assert_eq!(devices.remove(0).notices_until_end().await, [20]);
+    assert_eq!(node.call("GET /probes/readiness", "", "").await.status, 400);
+    assert_eq!(node.try_stream(&token("ann")).await.status, 503);
+
+    // Those whose turn has not come are still served, and can still upload.
+    node.write("ann", 0..1, 50);
+    node.assert_catches_up(&mut devices[0], "ann").await;
+    assert_eq!(node.call("GET /write-checkpoint2.json?client_id=a", &token("ann"), "").await.status, 200);
+    assert!(!slow_drain.is_finished());
+
+    node.server.drain(Duration::ZERO).await;
+    assert_eq!(node.server.stats().ended["drained"], 3);
+}
+
+#[tokio::test]
+async fn a_full_node_refuses_before_it_looks_at_the_token() {
+    let mut options = options();
+    options.limits.max_streams = Some(1);
+    let node = Node::start(options).await;
+    let device = node.connect("ann", Transport::default()).await;
+    let refused = node.try_stream("not even a token").await;
+    assert_eq!((refused.status, error_code(&refused.body)), (429, "PSYNC_S2304"));
+    assert_eq!(node.call("GET /probes/readiness", "", "").await.status, 200);
+
+    drop(device);
+    eventually("its place is free", || node.server.stats().open_streams == 0).await;
+    assert_eq!(node.try_stream(&token("bob")).await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_readers_hold_one_step_each_delay_nobody_and_finish_later() {
+    let mut options = options();
+    options.limits.catch_up_threads = 1;
+    options.timeouts.stalled = Duration::from_millis(100);
+    let node = Node::start(options).await;
+    node.write("ann", 0..4000, 4000);
+    let mut stalled = Vec::new();
+    for transport in every_transport().cycle().take(21) {
+        stalled.push(node.connect("ann", transport).await);
+    }
+
+    node.write("bob", 0..1000, 4000);
+    let mut other = node.connect("bob", Transport::default()).await;
+    node.assert_catches_up(&mut other, "bob").await;
+    eventually("the others are blocked", || node.server.stats().bytes_unsent > 0).await;
+    assert!(node.server.stats().bytes_unsent < 21 << 20, "{:?}", node.server.stats());
+    assert!(node.server.connections("ann").iter().all(|each| each.last_checkpoint.is_none()));
+
+    node.write("ann", 0..100, 50);
+    for device in &mut stalled[..7] {
+        node.assert_catches_up(device, "ann").await;
+    }
+}
+
+#[tokio::test]
+async fn stalled_readers_are_dropped_early_only_when_memory_is_short() {
+    for (max_unsent_bytes, dropped) in [(1, true), (1 << 30, false)] {
+        let mut options = options();
+        options.limits.max_unsent_bytes = max_unsent_bytes;
+        options.timeouts.abandoned_under_pressure = Duration::from_millis(100);
+        let node = Node::start(options).await;
+        node.write("ann", 0..2000, 4000);
+        let mut socket = node.send(request("POST /sync/stream", &token("ann"), "{}")).await;
+        assert_eq!(read_reply(&mut socket).await.status, 200);
+        read_through(&mut socket, "last_op_id").await;
+        if dropped {
+            assert_eq!(node.end_of("ann").await, "stalled");
+            assert_eq!(node.server.stats().bytes_unsent, 0);
+        } else {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(node.server.connections("ann")[0].ended, None);
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_the_latest_connections_are_remembered() {
+    let mut options = options();
+    options.limits.remembered_connections = 2;
+    let node = Node::start(options).await;
+    for user in ["ann", "bob", "cy"] {
+        node.try_stream(&token(user)).await;
+        assert_eq!(node.end_of(user).await, "client_left");
+    }
+    assert_eq!(["ann", "bob", "cy"].map(|user| node.server.connections(user).len()), [0, 1, 1]);
+}

@@ -1,0 +1,11 @@
+//! The server on real sockets, over a real store that the tests fill directly.
+
+mod auth;
+mod bad_input;
+mod jwks;
+mod keys;
+mod lifecycle;
+mod node;
+mod raw;
+mod rsocket;
+mod streams;

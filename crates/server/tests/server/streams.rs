@@ -1,0 +1,189 @@
+//! What a client that behaves gets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_client::Transport;
+use bucketsync_server::TlsOptions;
+use bucketsync_testkit::Certificates;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use crate::node::*;
+use crate::raw::{read_reply, read_through, request};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_transport_downloads_follows_and_resumes() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..3000, 400);
+    node.write("bob", 0..5, 400);
+    for transport in every_transport() {
+        let mut device = node.connect("ann", transport).await;
+        node.assert_catches_up(&mut device, "ann").await;
+        for (ids, size) in [(5..6, 50), (2990..3020, 400), (7..8, 2 << 20), (7..8, 50)] {
+            node.write("ann", ids, size);
+            node.assert_catches_up(&mut device, "ann").await;
+        }
+
+        let request = device.tablet.connect();
+        node.write("ann", 0..10, 400);
+        device.tablet.take_counters();
+        device.connection = node.open(&token("ann"), &request, transport).await.unwrap();
+        node.assert_catches_up(&mut device, "ann").await;
+        assert_eq!(device.tablet.counters().puts, 10, "{transport:?}");
+    }
+    eventually("all streams are gone", || node.server.stats().open_sockets == 0).await;
+    let stats = node.server.stats();
+    assert_eq!(
+        (stats.streams_started, stats.first_checkpoint.count, stats.ended["client_left"]),
+        (14, 14, 14)
+    );
+    let connections = node.server.connections("ann");
+    assert_eq!(connections.iter().map(|each| each.bytes_sent).sum::<u64>(), stats.bytes_sent);
+    assert_eq!((connections[0].transport, connections[0].client_id.as_str()), ("websocket", "device-of-ann"));
+    assert!(connections.iter().all(|each| each.last_checkpoint.is_some()));
+    assert!(node.server.connections("bob").is_empty());
+}
+
+#[tokio::test]
+async fn a_stream_waits_for_the_read_barrier() {
+    let node = Node::start(options()).await;
+    node.cluster.barrier_open.send_replace(false);
+    let catch_up_with_the_leader = async {
+        eventually("the stream reaches the barrier", || node.cluster.barrier_open.receiver_count() == 1)
+            .await;
+        node.write("ann", 0..3, 50);
+        node.cluster.barrier_open.send_replace(true);
+    };
+    let (mut device, ()) = tokio::join!(node.connect("ann", Transport::default()), catch_up_with_the_leader);
+    assert_eq!(device.next_completion().await.changes.len(), 3);
+}
+
+#[tokio::test]
+async fn a_barrier_that_never_opens_is_a_refusal() {
+    let mut options = options();
+    options.timeouts.backend = Duration::from_millis(50);
+    let node = Node::start(options).await;
+    node.cluster.barrier_open.send_replace(false);
+    assert_eq!(node.try_stream(&token("ann")).await.status, 503);
+    assert_eq!(node.end_of("ann").await, "not_ready");
+}
+
+#[tokio::test]
+async fn write_checkpoints_and_checkpoint_requests_come_back_in_the_stream() {
+    let node = Node::start(options()).await;
+    let mut device = node.connect("ann", Transport::default()).await;
+    assert_eq!(device.next_completion().await.write_checkpoint, None);
+
+    for (asked, answer) in [(json!("10"), "10"), (json!(4), "10")] {
+        let body = json!({"client_id": "device-of-ann", "checkpoint_request_id": asked}).to_string();
+        let reply = node.call("POST /sync/checkpoint-request", &token("ann"), &body).await;
+        assert_eq!(reply.body, json!({"data": {"checkpoint_request_id": answer}}));
+    }
+    assert_eq!(device.next_completion().await.write_checkpoint, Some(10));
+
+    let reply = node.call("GET /write-checkpoint2.json?client_id=device%2Dof-ann", &token("ann"), "").await;
+    assert_eq!(reply.body, json!({"data": {"write_checkpoint": FIRST_WRITE_CHECKPOINT.to_string()}}));
+    while device.next_completion().await.write_checkpoint != Some(FIRST_WRITE_CHECKPOINT) {}
+}
+
+#[tokio::test]
+async fn only_a_device_from_another_service_is_given_a_write_checkpoint_and_only_once() {
+    let node = Node::start(options()).await;
+    let first_write_checkpoint = async |client_id: &str, bucket: &str| {
+        let request =
+            json!({"client_id": client_id, "buckets": [{"name": bucket, "after": "0"}]}).to_string();
+        let mut connection =
+            node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
+        let line: Value = serde_json::from_slice(connection.next_line().await.unwrap().unwrap()).unwrap();
+        line["checkpoint"]["write_checkpoint"].as_str().map(|number| number.parse::<u64>().unwrap())
+    };
+    assert_eq!(first_write_checkpoint("native", &Node::bucket("ann")).await, None);
+    for _ in 0..2 {
+        assert_eq!(first_write_checkpoint("moved", "1#mine[\"ann\"]").await, Some(FIRST_WRITE_CHECKPOINT));
+    }
+}
+
+#[tokio::test]
+async fn a_browser_can_preflight_and_then_stream_on_one_connection() {
+    let node = Node::start(options()).await;
+    let mut socket = node.send(request("OPTIONS /sync/stream", "", "")).await;
+    let preflight = read_reply(&mut socket).await;
+    assert_eq!(preflight.status, 204);
+    assert!(
+        preflight.head.contains("access-control-allow-origin: *") && preflight.head.contains("x-user-agent")
+    );
+
+    // With the body in chunks, and only after it has been asked for.
+    let head = format!("POST /sync/stream HTTP/1.1\r\nAuthorization: Bearer {}\r\n", token("ann"));
+    socket
+        .write_all(format!("{head}Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    assert_eq!(read_reply(&mut socket).await.status, 100);
+    socket.write_all(b"1\r\n{\r\n1\r\n}\r\n0\r\n\r\n").await.unwrap();
+    let reply = read_reply(&mut socket).await;
+    for header in
+        ["content-type: application/x-ndjson", "x-accel-buffering: no", "access-control-allow-origin: *"]
+    {
+        assert!(reply.head.contains(&format!("{header}\r\n")), "{header} in {}", reply.head);
+    }
+    read_through(&mut socket, "checkpoint_complete").await;
+}
+
+#[tokio::test]
+async fn an_http_1_0_proxy_gets_no_chunks() {
+    let node = Node::start(options()).await;
+    let mut socket =
+        node.send(request("POST /sync/stream", &token("ann"), "{}").replace("HTTP/1.1", "HTTP/1.0")).await;
+    assert!(!read_reply(&mut socket).await.head.contains("transfer-encoding"));
+    let line = BufReader::new(socket).lines().next_line().await.unwrap().unwrap();
+    assert!(serde_json::from_str::<Value>(&line).unwrap()["checkpoint"].is_object());
+}
+
+#[tokio::test]
+async fn other_paths_go_to_the_admin_routes() {
+    let node = Node::start(options()).await;
+    let admin = node.call("GET /admin/hello", "", "").await;
+    assert_eq!((admin.status, admin.head.contains("access-control")), (200, false));
+    let unknown = node.call("GET /nothing", "", "").await;
+    assert_eq!((unknown.status, error_code(&unknown.body)), (404, "PSYNC_S2002"));
+}
+
+#[tokio::test]
+async fn tls_carries_a_download_that_fills_its_buffers() {
+    let Certificates { authority, certificate, key } = Certificates::generate().unwrap();
+    let mut options = options();
+    options.tls = Some(TlsOptions { certificate_chain: certificate, private_key: key });
+    let node = Node::start(options).await;
+    node.write("ann", 0..2000, 4000);
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).unwrap()).unwrap();
+    #[allow(deprecated, reason = "the server uses ring too")]
+    let config =
+        rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+    let client = reqwest::Client::builder()
+        .tls_backend_preconfigured(config)
+        .no_proxy()
+        .timeout(PATIENCE)
+        .build()
+        .unwrap();
+    let url = |scheme| format!("{scheme}://{}/sync/stream", node.address);
+    assert!(client.post(url("http")).send().await.is_err());
+
+    let mut response = client.post(url("https")).bearer_auth(token("ann")).body("{}").send().await.unwrap();
+    eventually("the socket is full", || node.server.stats().bytes_unsent > 0).await;
+    let mut body = Vec::new();
+    while !String::from_utf8_lossy(&body[body.len().saturating_sub(80)..]).contains("checkpoint_complete") {
+        body.extend(response.chunk().await.unwrap().unwrap());
+    }
+    let lines = serde_json::Deserializer::from_slice(&body).into_iter::<Value>().map_while(Result::ok);
+    assert_eq!(lines.filter_map(|line| Some(line["data"]["data"].as_array()?.len())).sum::<usize>(), 2000);
+}
