@@ -82,7 +82,7 @@ pub enum LogFormat {
 /// Settings that PowerSync Service lacks. An absent one leaves the default of the part that it tunes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
-    pub page_cache_bytes: Option<usize>,
+    pub page_cache_bytes: Option<u64>,
     pub row_index_cache_bytes: Option<u64>,
     pub compaction_enabled: bool,
     /// The longest that a tablet may be away and still get only what changed.

@@ -1,0 +1,190 @@
+//! Every number that a node reports about itself, declared once: its name in JSON and in Prometheus, its
+//! help text, and where it comes from.
+
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Gauge,
+    Counter,
+}
+
+/// A figure's value in Prometheus, which leaves out one that is not known.
+trait Value {
+    fn number(&self) -> Option<f64>;
+}
+
+impl Value for u64 {
+    fn number(&self) -> Option<f64> {
+        Some(*self as f64)
+    }
+}
+
+impl Value for bool {
+    fn number(&self) -> Option<f64> {
+        Some(u8::from(*self).into())
+    }
+}
+
+impl Value for f64 {
+    fn number(&self) -> Option<f64> {
+        Some(*self)
+    }
+}
+
+impl<T: Value> Value for Option<T> {
+    fn number(&self) -> Option<f64> {
+        self.as_ref()?.number()
+    }
+}
+
+macro_rules! figures {
+    (
+        |$node:ident| { $(let $part:ident = $reading:expr;)* }
+        $(#[doc = $help:literal] $kind:ident $name:ident: $type:ty = $value:expr;)*
+    ) => {
+        #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+        #[serde(default)]
+        pub struct Figures {
+            $(#[doc = $help] pub $name: $type,)*
+        }
+
+        impl Figures {
+            pub fn of($node: &Node) -> Self {
+                $(let $part = $reading;)*
+                Self { $($name: $value,)* }
+            }
+
+            /// Each figure's name, help text, kind and value.
+            pub fn list(&self) -> Vec<(&'static str, &'static str, Kind, Option<f64>)> {
+                vec![$((stringify!($name), $help.trim_start(), Kind::$kind, self.$name.number()),)*]
+            }
+        }
+    };
+}
+
+fn cpu_seconds() -> Option<f64> {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).ok()?;
+    Some((usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6)
+}
+
+figures! {
+    |node| {
+        let machine = &node.machine;
+        let store = machine.store.stats();
+        let hub = node.hub.stats();
+        let server = node.server.stats();
+        let cluster = node.cluster.status();
+        let ingest = node.ingest.local().map(|ingest| ingest.status());
+        let source = ingest.as_ref();
+        let counters = source.map(|source| source.counters).unwrap_or_default();
+        let staleness = node.freshness.staleness(machine.store.published());
+    }
+    /// 1 while this node would serve a tablet.
+    Gauge ready: bool = node.readiness.borrow().is_ok() && !node.draining.is_cancelled();
+    /// 1 once this node has been told to drain.
+    Gauge draining: bool = node.draining.is_cancelled();
+    /// This node has all that the source had committed this long ago.
+    Gauge staleness_seconds: Option<f64> = staleness.map(|age| age.as_secs_f64());
+    /// The version of the sync config that this node serves by.
+    Gauge config_version: u64 = machine.store.catalog().map_or(0, |catalog| catalog.version);
+    /// Time since the process started.
+    Gauge uptime_seconds: u64 = node.started.elapsed().as_secs();
+    /// User and system CPU time.
+    Counter process_cpu_seconds: Option<f64> = cpu_seconds();
+    /// Resident memory.
+    Gauge process_resident_memory_bytes: Option<u64> = memory_stats::memory_stats().map(|m| m.physical_mem as u64);
+
+    /// 1 while this node leads.
+    Gauge leader: bool = source.is_some();
+    /// The term of the cluster's leadership.
+    Gauge term: u64 = cluster.term;
+    /// The index of the last log entry applied here.
+    Gauge applied_index: u64 = cluster.applied;
+    /// Bucket ops applied here.
+    Counter applied_ops: u64 = store.ops_applied;
+    /// Checkpoints published here.
+    Counter applied_checkpoints: u64 = store.checkpoints;
+    /// Whole copies taken from peers.
+    Counter peer_copies: u64 = cluster.snapshots_received;
+
+    /// 1 while the leader cannot publish what the source commits.
+    Gauge source_stopped: Option<bool> = source.map(|source| source.stopped_because.is_some());
+    /// Row changes read from the source in this term.
+    Counter source_changes: u64 = counters.changes;
+    /// Transactions read from the source in this term.
+    Counter source_transactions: u64 = counters.transactions;
+    /// Rows copied from snapshots of the source in this term.
+    Counter source_copied_rows: u64 = counters.rows_copied;
+    /// Rows left out of their buckets, for their size or because a query failed on them.
+    Counter source_poison_rows: u64 = counters.poison_rows;
+    /// Times that the leader had to connect to the source again.
+    Counter source_reconnects: u64 = counters.reconnects;
+    /// The last heartbeat's time from a source commit to a published checkpoint.
+    Gauge source_latency_seconds: Option<f64> = source.and_then(|s| s.heartbeat_latency_ms).map(|ms| ms / 1e3);
+    /// WAL that the source has written and the log does not hold yet.
+    Gauge source_lag_bytes: Option<u64> = source.and_then(|source| source.lag_bytes);
+    /// WAL that the source keeps for our slot.
+    Gauge source_retained_wal_bytes: Option<u64> = source.and_then(|source| source.retained_wal_bytes);
+    /// WAL that the source can still write before it gives up our slot.
+    Gauge source_safe_wal_bytes: Option<u64> = source.and_then(|source| source.safe_wal_bytes);
+
+    /// Open sync streams.
+    Gauge tablets: u64 = server.open_streams as u64;
+    /// The most sync streams that this node takes.
+    Gauge tablets_limit: u64 = server.max_streams as u64;
+    /// Tablets that are waiting for a catch-up thread.
+    Gauge tablets_waiting: u64 = server.catch_ups_waiting as u64;
+    /// Sync streams that were opened.
+    Counter streams_started: u64 = server.streams_started;
+    /// Bytes sent to tablets, after compression.
+    Counter sent_bytes: u64 = server.bytes_sent;
+    /// Bytes that are waiting for room in a socket.
+    Gauge unsent_bytes: u64 = server.bytes_unsent as u64;
+    /// Complete checkpoints sent to tablets.
+    Counter sent_checkpoints: u64 = server.checkpoints_completed;
+    /// Write checkpoints that tablets asked for.
+    Counter write_checkpoints: u64 = server.write_checkpoints;
+    /// Buckets that a returning tablet had to clear and download again.
+    Counter tablet_resets: u64 = hub.resets;
+    /// Unfinished downloads of a bucket that had to start over.
+    Counter restarted_downloads: u64 = hub.restarted_downloads;
+    /// Ops sent to tablets.
+    Counter sent_ops: u64 = hub.ops_sent;
+    /// Lines that were sent from the page cache.
+    Counter page_cache_hits: u64 = hub.cache_hits;
+    /// Lines that had to be encoded for the page cache.
+    Counter page_cache_misses: u64 = hub.cache_misses;
+
+    /// Buckets, lookups and emptied ones included.
+    Gauge buckets: u64 = store.buckets;
+    /// Rows in buckets now.
+    Gauge live_rows: u64 = store.live_rows;
+    /// The size of those rows, uncompressed.
+    Gauge live_bytes: u64 = store.live_bytes;
+    /// The bucket store on disk.
+    Gauge store_bytes: u64 = store.disk_bytes;
+    /// The row index on disk.
+    Gauge index_bytes: u64 = machine.index.stats().disk_bytes;
+    /// The replicated log on disk.
+    Gauge log_bytes: u64 = cluster.log_bytes;
+
+    /// 1 while an operator has paused compaction.
+    Gauge compaction_paused: bool = store.compaction_paused;
+    /// Buckets that are waiting to be rewritten.
+    Gauge compaction_queue: u64 = store.compaction_queue;
+    /// Superseded ops whose rows were dropped.
+    Counter compaction_stripped_ops: u64 = store.ops_stripped;
+    /// Dead ops that were forgotten.
+    Counter compaction_folded_ops: u64 = store.ops_folded;
+    /// Rewrites of a bucket that were finished.
+    Counter compaction_rewrites: u64 = store.buckets_compacted;
+    /// Bytes by which rewrites shrank the store.
+    Counter compaction_reclaimed_bytes: u64 = store.bytes_reclaimed;
+    /// Rewrites that failed their own proof, and so replaced nothing.
+    Counter compaction_failed_proofs: u64 = store.proofs_failed;
+}

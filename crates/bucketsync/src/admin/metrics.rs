@@ -1,0 +1,85 @@
+//! `GET /metrics`, in the text format of Prometheus.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use bucketsync_server::{Histogram, Stats};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use super::figures::{Figures, Kind};
+use super::routes::Shared;
+
+#[derive(Debug)]
+struct Snapshot {
+    figures: Figures,
+    server: Stats,
+}
+
+pub async fn get(State(node): Shared) -> impl IntoResponse {
+    let mut registry = Registry::default();
+    registry
+        .register_collector(Box::new(Snapshot { figures: Figures::of(&node), server: node.server.stats() }));
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        for (name, help, kind, value) in self.figures.list() {
+            let Some(value) = value else { continue };
+            // Dashboards know the process's own figures by their standard names.
+            let name =
+                if name.starts_with("process_") { name.to_owned() } else { format!("bucketsync_{name}") };
+            match kind {
+                Kind::Gauge => {
+                    out.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)?
+                }
+                Kind::Counter => out
+                    .encode_descriptor(&name, help, None, MetricType::Counter)?
+                    .encode_counter::<NoLabelSet, _, u64>(&value, None)?,
+            }
+        }
+        let Stats { refused, ended, first_checkpoint, read_barrier, .. } = &self.server;
+        by_reason(&mut out, "bucketsync_requests_refused", "Client requests that were refused.", refused)?;
+        by_reason(&mut out, "bucketsync_streams_ended", "Sync streams that ended.", ended)?;
+        let help = "From a stream's request until its first complete checkpoint was sent.";
+        histogram(&mut out, "bucketsync_catch_up_seconds", help, first_checkpoint)?;
+        histogram(
+            &mut out,
+            "bucketsync_read_barrier_seconds",
+            "A new stream's wait for the barrier.",
+            read_barrier,
+        )
+    }
+}
+
+fn by_reason(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    counts: &BTreeMap<&str, u64>,
+) -> fmt::Result {
+    let mut family = out.encode_descriptor(name, help, None, MetricType::Counter)?;
+    counts.iter().try_for_each(|(reason, count)| {
+        family.encode_family(&[("reason", *reason)])?.encode_counter::<NoLabelSet, _, u64>(count, None)
+    })
+}
+
+fn histogram(out: &mut DescriptorEncoder, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
+    // The encoder wants each bucket's own count, and `f64::MAX` for the open end.
+    let cumulative = histogram.buckets.iter().copied().chain([(f64::MAX, histogram.count)]);
+    let buckets: Vec<_> = cumulative
+        .scan(0, |below, (bound, through)| {
+            Some((bound, through.saturating_sub(std::mem::replace(below, through))))
+        })
+        .collect();
+    let mut metric = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    metric.encode_histogram::<NoLabelSet>(histogram.sum_seconds, histogram.count, &buckets, None)
+}

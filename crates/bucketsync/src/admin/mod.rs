@@ -1,0 +1,17 @@
+//! What a node tells operators and lets them do: `/admin/*`, `/metrics` and the status page.
+//!
+//! The request and reply types here are also the ones that the command line sends and reads.
+
+mod explain;
+mod figures;
+mod history;
+mod metrics;
+mod routes;
+mod status;
+mod verify;
+
+pub use explain::{ExplainRequest, Explanation};
+pub use history::{History, record_history};
+pub use routes::{ChecksumReply, CompactRequest, DeployRequest, Problem, Switch, VotersChange, routes};
+pub use status::{Biggest, Report, Status};
+pub use verify::{Verdict, VerifyRequest, audit};

@@ -1,0 +1,235 @@
+//! The admin routes, and the token check in front of them.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
+use axum::{Json, Router};
+use bucketsync_ingest::{self as ingest, DeployReply, Refusal, Reply};
+use bucketsync_model::{Checksum, OpId};
+use bucketsync_store::PastChecksum;
+use serde::{Deserialize, Serialize};
+use subtle::{Choice, ConstantTimeEq};
+use tracing::info;
+
+use super::{explain, metrics, status, verify};
+use crate::node::{Node, blocking};
+
+/// A sync config of 4 MiB, escaped as JSON.
+const MAX_BODY_BYTES: usize = 8 << 20;
+const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
+
+pub type Shared = State<Arc<Node>>;
+pub type Answer<T> = Result<Json<T>, Refused>;
+
+pub fn routes(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/metrics", get(metrics::get))
+        .route("/admin/status", get(status::get))
+        .route("/admin/explain", post(explain::post))
+        .route("/admin/verify", post(verify::post))
+        .route("/admin/deploy", post(deploy))
+        .route("/admin/compact", post(compact))
+        .route("/admin/compaction", post(switch_compaction))
+        .route("/admin/checksum", get(checksum))
+        .route("/admin/voters", post(change_voters))
+        .route("/admin/drain", post(drain))
+        .route("/admin/teardown", post(teardown))
+        .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .route_layer(middleware::from_fn_with_state(node.clone(), require_token))
+        // The page's files hold no data. It asks for the token, and fetches everything from the routes above.
+        .route("/status", file("text/html; charset=utf-8", include_str!("page/index.html")))
+        .route("/status.css", file("text/css", include_str!("page/status.css")))
+        .route("/status.js", file("text/javascript", include_str!("page/status.js")))
+        .route("/view.js", file("text/javascript", include_str!("page/view.js")))
+        .with_state(node)
+}
+
+fn file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<Node>> {
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (header::CACHE_CONTROL, "no-cache"),
+    ];
+    get(async move || (headers, text))
+}
+
+async fn require_token(State(node): Shared, request: Request, next: Next) -> Result<Response, Refused> {
+    let tokens = &node.config.admin_tokens;
+    if tokens.is_empty() {
+        let why = "the admin routes are closed, because `api.tokens` in service.yaml is empty";
+        return Err(Refused(StatusCode::FORBIDDEN, why.into()));
+    }
+    let given = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+    let given = given.strip_prefix(b"Bearer ").or(given.strip_prefix(b"Token ")).unwrap_or_default();
+    if !bool::from(tokens.iter().fold(Choice::from(0), |any, token| any | token.0.as_bytes().ct_eq(given))) {
+        return Err(Refused(StatusCode::UNAUTHORIZED, "the admin token is missing or wrong".into()));
+    }
+    Ok(next.run(request).await)
+}
+
+/// The body of a refusal.
+#[derive(Serialize, Deserialize)]
+pub struct Problem {
+    pub error: String,
+}
+
+pub struct Refused(StatusCode, String);
+
+impl Refused {
+    pub fn invalid(why: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, why.to_string())
+    }
+
+    pub fn unavailable(why: impl ToString) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, why.to_string())
+    }
+
+    pub fn unexpected_reply() -> Self {
+        Self(StatusCode::BAD_GATEWAY, "the leader answered another question".into())
+    }
+}
+
+impl From<Refusal> for Refused {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Invalid(why) => Self::invalid(why),
+            other => Self::unavailable(other),
+        }
+    }
+}
+
+impl IntoResponse for Refused {
+    fn into_response(self) -> Response {
+        (self.0, Json(Problem { error: self.1 })).into_response()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeployRequest {
+    pub config: String,
+}
+
+async fn deploy(
+    State(node): Shared,
+    Json(DeployRequest { config }): Json<DeployRequest>,
+) -> Answer<DeployReply> {
+    let Reply::Deploy(reply) = node.ingest.request(ingest::Request::Deploy { config }).await? else {
+        return Err(Refused::unexpected_reply());
+    };
+    Ok(Json(reply))
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CompactRequest {
+    pub fold_all: bool,
+}
+
+async fn compact(
+    State(node): Shared,
+    request: Option<Json<CompactRequest>>,
+) -> Answer<bucketsync_store::Report> {
+    let Json(CompactRequest { fold_all }) = request.unwrap_or_default();
+    if fold_all {
+        // History is folded only up to the start of the current era.
+        node.ingest.request(ingest::Request::OpenEra).await?;
+    }
+    node.cluster.barrier().await.map_err(Refused::unavailable)?;
+    let report = blocking(move || node.machine.store.compact(fold_all)).await;
+    report.map(Json).map_err(Refused::unavailable)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Switch {
+    pub paused: bool,
+}
+
+async fn switch_compaction(State(node): Shared, Json(switch): Json<Switch>) -> Json<Switch> {
+    info!(paused = switch.paused, "an operator switched compaction");
+    node.machine.store.pause_compaction(switch.paused);
+    Json(switch)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChecksumQuery {
+    bucket: String,
+    checkpoint: Option<OpId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChecksumReply {
+    pub checkpoint: OpId,
+    /// Absent if that part of the bucket's history has been folded on this node.
+    pub checksum: Option<Checksum>,
+}
+
+async fn checksum(State(node): Shared, Query(query): Query<ChecksumQuery>) -> Answer<ChecksumReply> {
+    node.cluster.barrier().await.map_err(Refused::unavailable)?;
+    let store = node.machine.store.clone();
+    let checkpoint = query.checkpoint.unwrap_or(store.published());
+    if store.head(&query.bucket).last_op == OpId::ZERO {
+        return Err(Refused::invalid("no bucket of that name has ever had a row; `explain` shows names"));
+    }
+    let checksum = blocking(move || store.checksum_at(&query.bucket, checkpoint)).await;
+    match checksum.map_err(Refused::unavailable)? {
+        PastChecksum::Known(checksum) => Ok(Json(ChecksumReply { checkpoint, checksum: Some(checksum) })),
+        PastChecksum::Folded => Ok(Json(ChecksumReply { checkpoint, checksum: None })),
+        PastChecksum::Unpublished => Err(Refused::invalid(format!("{checkpoint} has not been published"))),
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, clap::Subcommand)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum VotersChange {
+    /// Make a running read replica a voter
+    Add {
+        /// Its peer address, as `status` shows it
+        node: String,
+    },
+    /// Remove a voter; if it is running, it becomes a read replica
+    Remove { node: String },
+    /// Swap a voter for a running read replica, in one step
+    Replace { old: String, new: String },
+    /// Make the node at --url the only voter, after a majority is lost for good
+    Recover,
+}
+
+/// Answers with the voters.
+async fn change_voters(State(node): Shared, Json(change): Json<VotersChange>) -> Answer<Vec<String>> {
+    info!(?change, "an operator is changing the voters");
+    let cluster = &node.cluster;
+    let outcome = match &change {
+        VotersChange::Add { node } => cluster.add_voter(node).await,
+        VotersChange::Remove { node } => cluster.remove_voter(node).await,
+        VotersChange::Replace { old, new } => cluster.replace_voter(old, new).await,
+        VotersChange::Recover => cluster.recover().await,
+    };
+    outcome.map_err(|error| match error {
+        bucketsync_cluster::Error::Refused(why) => Refused::invalid(why),
+        other => Refused::unavailable(other),
+    })?;
+    // The change stands either way. The barrier only keeps the reply from showing the old voters.
+    let _ = cluster.barrier().await;
+    Ok(Json(cluster.status().voters))
+}
+
+/// Answers with the number of tablets that have yet to leave.
+async fn drain(State(node): Shared) -> Json<usize> {
+    node.draining.cancel();
+    Json(node.server.stats().open_streams)
+}
+
+/// Answers with the slots that were dropped.
+async fn teardown(State(node): Shared) -> Answer<Vec<String>> {
+    let Reply::TornDown { dropped_slots } = node.ingest.request(ingest::Request::Teardown).await? else {
+        return Err(Refused::unexpected_reply());
+    };
+    Ok(Json(dropped_slots))
+}

@@ -1,0 +1,159 @@
+//! The state of the whole cluster, as one node can gather it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Query, State};
+use bucketsync_cluster::NodeStatus;
+use bucketsync_ingest as ingest;
+use bucketsync_model::OpId;
+use bucketsync_store::BucketStats;
+use serde::{Deserialize, Serialize};
+
+use super::figures::Figures;
+use super::history::{self, Sample};
+use super::routes::Shared;
+use crate::node::{Node, Question, blocking};
+
+const PEER_LIMIT: Duration = Duration::from_secs(1);
+/// Well above the interval of ingest's heartbeat and the length of an election.
+const STALE_SECONDS: f64 = 30.0;
+const BIGGEST_KEPT: usize = 8;
+/// Finding the biggest buckets visits every head.
+const BIGGEST_REFRESH: Duration = Duration::from_secs(5);
+
+/// One node, as it sees itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub version: String,
+    pub ready: bool,
+    /// Why it serves no tablet, if it serves none.
+    pub not_ready: Option<String>,
+    pub checkpoint: OpId,
+    pub cluster: NodeStatus,
+    pub figures: Figures,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub history: Vec<Sample>,
+}
+
+impl Report {
+    pub fn of(node: &Node, with_history: bool) -> Self {
+        let not_ready = match node.readiness.borrow().clone() {
+            _ if node.draining.is_cancelled() => Some("this node is draining".to_owned()),
+            readiness => readiness.err().map(|reason| reason.0),
+        };
+        Self {
+            version: env!("CARGO_PKG_VERSION").into(),
+            ready: not_ready.is_none(),
+            not_ready,
+            checkpoint: node.machine.store.published(),
+            cluster: node.cluster.status(),
+            figures: Figures::of(node),
+            history: if with_history { node.history.samples() } else { Vec::new() },
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub voter: bool,
+    /// Log entries by which it trails the most advanced node.
+    pub lag: Option<u64>,
+    /// Absent if it did not answer.
+    pub report: Option<Report>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Status {
+    /// The node that was asked. Its `history`, if any, is that of the whole cluster.
+    #[serde(flatten)]
+    pub own: Report,
+    /// Whatever needs an operator's attention, anywhere in the cluster.
+    pub problems: Vec<String>,
+    /// Absent if no leader answers.
+    pub source: Option<ingest::Status>,
+    pub nodes: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buckets: Option<Rankings>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Rankings {
+    biggest: Vec<BucketStats>,
+    /// With their ops a second.
+    busiest: Vec<(String, f64)>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StatusQuery {
+    /// Adds the last five minutes, and the biggest and busiest buckets.
+    detail: bool,
+}
+
+pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<StatusQuery>) -> Json<Status> {
+    let members = node.cluster.members().await;
+    let answering = members.iter().filter(|member| member.status.is_some());
+    let names: Vec<_> = answering.map(|member| member.name.clone()).collect();
+    let reports = node.ask_each::<Report>(&names, Question::Report { history: detail }, PEER_LIMIT).await;
+    let (mut reports, mut histories) = (reports.into_iter(), Vec::new());
+    let mut nodes = Vec::new();
+    for member in members {
+        let mut report = member.status.and_then(|_| reports.next()?.ok());
+        histories.extend(report.as_mut().map(|report| std::mem::take(&mut report.history)));
+        nodes.push(Member { name: member.name, voter: member.voter, lag: member.lag, report });
+    }
+    let own = Report { history: history::combine(&histories), ..Report::of(&node, false) };
+    let source = node.freshness.source();
+    let buckets = if detail { Some(rankings(&node).await) } else { None };
+    Json(Status { problems: problems(&own, source.as_ref(), &nodes), own, source, nodes, buckets })
+}
+
+fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> Vec<String> {
+    let mut problems = Vec::new();
+    match source {
+        None => problems.push("no leader answers, so no change is being read from the source".into()),
+        Some(source) => {
+            problems.extend(source.stopped_because.iter().map(|why| format!("ingest has stopped: {why}")));
+            let deploy_error = source.deploy.as_ref().and_then(|deploy| deploy.error.as_ref());
+            problems.extend(deploy_error.map(|why| format!("the deploy is stuck: {why}")));
+        }
+    }
+    let others = nodes.iter().filter(|member| member.name != own.cluster.name);
+    let others = others.map(|member| (&member.name, member.report.as_ref()));
+    for (name, report) in others.chain([(&own.cluster.name, Some(own))]) {
+        let mut problem = |text: &str| problems.push(format!("{name}: {text}"));
+        let Some(Report { not_ready, cluster, figures, .. }) = report else {
+            problem("does not answer");
+            continue;
+        };
+        if let Some(reason) = not_ready {
+            problem(
+                &cluster.waiting_for.as_ref().map_or(reason.clone(), |what| format!("{reason} ({what})")),
+            );
+        }
+        if let Some(seconds) = figures.staleness_seconds.filter(|seconds| *seconds > STALE_SECONDS) {
+            problem(&format!("its data may be {seconds:.0} s old"));
+        }
+        if figures.compaction_failed_proofs > 0 {
+            problem("a rewrite failed its proof and was thrown away; see the log");
+        }
+    }
+    problems
+}
+
+/// The last ranking by size, and when it was made.
+#[derive(Default)]
+pub struct Biggest(tokio::sync::Mutex<Option<(Instant, Vec<BucketStats>)>>);
+
+async fn rankings(node: &Arc<Node>) -> Rankings {
+    let mut cached = node.biggest.0.lock().await;
+    if cached.as_ref().is_none_or(|(made, buckets)| buckets.is_empty() || made.elapsed() > BIGGEST_REFRESH) {
+        let store = node.machine.store.clone();
+        *cached = Some((Instant::now(), blocking(move || store.biggest_buckets(BIGGEST_KEPT)).await));
+    }
+    let biggest = cached.iter().flat_map(|(_, buckets)| buckets.clone()).collect();
+    Rankings { biggest, busiest: node.machine.activity.lock().busiest() }
+}

@@ -1,0 +1,133 @@
+//! Checks what tablets are served against the source, in two halves that meet at one checkpoint.
+//!
+//! Ingest compares each row of a source snapshot with the row index, and so learns what the buckets must add
+//! up to. Then each node checks its files, and adds up its own bucket heads as of that checkpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use bucketsync_ingest::{DefinitionTotal, Refusal, Reply, Request, VerifyReport};
+use bucketsync_model::OpId;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::routes::{Answer, Refused, Shared};
+use crate::node::{LEDGER_LEASE, Node, Question, blocking};
+
+const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
+/// A node reads all of its files.
+const AUDIT_LIMIT: Duration = Duration::from_secs(3600);
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct VerifyRequest {
+    pub repair: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Verdict {
+    /// No difference is left, and every node was checked.
+    pub passed: bool,
+    pub source: VerifyReport,
+    pub nodes: Vec<NodeVerdict>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeVerdict {
+    pub name: String,
+    /// Empty if it matches.
+    pub problems: Vec<String>,
+}
+
+pub async fn post(State(node): Shared, request: Option<Json<VerifyRequest>>) -> Answer<Verdict> {
+    let Json(VerifyRequest { repair }) = request.unwrap_or_default();
+    let names = node.member_names().await;
+    let renew = || node.ask_each::<()>(&names, Question::KeepLedger, RENEWAL_LIMIT);
+    renew().await;
+    let keep_renewing = async {
+        loop {
+            sleep(LEDGER_LEASE / 4).await;
+            renew().await;
+        }
+    };
+    tokio::select! {
+        verdict = verify(&node, &names, repair) => verdict.map(Json),
+        never = keep_renewing => never,
+    }
+}
+
+async fn verify(node: &Arc<Node>, names: &[String], repair: bool) -> Result<Verdict, Refused> {
+    let Reply::Verify(source) = node.ingest.request(Request::Verify { repair }).await? else {
+        return Err(Refused::unexpected_reply());
+    };
+    let question = Question::Audit { checkpoint: source.checkpoint };
+    let audits = node.ask_each::<Vec<DefinitionTotal>>(names, question, AUDIT_LIMIT).await;
+    let judge = |(name, audit): (&String, Result<Vec<_>, _>)| NodeVerdict {
+        name: name.clone(),
+        problems: match audit {
+            Ok(totals) => differences(&source.totals, &totals),
+            Err(refusal) => vec![format!("not verified: {refusal}")],
+        },
+    };
+    let nodes: Vec<_> = names.iter().zip(audits).map(judge).collect();
+    let rows_match = source.rows_differing == 0 || source.repaired;
+    Ok(Verdict { passed: rows_match && nodes.iter().all(|node| node.problems.is_empty()), source, nodes })
+}
+
+/// One node's half.
+pub async fn audit(node: &Node, checkpoint: OpId) -> Result<Vec<DefinitionTotal>, Refusal> {
+    let unavailable = |error: &dyn ToString| Refusal::Unavailable(error.to_string());
+    node.cluster.barrier().await.map_err(|error| unavailable(&error))?;
+    let machine = node.machine.clone();
+    let audit = move || {
+        let totals = machine.totals_at(checkpoint)?;
+        machine.store.scrub()?;
+        anyhow::Ok(totals)
+    };
+    blocking(audit).await.map_err(|error| unavailable(&error))
+}
+
+fn differences(expected: &[DefinitionTotal], found: &[DefinitionTotal]) -> Vec<String> {
+    let differ = |expected: &DefinitionTotal| {
+        let prefix = &expected.prefix;
+        let empty = DefinitionTotal { prefix: prefix.clone(), ..DefinitionTotal::default() };
+        let found = found.iter().find(|found| found.prefix == *prefix).unwrap_or(&empty);
+        let how = if found.live_rows != expected.live_rows {
+            format!("hold {} rows, not {}", found.live_rows, expected.live_rows)
+        } else if found.digest != expected.digest {
+            "hold rows with other data".into()
+        } else if found.placement != expected.placement {
+            "hold a row in the wrong bucket".into()
+        } else {
+            return None;
+        };
+        Some(format!("the buckets of {prefix} {how}"))
+    };
+    expected.iter().filter_map(differ).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_model::Digest;
+
+    use super::*;
+
+    fn total(rows: &[(&str, u64)]) -> [DefinitionTotal; 1] {
+        let mut total = DefinitionTotal { prefix: "a".into(), ..DefinitionTotal::default() };
+        rows.iter().for_each(|(bucket, digest)| total.add(bucket, 1, Digest(*digest)));
+        [total]
+    }
+
+    #[test]
+    fn each_way_in_which_a_node_can_differ_is_named() {
+        let expected = total(&[("a[1]", 5), ("a[2]", 6)]);
+        let found = |rows| differences(&expected, &total(rows)).concat();
+        assert_eq!(found(&[("a[2]", 6), ("a[1]", 5)]), "");
+        assert_eq!(found(&[("a[1]", 5)]), "the buckets of a hold 1 rows, not 2");
+        assert_eq!(found(&[("a[1]", 5), ("a[2]", 7)]), "the buckets of a hold rows with other data");
+        assert_eq!(found(&[("a[1]", 6), ("a[2]", 5)]), "the buckets of a hold a row in the wrong bucket");
+        assert_eq!(differences(&expected, &[]), ["the buckets of a hold 0 rows, not 2"]);
+    }
+}

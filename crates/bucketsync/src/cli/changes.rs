@@ -1,0 +1,206 @@
+//! The commands that change a running cluster: `deploy`, `compact`, `voters`, `drain` and `teardown`.
+
+use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bucketsync_ingest::DeployReply;
+use bucketsync_rules::Plan;
+use bucketsync_source::Source;
+use clap::Args;
+use tokio::time::sleep;
+
+use super::ConfigFile;
+use super::client::{Client, Remote};
+use super::output::{POLL, Progress, bytes, count, seconds};
+use crate::admin::{CompactRequest, DeployRequest, Switch, VotersChange};
+
+/// How long a deploy may report one error before the command stops waiting for it.
+const STUCK_LIMIT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct Deploy {
+    /// The sync config
+    file: PathBuf,
+    /// Return once the deploy has started
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Deploy {
+    pub async fn run(self) -> Result<()> {
+        let path = self.file.display().to_string();
+        let config =
+            bucketsync_config::read_text(&self.file).with_context(|| format!("cannot read {path}"))?;
+        if let Err(errors) = Plan::compile(&config) {
+            bail!("nothing was deployed\n{}", errors.render(&config, &path, stderr().is_terminal()));
+        }
+        let client = self.remote.connect()?;
+        let reply: DeployReply = client.post("deploy", &DeployRequest { config }).await?;
+        reply.warnings.iter().for_each(|warning| eprintln!("{path}: {warning}"));
+        if !self.no_wait {
+            await_version(&client, reply.version).await?;
+        }
+        self.remote.print(&reply, |DeployReply { version, started, .. }| match (started, self.no_wait) {
+            (_, true) => format!("Sync config {version} is recorded; `status` shows its progress."),
+            (true, false) => format!("Sync config {version} is active."),
+            (false, false) => format!("Sync config {version} is active, and is the same as this file."),
+        })
+    }
+}
+
+async fn await_version(client: &Client, version: u64) -> Result<()> {
+    let progress = Progress::start(format!("Deploying sync config {version}"));
+    let mut well_at = Instant::now();
+    loop {
+        let status = client.status().await.context("the deploy carries on without this command")?;
+        let source = status.source.unwrap_or_default();
+        let active = status.own.figures.config_version;
+        let newest = source.deploy.as_ref().map_or(active, |deploy| deploy.version);
+        if active == version {
+            return Ok(());
+        }
+        ensure!(newest <= version, "sync config {newest} was deployed meanwhile, and replaced this one");
+        match source.deploy.and_then(|deploy| deploy.error).or(source.stopped_because) {
+            Some(why) if well_at.elapsed() > STUCK_LIMIT => {
+                bail!("sync config {active} stays active until this is fixed, or another is deployed: {why}")
+            }
+            Some(_) => {}
+            None => well_at = Instant::now(),
+        }
+        progress.show_copy(source.copy.as_ref());
+        sleep(POLL).await;
+    }
+}
+
+#[derive(Args)]
+pub struct Compact {
+    /// Also fold the history that would be kept; tablets that are behind then download their buckets again
+    #[arg(long, group = "action")]
+    fold_all: bool,
+    /// Stop automatic compaction, until --resume or a restart
+    #[arg(long, group = "action")]
+    pause: bool,
+    /// Start automatic compaction again
+    #[arg(long, group = "action")]
+    resume: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Compact {
+    pub async fn run(self) -> Result<()> {
+        let client = self.remote.connect()?;
+        if self.pause || self.resume {
+            let switch: Switch = client.post("compaction", &Switch { paused: self.pause }).await?;
+            let state = if switch.paused { "paused" } else { "running" };
+            return self.remote.print(&switch, |_| format!("Compaction is {state} on this node."));
+        }
+        let (progress, started) = (Progress::start("Compacting"), Instant::now());
+        let reply: bucketsync_store::Report =
+            client.post("compact", &CompactRequest { fold_all: self.fold_all }).await?;
+        drop(progress);
+        self.remote.print(&reply, |reply| {
+            let (before, after) = (bytes(reply.disk_bytes_before), bytes(reply.disk_bytes_after));
+            let (buckets, time) = (count(reply.buckets), seconds(started.elapsed().as_secs_f64()));
+            let done =
+                format!("Compacted {buckets} buckets in {time}. The store went from {before} to {after}.");
+            match reply.buckets_deferred {
+                0 => done,
+                more => format!("{done}\n{more} more will follow when their readers have moved on."),
+            }
+        })?;
+        ensure!(
+            reply.proofs_failed == 0,
+            "a rewrite failed its proof and replaced nothing; see the node's log"
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Voters {
+    #[command(subcommand)]
+    change: VotersChange,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Voters {
+    pub async fn run(self) -> Result<()> {
+        let progress = Progress::start("Changing the voters");
+        let voters: Vec<String> = self.remote.connect()?.post("voters", &self.change).await?;
+        drop(progress);
+        self.remote.print(&voters, |voters| format!("The voters are {}.", voters.join(", ")))
+    }
+}
+
+pub async fn drain(remote: Remote) -> Result<()> {
+    let client = remote.connect()?;
+    let tablets: u64 = client.post("drain", &()).await?;
+    let progress = Progress::start("Letting tablets go");
+    // The node answers until it exits, unless its supervisor has already started it again.
+    while let Ok(status) = client.status().await
+        && status.own.figures.draining
+    {
+        progress.show(Some((tablets.saturating_sub(status.own.figures.tablets), tablets)));
+        sleep(POLL).await;
+    }
+    drop(progress);
+    remote.print(&serde_json::json!({ "tablets": tablets }), |_| {
+        format!("The node let {tablets} tablets go, and stopped.")
+    })
+}
+
+#[derive(Args)]
+pub struct Teardown {
+    /// Confirm. Tablets get no more changes, and a later start has to read every table again
+    #[arg(long)]
+    yes: bool,
+    /// With no node running: the service config, for its source
+    #[arg(short, long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// With --config: the slot to drop, if several clusters have used this database
+    #[arg(long, requires = "config")]
+    slot: Option<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Teardown {
+    pub async fn run(self) -> Result<()> {
+        ensure!(self.yes, "this stops replication and drops our slot from the source; add --yes to go ahead");
+        let dropped: Vec<String> = match self.config {
+            Some(path) => drop_idle_slot(ConfigFile { config: Some(path) }, self.slot).await?,
+            None => self.remote.connect()?.post("teardown", &()).await?,
+        };
+        self.remote.print(&dropped, |dropped| match dropped.len() {
+            0 => "The source has no slot of ours.".into(),
+            _ => format!("Dropped {}.", dropped.join(", ")),
+        })
+    }
+}
+
+/// Never guesses between clusters, and leaves alone a slot that one of them is reading.
+async fn drop_idle_slot(file: ConfigFile, wanted: Option<String>) -> Result<Vec<String>> {
+    let settings = file.load()?.config.source;
+    let source = Source::connect(&settings.connection).await?;
+    let slots = source.slots(&settings.slot_name_prefix).await?;
+    let names = || slots.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    let slot = match (wanted, slots.as_slice()) {
+        (Some(wanted), _) => {
+            let named = slots.iter().find(|slot| slot.to_string() == wanted);
+            named.ok_or_else(|| anyhow!("{wanted} is not among our slots: {}", names()))?
+        }
+        (None, []) => return Ok(Vec::new()),
+        (None, [only]) => only,
+        (None, _) => bail!("several clusters have a slot here; choose one with --slot: {}", names()),
+    };
+    let in_use = source.slot(slot).await?.is_some_and(|status| status.holder_pid.is_some());
+    ensure!(!in_use, "a running cluster reads from {slot}; stop it first, or use `teardown --url`");
+    source.teardown(slot).await?;
+    Ok(vec![slot.to_string()])
+}

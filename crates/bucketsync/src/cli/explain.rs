@@ -1,0 +1,107 @@
+//! `bucketsync explain`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use bucketsync_rules::JsonObject;
+use clap::{ArgGroup, Args};
+
+use super::client::Remote;
+use super::json_object;
+use super::output::{bytes, count, known, seconds, table};
+use crate::admin::{ExplainRequest, Explanation};
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("subject").args(["user", "table"]).required(true).multiple(true))]
+pub struct Explain {
+    /// The `sub` of the user's token
+    #[arg(long)]
+    user: Option<String>,
+    /// Other claims in the user's token
+    #[arg(long, value_name = "JSON", value_parser = json_object, requires = "user")]
+    claims: Option<JsonObject>,
+    /// The app's connection parameters
+    #[arg(long, value_name = "JSON", value_parser = json_object, requires = "user")]
+    parameters: Option<JsonObject>,
+    /// A stream that the app subscribes to; may be repeated
+    #[arg(long, value_name = "STREAM[=JSON]", value_parser = subscription, requires = "user")]
+    subscribe: Vec<(String, JsonObject)>,
+    /// The row's table
+    #[arg(long, requires = "key")]
+    table: Option<String>,
+    /// The row's primary key; repeat it for each column
+    #[arg(long, requires = "table", allow_hyphen_values = true)]
+    key: Vec<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+fn subscription(text: &str) -> Result<(String, JsonObject), String> {
+    let (stream, parameters) = text.split_once('=').unwrap_or((text, "{}"));
+    Ok((stream.to_owned(), json_object(parameters)?))
+}
+
+impl Explain {
+    pub async fn run(self) -> Result<()> {
+        let request = ExplainRequest {
+            user: self.user,
+            claims: self.claims.unwrap_or_default(),
+            parameters: self.parameters.unwrap_or_default(),
+            subscriptions: self.subscribe,
+            table: self.table,
+            key: self.key,
+        };
+        self.remote.print(&self.remote.connect()?.post("explain", &request).await?, describe)
+    }
+}
+
+fn section<T, const N: usize>(
+    title: &str,
+    headings: [&str; N],
+    items: &[T],
+    row: impl Fn(&T) -> [String; N],
+) -> String {
+    match items {
+        [] => format!("{title}: none\n"),
+        _ => format!("{title}\n{}", table(headings, items.iter().map(row))),
+    }
+}
+
+fn describe(Explanation { verdict, buckets, connections, row }: &Explanation) -> String {
+    let verdict = verdict.as_ref().map(|verdict| format!("{}\n", verdict.text));
+    let row = row.as_ref().map(|row| {
+        section("The row's buckets", ["BUCKET", "TYPE", "ID", "LAST CHANGE"], &row.buckets, |held| {
+            [held.bucket.clone(), held.object_type.clone(), held.object_id.clone(), held.op.to_string()]
+        })
+    });
+    let buckets = buckets.as_ref().map(|grants| {
+        section("The user's buckets", ["BUCKET", "ROWS", "SIZE", "PRIORITY", "WHY"], grants, |grant| {
+            let mut why = vec![format!("{}, line {}: {}", grant.stream, grant.line, grant.query)];
+            why.extend(grant.through.iter().map(|lookup| format!("  through {lookup}")));
+            [
+                grant.bucket.clone(),
+                count(grant.live_rows.into()),
+                bytes(grant.live_bytes),
+                grant.priority.to_string(),
+                why.join("\n"),
+            ]
+        })
+    });
+    let connections = connections.as_ref().map(|connections| {
+        let headings = ["STARTED", "NODE", "CLIENT", "LASTED", "SENT", "CHECKPOINT", "ENDED"];
+        section("The user's recent connections", headings, connections, |connection| {
+            let started = UNIX_EPOCH + Duration::from_millis(connection.started_unix_ms);
+            let ended = connection.ended.as_deref().unwrap_or("still open").replace('_', " ");
+            [
+                humantime::format_rfc3339_seconds(started).to_string(),
+                connection.node.clone(),
+                connection.client_id.clone(),
+                seconds(connection.duration_ms as f64 / 1e3),
+                bytes(connection.bytes_sent),
+                known(connection.last_checkpoint, |checkpoint| checkpoint.to_string()),
+                connection.detail.as_ref().map_or(ended.clone(), |detail| format!("{ended}: {detail}")),
+            ]
+        })
+    });
+    [verdict, row, buckets, connections].into_iter().flatten().collect::<Vec<_>>().join("\n")
+}

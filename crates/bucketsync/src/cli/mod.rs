@@ -1,0 +1,105 @@
+//! The command line.
+
+mod changes;
+mod client;
+mod explain;
+mod output;
+mod serve;
+mod status;
+mod token;
+mod validate;
+mod verify;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bucketsync_config::{Environment, Loaded};
+use bucketsync_rules::JsonObject;
+use clap::{Args, CommandFactory, Parser};
+use clap_complete::Shell;
+
+use self::client::Remote;
+
+/// Syncs Postgres to offline-first apps over the PowerSync protocol
+#[derive(Parser)]
+#[command(name = "bucketsync", version, max_term_width = 110)]
+pub enum Command {
+    /// Run a node
+    Serve(serve::Serve),
+    /// Show the cluster's health; fails if the node is not ready
+    Status(Remote),
+    /// Check service.yaml, the sync config and the source, without changing anything
+    Validate(validate::Validate),
+    /// Deploy a sync config, and wait until it is active
+    Deploy(changes::Deploy),
+    /// Show a user's buckets and connections, a row's buckets, or whether the user gets the row
+    Explain(explain::Explain),
+    /// Compare the buckets on every node with the source; fails if they differ
+    Verify(verify::Verify),
+    /// Compact a node now, or pause or resume its automatic compaction
+    Compact(changes::Compact),
+    /// Show a bucket's checksum at a past checkpoint, or "folded"
+    Checksum(status::Checksum),
+    /// Change which nodes vote
+    Voters(changes::Voters),
+    /// Make a node hand over the lead, let its tablets go gradually, and exit
+    Drain(Remote),
+    /// Drop our replication slot, so that the source stops keeping WAL for us
+    Teardown(changes::Teardown),
+    /// Sign a client token for development, with a shared secret from service.yaml
+    Token(token::Token),
+    /// Print a completion script for a shell
+    Completions { shell: Shell },
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Serve(serve) => serve.run(),
+            Self::Status(remote) => block_on(status::show(remote)),
+            Self::Validate(validate) => block_on(validate.run()),
+            Self::Deploy(deploy) => block_on(deploy.run()),
+            Self::Explain(explain) => block_on(explain.run()),
+            Self::Verify(verify) => block_on(verify.run()),
+            Self::Compact(compact) => block_on(compact.run()),
+            Self::Checksum(checksum) => block_on(checksum.run()),
+            Self::Voters(voters) => block_on(voters.run()),
+            Self::Drain(remote) => block_on(changes::drain(remote)),
+            Self::Teardown(teardown) => block_on(teardown.run()),
+            Self::Token(token) => token.run(),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "bucketsync", &mut script);
+                output::print(String::from_utf8(script)?)
+            }
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+#[derive(Args)]
+struct ConfigFile {
+    /// The service config [default: $POWERSYNC_CONFIG_B64, $POWERSYNC_CONFIG_PATH, or ./service.yaml]
+    #[arg(short, long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl ConfigFile {
+    fn load(&self) -> Result<Loaded> {
+        let variables = std::env::vars_os();
+        let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
+            name.into_string().ok().zip(value.into_string().ok())
+        };
+        Ok(bucketsync_config::load(
+            self.config.as_deref(),
+            &variables.filter_map(text).collect::<Environment>(),
+        )?)
+    }
+}
+
+fn json_object(text: &str) -> Result<JsonObject, String> {
+    serde_json::from_str(text).map_err(|error| format!("expected a JSON object: {error}"))
+}

@@ -1,0 +1,88 @@
+//! Text for a terminal. Results go to standard output, and progress to standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use bucketsync_ingest::CopyStatus;
+use comfy_table::Table;
+use comfy_table::presets::NOTHING;
+use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+
+pub const POLL: Duration = Duration::from_millis(200);
+
+/// Control characters are shown escaped, since user agents and row ids come from strangers. A reader that has
+/// gone, as `head` does, is no error.
+pub fn print(text: impl Display) -> Result<()> {
+    let mut shown = String::new();
+    for character in text.to_string().trim_end().chars() {
+        match character {
+            '\n' | '\t' => shown.push(character),
+            _ if character.is_control() => shown.extend(character.escape_default()),
+            _ => shown.push(character),
+        }
+    }
+    match writeln!(io::stdout(), "{shown}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Ends with a newline.
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(NOTHING).set_header(headings).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt() + "\n"
+}
+
+pub fn count(number: u64) -> String {
+    HumanCount(number).to_string()
+}
+
+pub fn bytes(number: u64) -> String {
+    DecimalBytes(number).to_string()
+}
+
+pub fn seconds(seconds: f64) -> String {
+    match seconds {
+        ..1.0 => format!("{:.0} ms", seconds * 1e3),
+        ..60.0 => format!("{seconds:.1} s"),
+        _ => humantime::format_duration(Duration::from_secs(seconds as u64)).to_string(),
+    }
+}
+
+pub fn known<T>(value: Option<T>, format: impl FnOnce(T) -> String) -> String {
+    value.map_or_else(|| "-".into(), format)
+}
+
+/// A spinner that turns into a bar when there is something to count. Only a terminal sees it.
+pub struct Progress(ProgressBar);
+
+impl Progress {
+    pub fn start(message: impl Into<String>) -> Self {
+        let bar = ProgressBar::no_length().with_message(message.into()).with_finish(ProgressFinish::AndClear);
+        let progress = Self(bar);
+        progress.show(None);
+        progress.0.enable_steady_tick(POLL / 2);
+        progress
+    }
+
+    /// `done` is how much has been done, and of how much.
+    pub fn show(&self, done: Option<(u64, u64)>) {
+        let template = match done {
+            Some(_) => "{spinner} {msg} {bar:30} {human_pos}/{human_len} ({elapsed})",
+            None => "{spinner} {msg} ({elapsed})",
+        };
+        self.0.set_style(ProgressStyle::with_template(template).expect("the templates are fixed"));
+        if let Some((done, total)) = done {
+            self.0.set_length(total.max(done));
+            self.0.set_position(done);
+        }
+    }
+
+    pub fn show_copy(&self, copy: Option<&CopyStatus>) {
+        self.show(copy.map(|copy| (copy.rows_copied, copy.rows_estimated)));
+    }
+}

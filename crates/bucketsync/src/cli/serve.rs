@@ -1,0 +1,62 @@
+//! `bucketsync serve`.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use bucketsync_cluster::Peering;
+use clap::Args;
+
+use super::ConfigFile;
+use crate::node::{self, ServeOptions};
+
+/// Only ever a variable, since any user of the machine can read a command line.
+const SECRET_VARIABLE: &str = "BUCKETSYNC_CLUSTER_SECRET";
+
+#[derive(Args)]
+pub struct Serve {
+    #[command(flatten)]
+    config: ConfigFile,
+    /// Where this node keeps its data; created if need be
+    #[arg(long, value_name = "DIR", env = "BUCKETSYNC_DATA_DIR")]
+    data_dir: PathBuf,
+    /// Where tablets and admin commands connect [default: the config's port, on all interfaces]
+    #[arg(long, value_name = "ADDR", env = "BUCKETSYNC_LISTEN", value_parser = address)]
+    listen: Option<SocketAddr>,
+    /// Where other nodes connect
+    #[arg(long, value_name = "ADDR", env = "BUCKETSYNC_PEER_LISTEN", value_parser = address, requires = "peers")]
+    peer_listen: Option<SocketAddr>,
+    /// The first voters' peer addresses; any other node is a read replica. Needs BUCKETSYNC_CLUSTER_SECRET
+    #[arg(
+        long,
+        value_name = "A,B,C",
+        env = "BUCKETSYNC_PEERS",
+        value_delimiter = ',',
+        requires = "peer_listen"
+    )]
+    peers: Vec<String>,
+}
+
+fn address(text: &str) -> Result<SocketAddr, String> {
+    let first = text.to_socket_addrs().map(|mut addresses| addresses.next());
+    first.ok().flatten().ok_or_else(|| "expected HOST:PORT, such as 127.0.0.1:8080 or 0.0.0.0:8080".into())
+}
+
+impl Serve {
+    pub fn run(self) -> Result<()> {
+        let loaded = self.config.load()?;
+        let peering = self.peer_listen.map(|listen| {
+            let secret = std::env::var(SECRET_VARIABLE).ok().filter(|secret| !secret.is_empty());
+            let secret =
+                secret.with_context(|| format!("--peers needs {SECRET_VARIABLE}, the same on every node"))?;
+            let peers = self.peers.iter().map(|peer| peer.trim().to_owned()).collect();
+            anyhow::Ok(Peering { listen, peers, secret, tls: loaded.config.peer_tls })
+        });
+        node::serve(ServeOptions {
+            peering: peering.transpose()?,
+            loaded,
+            data_dir: self.data_dir,
+            listen: self.listen,
+        })
+    }
+}

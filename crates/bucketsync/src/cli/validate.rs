@@ -1,0 +1,207 @@
+//! `bucketsync validate`: every problem that can be found before a node starts, each with its place and fix.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bucketsync_config::{self as config, Config, Invalid};
+use bucketsync_rules::{Diagnostic, Place, Plan, Severity};
+use bucketsync_source::{self as source, Source, TableName};
+use clap::Args;
+use serde::Serialize;
+
+use super::{ConfigFile, output};
+use crate::node::settings;
+
+#[derive(Args)]
+pub struct Validate {
+    /// A sync config to check in place of service.yaml's. Without --config, only this file is checked
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    config: ConfigFile,
+    /// Do not connect to the source
+    #[arg(long)]
+    offline: bool,
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    /// `error`, `warning` or `notice`.
+    severity: &'static str,
+    /// A file, or `source`.
+    origin: String,
+    line: Option<u64>,
+    message: String,
+    fix: Option<String>,
+    #[serde(skip)]
+    rendered: String,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn plain(&mut self, severity: &'static str, origin: &str, message: String, fix: Option<String>) {
+        let help = fix.as_ref().map_or(String::new(), |fix| format!("\n  = help: {fix}"));
+        let rendered = format!("{severity}: {origin}: {message}{help}");
+        self.0.push(Finding { severity, origin: origin.into(), line: None, message, fix, rendered });
+    }
+
+    fn in_service_config(&mut self, severity: &'static str, diagnostics: Vec<config::Diagnostic>) {
+        self.0.extend(diagnostics.into_iter().map(|found| Finding {
+            severity,
+            rendered: format!("{severity}: {found}"),
+            origin: found.origin,
+            line: found.position.map(|(line, _)| line),
+            message: found.message,
+            fix: None,
+        }));
+    }
+
+    fn in_sync_config(&mut self, file: &SyncFile, found: Diagnostic) {
+        self.0.push(Finding {
+            severity: if found.severity == Severity::Error { "error" } else { "warning" },
+            rendered: found.render(&file.text, &file.origin, false),
+            origin: file.origin.clone(),
+            line: Some(found.place.line as u64),
+            message: found.message,
+            fix: Some(found.fix),
+        });
+    }
+}
+
+struct SyncFile {
+    origin: String,
+    text: String,
+}
+
+impl Validate {
+    pub async fn run(self) -> Result<()> {
+        let mut findings = Findings::default();
+        let checked = self.check(&mut findings).await?;
+        let errors = findings.0.iter().filter(|finding| finding.severity == "error").count();
+        if self.json {
+            output::print(serde_json::to_string_pretty(&findings.0)?)?;
+        } else {
+            let mut parts: Vec<_> = findings.0.into_iter().map(|finding| finding.rendered).collect();
+            parts.extend((errors == 0).then(|| format!("No errors in {}.", checked.join(", "))));
+            output::print(parts.join("\n"))?;
+        }
+        ensure!(errors == 0, "found {errors} {}", if errors == 1 { "error" } else { "errors" });
+        Ok(())
+    }
+
+    /// Returns the names of what it checked.
+    async fn check(&self, findings: &mut Findings) -> Result<Vec<&'static str>> {
+        let only_sync_config = self.file.is_some() && self.config.config.is_none();
+        let config = if only_sync_config { None } else { self.service_config(findings)? };
+        let file = match &self.file {
+            Some(path) => {
+                let origin = path.display().to_string();
+                let text = config::read_text(path).with_context(|| format!("cannot read {origin}"))?;
+                Some(SyncFile { origin, text })
+            }
+            None => {
+                let named = config.as_ref().and_then(|config| config.sync_config.clone());
+                named.map(|file| SyncFile { origin: file.origin, text: file.text })
+            }
+        };
+        let compiled = file.as_ref().and_then(|file| {
+            let plan = Plan::compile(&file.text);
+            let found = plan.as_ref().map_or_else(|errors| errors.0.clone(), |plan| plan.warnings().to_vec());
+            found.into_iter().for_each(|found| findings.in_sync_config(file, found));
+            Some((file, plan.ok()?))
+        });
+        let source = config.as_ref().filter(|_| !self.offline).map(|config| &config.source);
+        if let Some(source) = source
+            && let Err(error) = check_source(source, compiled.as_ref(), findings).await
+        {
+            findings.plain(
+                "error",
+                "source",
+                error.to_string(),
+                Some("check `replication` in the service config".into()),
+            );
+        }
+        let parts = [
+            ("the service config", config.is_some()),
+            ("the sync config", file.is_some()),
+            ("the source", source.is_some()),
+        ];
+        Ok(parts.into_iter().filter_map(|(name, checked)| checked.then_some(name)).collect())
+    }
+
+    fn service_config(&self, findings: &mut Findings) -> Result<Option<Config>> {
+        let loaded = match self.config.load() {
+            Ok(loaded) => loaded,
+            Err(error) => {
+                findings.in_service_config("error", error.downcast::<Invalid>()?.0);
+                return Ok(None);
+            }
+        };
+        findings.in_service_config("notice", loaded.notices);
+        if let Err(error) = settings::auth(&loaded.config).check() {
+            findings.plain("error", "client_auth", error.to_string(), None);
+        }
+        Ok(Some(loaded.config))
+    }
+}
+
+async fn check_source(
+    settings: &config::Source,
+    compiled: Option<&(&SyncFile, Plan)>,
+    findings: &mut Findings,
+) -> source::Result<()> {
+    let source = Source::connect(&settings.connection).await?;
+    let definitions = compiled.iter().flat_map(|(_, plan)| plan.definitions());
+    let mut patterns: Vec<_> = definitions.flat_map(|definition| &definition.tables).collect();
+    patterns.sort_by_key(|pattern| (&pattern.schema, &pattern.table, pattern.place.line));
+    patterns.dedup_by_key(|pattern| pattern.to_string());
+    let reader_of =
+        |name: &TableName| patterns.iter().find(|pattern| pattern.matches(&name.schema, &name.name));
+    let at =
+        |place: &Place, severity, message, fix| Diagnostic { severity, message, fix, place: place.clone() };
+
+    let problems = source.validate(&settings.publication, &|name| reader_of(name).is_some()).await?;
+    let reported: Vec<_> = problems.iter().filter_map(|problem| problem.table.clone()).collect();
+    for source::Finding { severity, table, problem, fix } in problems {
+        let (severity, word) = match severity {
+            source::Severity::Error => (Severity::Error, "error"),
+            source::Severity::Warning => (Severity::Warning, "warning"),
+        };
+        match compiled.zip(table.as_ref().and_then(reader_of)) {
+            Some(((file, _), reader)) => {
+                findings.in_sync_config(file, at(&reader.place, severity, problem, fix))
+            }
+            None => findings.plain(word, "source", problem, Some(fix)),
+        }
+    }
+
+    let Some(((file, plan), publication)) = compiled.zip(source.describe(&settings.publication).await?)
+    else {
+        return Ok(());
+    };
+    let known = || publication.tables.iter().map(|table| &table.name).chain(&reported);
+    for pattern in
+        patterns.iter().filter(|pattern| !known().any(|name| pattern.matches(&name.schema, &name.name)))
+    {
+        let severity = if pattern.is_wildcard() { Severity::Warning } else { Severity::Error };
+        let (message, fix) =
+            (format!("the source has no table {pattern}"), "check the name, or create the table");
+        findings.in_sync_config(file, at(&pattern.place, severity, message, fix.into()));
+    }
+    for table in &publication.tables {
+        let columns: Vec<_> = table.columns.iter().map(|column| &column.name).collect();
+        for missing in plan.bind(&table.name.schema, &table.name.name, &columns).missing_columns() {
+            let message =
+                format!("{} has no published column `{}`, so it reads as NULL", table.name, missing.name);
+            findings.in_sync_config(
+                file,
+                at(&missing.place, Severity::Warning, message, "check the name, or add the column".into()),
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! `bucketsync verify`.
+
+use anyhow::{Result, ensure};
+use bucketsync_ingest::DifferenceKind;
+use clap::Args;
+use tokio::time::sleep;
+
+use super::client::Remote;
+use super::output::{POLL, Progress, count, table};
+use crate::admin::{Verdict, VerifyRequest};
+
+#[derive(Args)]
+pub struct Verify {
+    /// Append the difference, so that tablets download only the rows that were wrong
+    #[arg(long)]
+    repair: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Verify {
+    pub async fn run(self) -> Result<()> {
+        let (client, request) = (self.remote.connect()?, VerifyRequest { repair: self.repair });
+        let show_progress = async {
+            let progress = Progress::start("Comparing rows");
+            loop {
+                sleep(POLL).await;
+                let source = client.status().await.ok().and_then(|status| status.source);
+                progress.show_copy(source.and_then(|source| source.copy).as_ref());
+            }
+        };
+        let verdict: Verdict = tokio::select! {
+            verdict = client.post("verify", &request) => verdict?,
+            never = show_progress => never,
+        };
+        self.remote.print(&verdict, describe)?;
+        ensure!(verdict.passed, "verification failed");
+        Ok(())
+    }
+}
+
+fn describe(Verdict { source, nodes, .. }: &Verdict) -> String {
+    let outcome = match (source.rows_differing, source.repaired) {
+        (0, _) => "none differs".into(),
+        (rows, true) => format!("{} differed, and were repaired", count(rows)),
+        (rows, false) => format!("{} differ; `verify --repair` appends the difference", count(rows)),
+    };
+    let mut parts = vec![format!(
+        "Compared {} rows at checkpoint {}: {outcome}.\n",
+        count(source.rows_checked),
+        source.checkpoint
+    )];
+    if !source.differences.is_empty() {
+        let rows = source.differences.iter().map(|row| {
+            let kind = match row.kind {
+                DifferenceKind::Missing => "missing from the bucket",
+                DifferenceKind::Stale => "has other data",
+                DifferenceKind::Extra => "should not be in the bucket",
+            };
+            [row.table.clone(), row.object_id.clone(), row.bucket.clone(), kind.into()]
+        });
+        parts.push(table(["TABLE", "ID", "BUCKET", "DIFFERENCE"], rows));
+    }
+    let rows = nodes.iter().map(|node| {
+        [
+            node.name.clone(),
+            if node.problems.is_empty() { "matches the log".into() } else { node.problems.join("\n") },
+        ]
+    });
+    parts.push(table(["NODE", "RESULT"], rows));
+    parts.join("\n")
+}

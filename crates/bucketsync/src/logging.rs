@@ -1,0 +1,52 @@
+//! A node's log, and what a panic does.
+
+use std::backtrace::Backtrace;
+use std::io::{IsTerminal, stderr};
+use std::{env, panic, process, thread};
+
+use bucketsync_config::{LogFormat, Logging};
+use tracing_subscriber::EnvFilter;
+
+/// `EX_SOFTWARE` of sysexits.h.
+const EXIT_ON_PANIC: i32 = 70;
+
+/// Logs to standard error. `BUCKETSYNC_LOG` replaces the filter.
+///
+/// The configured level applies only to our own crates: at `debug`, libraries log queries and headers.
+pub fn start(settings: &Logging) {
+    let standard = || format!("warn,openraft=off,bucketsync={}", settings.level);
+    let filter = EnvFilter::new(env::var("BUCKETSYNC_LOG").unwrap_or_else(|_| standard()));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match settings.format {
+        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Text => log.with_ansi(stderr().is_terminal() && env::var_os("NO_COLOR").is_none()).init(),
+    }
+}
+
+/// Makes a panic on any thread end the process. A node that had lost one of its threads could pass its
+/// probes and serve old data for hours, whereas a dead node is one that the cluster knows how to handle.
+pub fn exit_on_panic() {
+    panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (thread::current(), Backtrace::force_capture());
+        tracing::error!(thread = thread.name(), %backtrace, "stopping because of a bug: {panic}");
+        process::exit(EXIT_ON_PANIC);
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_on_a_background_thread_ends_the_process() {
+        const IS_CHILD: &str = "BUCKETSYNC_TEST_PANIC";
+        if env::var_os(IS_CHILD).is_some() {
+            exit_on_panic();
+            let _ = thread::spawn(|| panic!("on purpose")).join();
+            return;
+        }
+        let mut this_test = process::Command::new(env::current_exe().unwrap());
+        let child = this_test.arg("a_panic_on_a_background_thread").env(IS_CHILD, "1").output().unwrap();
+        assert_eq!(child.status.code(), Some(EXIT_ON_PANIC));
+    }
+}

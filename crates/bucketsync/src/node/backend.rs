@@ -1,0 +1,88 @@
+//! What the client port asks of the node, above all whether it may serve.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_cluster::Cluster;
+use bucketsync_ingest::{Reply, Request};
+use bucketsync_server::Unavailable;
+use bucketsync_store::Store;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+use tracing::info;
+
+use super::{Ingest, Node};
+
+/// Only how soon probes and open streams learn of a change: each new stream is checked for itself.
+const READINESS_POLL: Duration = Duration::from_millis(20);
+
+pub struct Backend {
+    pub cluster: Cluster,
+    pub store: Arc<Store>,
+    pub ingest: Ingest,
+    pub readiness: watch::Receiver<Result<(), Unavailable>>,
+}
+
+/// The reason is shown to anyone who asks, so it names no host and no table.
+fn may_serve(cluster: &Cluster, store: &Store) -> Result<(), Unavailable> {
+    let reason = if store.failure().is_some() {
+        "this node's storage has failed"
+    } else if !*cluster.in_touch().borrow() {
+        "this node is not in touch with its cluster"
+    } else if store.catalog().is_none() {
+        "no sync config is active yet"
+    } else if store.vouched().is_none() || store.vouched() != cluster.incarnation() {
+        // Nobody can tell that these disks were not rolled back, until ingest has passed all that they might have lost.
+        "this node is catching up with the source after a cold start"
+    } else {
+        return Ok(());
+    };
+    Err(Unavailable(reason.into()))
+}
+
+impl bucketsync_server::Backend for Backend {
+    fn readiness(&self) -> watch::Receiver<Result<(), Unavailable>> {
+        self.readiness.clone()
+    }
+
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        async {
+            let barrier = self.cluster.barrier().await;
+            barrier.map_err(|_| Unavailable("this node cannot confirm that it is up to date".into()))?;
+            // The barrier may have brought news of a cold start.
+            may_serve(&self.cluster, &self.store)
+        }
+        .boxed()
+    }
+
+    fn write_checkpoint(
+        &self,
+        user_id: String,
+        client_id: String,
+        requested: Option<u64>,
+    ) -> BoxFuture<'_, Result<u64, Unavailable>> {
+        async move {
+            match self.ingest.request(Request::WriteCheckpoint { user_id, client_id, requested }).await {
+                Ok(Reply::WriteCheckpoint(number)) => Ok(number),
+                _ => Err(Unavailable("a write checkpoint cannot be recorded just now".into())),
+            }
+        }
+        .boxed()
+    }
+}
+
+/// Keeps [`Node::readiness`] current.
+pub async fn track_readiness(node: &Node) {
+    loop {
+        let now = may_serve(&node.cluster, &node.machine.store);
+        if *node.readiness.borrow() != now {
+            match &now {
+                Ok(()) => info!(address = %node.address, "ready for tablets"),
+                Err(reason) => info!("not ready: {reason}"),
+            }
+            let _previous = node.readiness.send_replace(now);
+        }
+        tokio::time::sleep(READINESS_POLL).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! Runs ingest for each term in which this node leads, and reaches it from any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bucketsync_cluster::{Cluster, Entry, Leader};
+use bucketsync_ingest::{Deposed, Handle, Log, Refusal, Reply, Request, config_hash};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tracing::{info, warn};
+
+use super::peer::{self, Question};
+use super::{Node, repair, settings};
+
+/// How long a request looks for a leader: several elections' worth.
+const LEADER_SEARCH: Duration = Duration::from_secs(8);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The cluster's ingest, wherever it runs. Cheap to clone.
+#[derive(Clone)]
+pub struct Ingest {
+    cluster: Cluster,
+    local: Arc<RwLock<Option<Handle>>>,
+}
+
+impl Ingest {
+    pub fn new(cluster: Cluster) -> Self {
+        Self { cluster, local: Arc::default() }
+    }
+
+    /// Present while this node leads.
+    pub fn local(&self) -> Option<Handle> {
+        self.local.read().clone()
+    }
+
+    /// Follows a change of leader, since every request is safe to repeat. The caller sets the time limit.
+    pub async fn request(&self, request: Request) -> Result<Reply, Refusal> {
+        let deadline = Instant::now() + LEADER_SEARCH;
+        loop {
+            let outcome = match self.local() {
+                Some(handle) => Ok(handle.request(request.clone()).await),
+                None => self.forward(request.clone()).await,
+            };
+            let trouble = match outcome {
+                Ok(Err(Refusal::NotLeader)) => "the cluster is changing its leader".to_owned(),
+                Ok(answer) => return answer,
+                Err(unreachable) => unreachable,
+            };
+            if Instant::now() > deadline {
+                return Err(Refusal::Unavailable(trouble));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Gives up when another node takes the lead: a leader that was paused would never answer.
+    async fn forward(&self, request: Request) -> Result<Result<Reply, Refusal>, String> {
+        let replaced = async {
+            sleep(RETRY_PAUSE).await;
+            let asked = self.cluster.status().leader;
+            while self.cluster.status().leader == asked {
+                sleep(RETRY_PAUSE * 5).await;
+            }
+        };
+        tokio::select! {
+            answer = self.cluster.ask_leader(Question::Ingest(request).encode()) => {
+                answer.map(|answer| peer::decode(&answer)).map_err(|error| error.to_string())
+            }
+            () = replaced => Ok(Err(Refusal::NotLeader)),
+        }
+    }
+}
+
+struct Term(Leader);
+
+impl Log for Term {
+    fn append(&self, shared: Bytes, voters_only: Bytes) -> BoxFuture<'static, Result<(), Deposed>> {
+        self.0.append(Entry { shared, voters_only }).map_ok(drop).map_err(|_| Deposed).boxed()
+    }
+
+    fn term(&self) -> u64 {
+        self.0.term()
+    }
+
+    fn incarnation(&self) -> u64 {
+        self.0.incarnation()
+    }
+}
+
+/// Returns only if the row index fails, or once `stop` is cancelled. One term's ingest has ended before the
+/// next begins.
+pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
+    let mut leadership = node.cluster.leadership();
+    loop {
+        let next = leadership.wait_for(|leader| leader.as_ref().is_some_and(|leader| !leader.is_ended()));
+        let next = stop.run_until_cancelled(next.map(|leader| leader.ok()?.clone())).await;
+        let Some(leader) = next.flatten() else { return Ok(()) };
+
+        info!(term = leader.term(), "this node leads, and reads from the source");
+        let (log, cancel) = (Arc::new(Term(leader.clone())), stop.child_token());
+        let options = settings::ingest(&node.config);
+        let (handle, finished) =
+            bucketsync_ingest::run(options, log, node.machine.index.clone(), cancel.clone());
+        *node.ingest.local.write() = Some(handle);
+        let cancel_at_end = async {
+            cancel.run_until_cancelled(leader.ended()).await;
+            *node.ingest.local.write() = None;
+            cancel.cancel();
+        };
+        let (outcome, ()) = tokio::join!(finished.inspect(|_| cancel.cancel()), cancel_at_end);
+        outcome.map_err(|error| repair::index_failed(node, error))?;
+        info!(term = leader.term(), "this node no longer reads from the source");
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Offers the cluster this node's sync config file. The hash of the previous start's file goes with it, so
+/// that an edited file is deployed while an old one, on a node that merely restarts, is not.
+pub async fn offer_config(node: &Node) -> Result<()> {
+    let Some(file) = &node.config.sync_config else { return Ok(()) };
+    let request =
+        Request::OfferConfig { config: file.text.clone(), previous: node.data_dir.offered_config() };
+    loop {
+        match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
+            Ok(Ok(Reply::Deploy(reply))) => {
+                if reply.started {
+                    info!(version = reply.version, "deploying {}", file.origin);
+                }
+                let saved = node.data_dir.set_offered_config(config_hash(&file.text));
+                return saved.context("cannot write to the data directory");
+            }
+            Ok(Err(Refusal::Invalid(why))) => {
+                warn!("{} was not deployed: {why}", file.origin);
+                return Ok(());
+            }
+            _ => sleep(RETRY_PAUSE).await,
+        }
+    }
+}

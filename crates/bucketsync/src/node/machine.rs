@@ -1,0 +1,118 @@
+//! The state that the replicated log is applied to: the bucket store and the row index, as one.
+//!
+//! Each part remembers its own last entry and skips what it has, so they need not agree after a crash or an
+//! import: replay starts from the one that is further behind.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow};
+use bucketsync_cluster::Entry;
+use bucketsync_ingest::{DefinitionTotal, RowIndex};
+use bucketsync_model::{Batch, OpId};
+use bucketsync_store::{Failure, Store};
+use parking_lot::Mutex;
+
+use super::activity::Activity;
+use super::ledger::{Ledger, Totals};
+
+const EXPORT_FORMAT: u8 = 1;
+
+pub struct Machine {
+    pub store: Arc<Store>,
+    pub index: Arc<RowIndex>,
+    /// Held while the store takes a batch, so that its holder sees the store and the ledger at one point.
+    ledger: Mutex<Ledger>,
+    pub activity: Mutex<Activity>,
+}
+
+impl Machine {
+    pub fn new(store: Arc<Store>, index: Arc<RowIndex>) -> Self {
+        Self { store, index, ledger: Mutex::default(), activity: Mutex::default() }
+    }
+
+    /// Lets [`Machine::totals_at`] answer for checkpoints from now on, for one more lease.
+    pub fn keep_ledger(&self) {
+        self.ledger.lock().renew();
+    }
+
+    /// What the buckets of each prefix added up to at a checkpoint. Applying waits while it visits every head.
+    pub fn totals_at(&self, checkpoint: OpId) -> Result<Vec<DefinitionTotal>> {
+        let ledger = self.ledger.lock();
+        let mut totals = Totals::default();
+        self.store.heads("", |name, head| totals.add(name, head.live_rows.into(), head.digest));
+        if self.store.published() != checkpoint {
+            ledger.rewind(&mut totals, checkpoint).ok_or_else(|| {
+                anyhow!("it was not following the log at checkpoint {checkpoint}; run `verify` again")
+            })?;
+        }
+        Ok(totals.into_vec())
+    }
+
+    /// A damaged store serves nobody and is about to be replaced. An error would stop the node before that.
+    fn unless_damaged(&self, error: bucketsync_store::Error) -> io::Result<()> {
+        match self.store.failure() {
+            Some(Failure::Damaged(_)) => Ok(()),
+            _ => Err(io::Error::other(error)),
+        }
+    }
+
+    fn apply_to_store(&self, index: u64, entry: &Entry) -> io::Result<()> {
+        let mut ledger = self.ledger.lock();
+        if index <= self.store.applied() {
+            return Ok(());
+        }
+        let published = self.store.published();
+        if let Err(error) = self.store.apply(index, &entry.shared) {
+            return self.unless_damaged(error);
+        }
+        let batch = Batch::decode(&entry.shared).map_err(io::Error::other)?;
+        ledger.record(&batch, published);
+        self.activity.lock().record(&batch);
+        Ok(())
+    }
+}
+
+impl bucketsync_cluster::Machine for Machine {
+    fn apply(&self, index: u64, entry: &Entry) -> io::Result<()> {
+        // The store is first because tablets are waiting for it.
+        self.apply_to_store(index, entry)?;
+        self.index.apply(index, &entry.voters_only).map_err(io::Error::other)
+    }
+
+    fn applied(&self) -> u64 {
+        self.store.applied().max(self.index.applied())
+    }
+
+    fn durable(&self) -> u64 {
+        self.store.durable().min(self.index.durable())
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.store.flush().or_else(|error| self.unless_damaged(error))?;
+        self.index.flush().map_err(io::Error::other)
+    }
+
+    fn export(&self, with_voter_part: bool, out: &mut dyn Write) -> io::Result<u64> {
+        out.write_all(&[EXPORT_FORMAT, with_voter_part.into()])?;
+        let index = with_voter_part.then(|| self.index.export(out)).transpose().map_err(io::Error::other)?;
+        let store = self.store.export(out).map_err(io::Error::other)?;
+        Ok(index.map_or(store, |index| index.min(store)))
+    }
+
+    fn import(&self, input: &mut dyn Read) -> io::Result<u64> {
+        let mut header = [0; 2];
+        input.read_exact(&mut header)?;
+        let [EXPORT_FORMAT, with_voter_part] = header else {
+            return Err(io::Error::other("a peer sent its copy in an unknown format; upgrade this node"));
+        };
+        *self.ledger.lock() = Ledger::default();
+        let index = (with_voter_part != 0).then(|| self.index.import(input));
+        let index = index.transpose().map_err(io::Error::other)?;
+        let store = self.store.import(input).map_err(io::Error::other)?;
+        if index.is_none() {
+            self.index.clear(store).map_err(io::Error::other)?;
+        }
+        Ok(index.map_or(store, |index| index.min(store)))
+    }
+}

@@ -1,0 +1,65 @@
+//! One node: the library crates joined together, and the tasks that keep it honest.
+//!
+//! ```text
+//! ingest (while leading) -> cluster -> machine: store + row index -> hub -> server -> tablets
+//! ```
+
+mod activity;
+mod backend;
+mod data_dir;
+mod freshness;
+mod leader;
+mod ledger;
+mod machine;
+mod peer;
+mod repair;
+mod serve;
+pub mod settings;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bucketsync_cluster::Cluster;
+use bucketsync_config::Config;
+use bucketsync_server::{Server, Unavailable};
+use bucketsync_stream::Hub;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+pub use self::freshness::Freshness;
+pub use self::leader::Ingest;
+pub use self::ledger::LEDGER_LEASE;
+pub use self::machine::Machine;
+pub use self::peer::Question;
+pub use self::serve::{ServeOptions, serve};
+use crate::admin::{Biggest, History};
+
+pub struct Node {
+    pub config: Config,
+    /// Where tablets connect.
+    pub address: SocketAddr,
+    pub started: Instant,
+    pub machine: Arc<Machine>,
+    pub cluster: Cluster,
+    pub ingest: Ingest,
+    pub hub: Arc<Hub>,
+    pub server: Server,
+    pub readiness: watch::Sender<Result<(), Unavailable>>,
+    pub freshness: Freshness,
+    pub history: History,
+    pub biggest: Biggest,
+    /// Cancelling it makes the node hand over its work and exit.
+    pub draining: CancellationToken,
+    data_dir: data_dir::DataDir,
+    has_peers: bool,
+}
+
+/// Runs blocking work off the async threads.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        // A panic has ended the process already, so the runtime is shutting down.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,126 @@
+//! What nodes ask each other, apart from consensus.
+//!
+//! Questions and answers are JSON. A question that an older node does not know is refused, and never
+//! mistaken for another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_ingest::{Refusal, Request};
+use bucketsync_model::OpId;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Node;
+use crate::admin::{self, Report};
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Ingest(Request),
+    /// Answered with a [`Report`].
+    Report {
+        history: bool,
+    },
+    /// Answered with that user's recent connections to the node.
+    Connections {
+        user: String,
+    },
+    /// A `verify` is under way, and will ask for [`Question::Audit`].
+    KeepLedger,
+    /// Answered with the totals of the node's buckets at that checkpoint, once its files have been checked.
+    Audit {
+        checkpoint: OpId,
+    },
+}
+
+impl Question {
+    pub(super) fn encode(&self) -> Bytes {
+        encode(Ok(self))
+    }
+}
+
+fn encode(message: Result<impl Serialize, Refusal>) -> Bytes {
+    let mut bytes = vec![FORMAT];
+    serde_json::to_writer(&mut bytes, &message).expect("messages are plain data");
+    bytes.into()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
+    let message = bytes.strip_prefix(&[FORMAT]).and_then(|json| serde_json::from_slice(json).ok());
+    message.unwrap_or_else(|| Err(Refusal::Invalid("two nodes run different versions of bucketsync".into())))
+}
+
+impl Node {
+    /// Answers peers from now on, on the caller's runtime rather than on that of consensus.
+    pub(super) fn answer_peers(self: &Arc<Self>) {
+        let (node, runtime) = (self.clone(), Handle::current());
+        self.cluster.set_handler(Arc::new(move |question| {
+            let node = node.clone();
+            let task = runtime.spawn(async move {
+                match decode(&question) {
+                    Ok(question) => node.answer(question).await,
+                    Err(refusal) => encode(Err::<(), _>(refusal)),
+                }
+            });
+            AbortOnDropHandle::new(task)
+                .map(|answer| answer.unwrap_or_else(|_| encode(Err::<(), _>(Refusal::NotLeader))))
+                .boxed()
+        }));
+    }
+
+    async fn answer(self: &Arc<Self>, question: Question) -> Bytes {
+        match question {
+            Question::Ingest(request) => encode(match self.ingest.local() {
+                Some(ingest) => ingest.request(request).await,
+                None => Err(Refusal::NotLeader),
+            }),
+            Question::Report { history } => encode(Ok(Report::of(self, history))),
+            Question::Connections { user } => encode(Ok(self.server.connections(&user))),
+            Question::KeepLedger => {
+                let machine = self.machine.clone();
+                super::blocking(move || machine.keep_ledger()).await;
+                encode(Ok(()))
+            }
+            Question::Audit { checkpoint } => encode(admin::audit(self, checkpoint).await),
+        }
+    }
+
+    /// The names of all voters and read replicas, this node included.
+    pub async fn member_names(&self) -> Vec<String> {
+        let mut names: Vec<_> = self.cluster.members().await.into_iter().map(|member| member.name).collect();
+        let own = self.cluster.status().name;
+        if !names.contains(&own) {
+            names.push(own);
+        }
+        names
+    }
+
+    /// Asks each of the nodes at once, and returns their answers in the same order.
+    pub async fn ask_each<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        names: &[String],
+        question: Question,
+        limit: Duration,
+    ) -> Vec<Result<T, Refusal>> {
+        let (own, question) = (&self.cluster.status().name, &question);
+        let ask = |name| async move {
+            let answer = if name == own {
+                self.answer(question.clone()).await
+            } else {
+                let answer = timeout(limit, self.cluster.ask(name as &String, question.encode())).await;
+                let answer = answer.map_err(|_| Refusal::Unavailable("it did not answer in time".into()))?;
+                answer.map_err(|error| Refusal::Unavailable(error.to_string()))?
+            };
+            decode(&answer)
+        };
+        join_all(names.iter().map(ask)).await
+    }
+}

@@ -1,0 +1,103 @@
+//! What a node does about damage to its own files: take a peer's copy, or stop and say so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow};
+use bucketsync_config::Config;
+use bucketsync_ingest::{IndexError, RowIndex};
+use bucketsync_store::{Failure, Store};
+use tokio::time::sleep;
+use tracing::{error, info};
+
+use super::data_dir::DataDir;
+use super::{Machine, Node, blocking, settings};
+
+const POLL: Duration = Duration::from_millis(200);
+
+fn no_peer(damage: &str) -> Error {
+    anyhow!(
+        "this node's data is damaged, and it has no peer to copy from: {damage}. Nothing is lost that Postgres \
+         holds: run `bucketsync teardown --yes --config FILE`, then start with an empty data directory"
+    )
+}
+
+/// Also says whether the machine had to be emptied, so that the cluster must fill it from a peer.
+pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(Arc<Machine>, bool)> {
+    let open = || -> Result<Result<Machine, String>> {
+        let store = match Store::open(dir.store(), settings::store(config)) {
+            Err(error @ bucketsync_store::Error::Damaged(_)) => return Ok(Err(error.to_string())),
+            store => store.context("cannot open the bucket store")?,
+        };
+        match RowIndex::open_with_cache(&dir.index(), config.tuning.row_index_cache_bytes) {
+            Err(error) if error.is_damage() => Ok(Err(error.to_string())),
+            index => Ok(Ok(Machine::new(store, index.context("cannot open the row index")?))),
+        }
+    };
+    let damage = match dir.damage().map_or_else(open, |damage| Ok(Err(damage)))? {
+        Ok(machine) => return Ok((Arc::new(machine), false)),
+        Err(damage) if has_peers => damage,
+        Err(damage) => return Err(no_peer(&damage)),
+    };
+    // The mark comes first, so that no later start takes the emptied machine for the log's own.
+    dir.mark_damaged(&damage)?;
+    let quarantine = dir.quarantine()?;
+    error!(moved_to = %quarantine.display(), "this node's data is damaged, so it will copy a peer's: {damage}");
+    Ok((Arc::new(open()?.map_err(Error::msg)?), true))
+}
+
+/// Watches the store. Returns only when the node must stop.
+pub async fn watch(node: &Node) -> Error {
+    let copies = || node.cluster.status().snapshots_received;
+    // While a repair is under way: how many copies had arrived before it.
+    let mut repairing = node.data_dir.damage().map(|_| 0);
+    loop {
+        let outcome = match (node.machine.store.failure(), repairing) {
+            (Some(Failure::Io(why)), _) => return anyhow!("the bucket store cannot use its disk: {why}"),
+            (Some(Failure::Damaged(why)), None) => {
+                repairing = Some(copies());
+                if node.cluster.refill().is_err() {
+                    return no_peer(&why);
+                }
+                error!("this node's data is damaged, so it will copy a peer's: {why}");
+                node.data_dir.mark_damaged(&why)
+            }
+            (_, Some(before)) if copies() > before => {
+                info!("this node has been repaired from a peer");
+                repairing = None;
+                node.data_dir.mark_refilled()
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = outcome {
+            return Error::new(error).context("cannot write to the data directory");
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Reads and checks every stored byte from time to time, so that damage is found while peers still have a
+/// good copy. [`watch`] acts on what it finds.
+pub async fn scrub(node: &Node) {
+    loop {
+        sleep(node.config.tuning.scrub_interval).await;
+        let store = node.machine.store.clone();
+        if blocking(move || store.scrub()).await.is_ok() {
+            info!("a scrub of the bucket store found no damage");
+        }
+    }
+}
+
+/// Ingest met a failure of the row index. If it is damage, the next start will repair it.
+pub fn index_failed(node: &Node, error: IndexError) -> Error {
+    let why = error.to_string();
+    if !error.is_damage() {
+        error.into()
+    } else if !node.has_peers {
+        no_peer(&why)
+    } else if let Err(unmarked) = node.data_dir.mark_damaged(&why) {
+        anyhow!("{why}; and the data directory cannot be written: {unmarked}")
+    } else {
+        anyhow!("{why}; start this node again, and it will copy a peer's data")
+    }
+}

@@ -1,0 +1,215 @@
+//! A node's life: start, run, drain, stop.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use bucketsync_cluster::{Cluster, Peering};
+use bucketsync_config::{Config, Loaded};
+use bucketsync_rules::Plan;
+use bucketsync_server::{Server, Unavailable};
+use bucketsync_store::Maintenance;
+use bucketsync_stream::Hub;
+use futures::FutureExt;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tracing::{info, warn};
+
+use super::backend::{self, Backend};
+use super::data_dir::DataDir;
+use super::{Ingest, Node, freshness, leader, repair, settings};
+use crate::{admin, logging};
+
+/// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// A drain lets at least 200 tablets go each second, so that a node with few does not linger.
+const DRAIN_PER_TABLET: Duration = Duration::from_millis(5);
+const STEP_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct ServeOptions {
+    pub loaded: Loaded,
+    pub data_dir: PathBuf,
+    pub listen: Option<SocketAddr>,
+    pub peering: Option<Peering>,
+}
+
+/// Runs a node until it has drained, or cannot go on.
+pub fn serve(ServeOptions { loaded, data_dir, listen, peering }: ServeOptions) -> Result<()> {
+    let Loaded { mut config, notices } = loaded;
+    check_sync_config(&mut config)?;
+    settings::auth(&config).check()?;
+    logging::exit_on_panic();
+    notices.iter().for_each(|notice| info!("{notice}"));
+    if let Err(error) = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most))
+    {
+        warn!("cannot raise the limit on open files: {error}");
+    }
+
+    // Thousands of tablets wake at once, and must not delay readiness, forwarding or a change of leader.
+    let tablets = runtime::Builder::new_multi_thread().thread_name("tablets").enable_all().build()?;
+    let control =
+        runtime::Builder::new_multi_thread().thread_name("control").worker_threads(2).enable_all().build()?;
+    let data_dir = DataDir::open(&data_dir)?;
+    let address = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, config.port).into());
+    let listener = bind(&tablets, address).with_context(|| format!("cannot listen on {address}"))?;
+    let node = {
+        let _context = tablets.enter();
+        assemble(config, data_dir, listener.local_addr()?, peering)?
+    };
+    info!(version = env!("CARGO_PKG_VERSION"), address = %node.address, name = node.cluster.status().name, "started");
+
+    let maintenance = Maintenance::spawn(node.machine.store.clone());
+    let (server, routes) = (node.server.clone(), admin::routes(node.clone()));
+    let serving = tablets.spawn(async move { server.serve(listener, routes).await });
+    let outcome = control.block_on(async {
+        tokio::select! {
+            outcome = run(&node) => outcome,
+            ended = serving => ended?.context("the client port failed"),
+        }
+    });
+    if outcome.is_ok() {
+        drop(maintenance);
+        info!("stopped");
+    } else {
+        // Its threads may be stuck on the disk that failed.
+        std::mem::forget(maintenance);
+    }
+    tablets.shutdown_background();
+    control.shutdown_background();
+    outcome
+}
+
+/// Drops a sync config that does not compile, if the node is to start in spite of it.
+fn check_sync_config(config: &mut Config) -> Result<()> {
+    let compiled = config.sync_config.as_ref().map(|file| (file, Plan::compile(&file.text)));
+    if let Some((file, Err(errors))) = &compiled
+        && file.exit_on_error
+    {
+        bail!("the sync config is invalid\n{}", errors.render(&file.text, &file.origin, false));
+    }
+    logging::start(&config.logging);
+    match compiled {
+        Some((file, Ok(plan))) => {
+            plan.warnings().iter().for_each(|warning| warn!("{}: {warning}", file.origin))
+        }
+        Some((file, Err(errors))) => {
+            warn!("{} is invalid, so the active sync config stays: {errors}", file.origin);
+            config.sync_config = None;
+        }
+        None => {}
+    }
+    Ok(())
+}
+
+fn bind(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> {
+    let _context = runtime.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn assemble(
+    config: Config,
+    data_dir: DataDir,
+    address: SocketAddr,
+    peering: Option<Peering>,
+) -> Result<Arc<Node>> {
+    let (started, has_peers) = (Instant::now(), peering.is_some());
+    let (machine, refill) = repair::open_machine(&data_dir, &config, has_peers)?;
+    let store = machine.store.clone();
+    store.pause_compaction(!config.tuning.compaction_enabled);
+    let options =
+        bucketsync_cluster::Options { peering, refill, ..bucketsync_cluster::Options::new(data_dir.log()) };
+    let cluster = Cluster::start(options, machine.clone())?;
+    let ingest = Ingest::new(cluster.clone());
+    let hub = Hub::new(store.clone(), settings::hub(&config));
+    let readiness = watch::Sender::new(Err(Unavailable("this node is starting".into())));
+    let backend =
+        Backend { cluster: cluster.clone(), store, ingest: ingest.clone(), readiness: readiness.subscribe() };
+    Ok(Arc::new(Node {
+        server: Server::new(settings::server(&config), hub.clone(), Arc::new(backend))?,
+        config,
+        address,
+        started,
+        machine,
+        cluster,
+        ingest,
+        hub,
+        readiness,
+        freshness: Default::default(),
+        history: Default::default(),
+        biggest: Default::default(),
+        draining: CancellationToken::new(),
+        data_dir,
+        has_peers,
+    }))
+}
+
+async fn run(node: &Arc<Node>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let signals = async {
+        loop {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            if node.draining.is_cancelled() {
+                return info!("a second signal cuts the drain short");
+            }
+            node.draining.cancel();
+        }
+    };
+    node.answer_peers();
+    let upkeep = async {
+        tokio::try_join!(
+            leader::offer_config(node),
+            backend::track_readiness(node).map(Ok),
+            freshness::track(node).map(Ok),
+            admin::record_history(node).map(Ok),
+            repair::scrub(node).map(Ok),
+        )
+    };
+    let stop_ingest = CancellationToken::new();
+    let mut leading = pin!(leader::lead(node, &stop_ingest));
+    tokio::select! {
+        () = signals => {}
+        () = drain(node) => {}
+        Err(error) = upkeep => return Err(error),
+        outcome = &mut leading => {
+            outcome?;
+            bail!(node.cluster.failed().await);
+        }
+        error = repair::watch(node) => return Err(error),
+        failure = node.cluster.failed() => return Err(failure.into()),
+    }
+    stop_ingest.cancel();
+    let _ = timeout(STEP_LIMIT, leading).await;
+    node.cluster.shutdown().await;
+    Ok(())
+}
+
+/// Waits until a drain is asked for, and carries it out. The node stays current while its tablets leave.
+async fn drain(node: &Node) {
+    node.draining.cancelled().await;
+    let tablets = node.server.stats().open_streams;
+    let period = node.config.tuning.drain.min(DRAIN_PER_TABLET * tablets as u32);
+    info!(tablets, seconds = period.as_secs_f64(), "draining");
+    tokio::join!(hand_over(node), timeout(period + STEP_LIMIT, node.server.drain(period)).map(drop));
+    // The lead may have come back meanwhile.
+    hand_over(node).await;
+}
+
+async fn hand_over(node: &Node) {
+    if node.cluster.status().voters.len() > 1
+        && let Ok(Err(error)) = timeout(STEP_LIMIT, node.cluster.hand_over()).await
+    {
+        warn!("cannot hand over the lead: {error}");
+    }
+}

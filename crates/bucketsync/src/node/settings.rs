@@ -1,0 +1,56 @@
+//! Turns `service.yaml` into the options of each part.
+
+use bucketsync_config::{Config, Secret};
+use bucketsync_server::{AuthOptions, TlsOptions, supabase_jwks_uri};
+
+fn reveal(secret: &Secret) -> String {
+    secret.0.clone()
+}
+
+pub fn auth(config: &Config) -> AuthOptions {
+    let (auth, database) = (&config.client_auth, &config.source.connection);
+    AuthOptions {
+        audience: auth.audience.clone(),
+        keys: auth.keys.iter().map(reveal).collect(),
+        jwks_uris: auth.jwks_uris.clone(),
+        jwks_reject_ip_ranges: auth.jwks_reject_ip_ranges.clone(),
+        supabase_jwt_secret: auth.supabase_jwt_secret.as_ref().map(reveal),
+        supabase_jwks_uri: supabase_jwks_uri(&database.host, &database.user).filter(|_| auth.supabase),
+    }
+}
+
+pub fn server(config: &Config) -> bucketsync_server::Options {
+    let mut options = bucketsync_server::Options { auth: auth(config), ..Default::default() };
+    options.limits.max_streams = config.limits.max_connections;
+    options.tls = config.tls.as_ref().map(|tls| TlsOptions {
+        certificate_chain: tls.certificate.clone(),
+        private_key: reveal(&tls.private_key),
+    });
+    options
+}
+
+pub fn store(config: &Config) -> bucketsync_store::Options {
+    let (tuning, mut options) = (&config.tuning, bucketsync_store::Options::default());
+    options.keep_history = tuning.keep_history.unwrap_or(options.keep_history);
+    options.sweep_interval = tuning.purge_interval.unwrap_or(options.sweep_interval);
+    options
+}
+
+pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
+    bucketsync_ingest::Options {
+        publication: config.source.publication.clone(),
+        slot_prefix: config.source.slot_name_prefix.clone(),
+        ..bucketsync_ingest::Options::new(config.source.connection.clone())
+    }
+}
+
+pub fn hub(config: &Config) -> bucketsync_stream::Limits {
+    bucketsync_stream::Limits {
+        buckets: config.limits.max_buckets,
+        lookup_results: config.limits.max_parameter_results,
+        cache_bytes: config
+            .tuning
+            .page_cache_bytes
+            .unwrap_or(bucketsync_stream::Limits::default().cache_bytes),
+    }
+}
