@@ -85,14 +85,9 @@ impl Replication {
     }
 
     async fn create(mut self, slot: &SlotName, lifetime: &str) -> Result<ExportedSnapshot> {
-        // Without this, a backend whose client gave up would wait on, holding a slot. Not every platform has it.
-        self.query(
-            "SELECT set_config('client_connection_check_interval', '500', false) WHERE version() ILIKE '%linux%'",
-        )
-        .await?;
         let command =
             format!("CREATE_REPLICATION_SLOT \"{slot}\" {lifetime} LOGICAL pgoutput EXPORT_SNAPSHOT");
-        let rows = self.connection.query(&command).await?;
+        let rows = self.connection.query_or_cancel(&command, &self.options).await?;
         let created = Row::first(&rows)?;
         Ok(ExportedSnapshot { position: created.get(1)?, name: created.get(2)?, exporter: self })
     }

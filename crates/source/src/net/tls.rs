@@ -47,6 +47,10 @@ fn advice(why: &CertificateError) -> &'static str {
 }
 
 fn client_config(options: &ConnectOptions) -> Result<ClientConfig> {
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, which is accepted for its simple build"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let verifier = Verifier::new(options, provider.signature_verification_algorithms)?;
     let builder = ClientConfig::builder_with_provider(provider)

@@ -23,6 +23,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
     received: BytesMut,
+    /// The process id and secret that a cancel request must quote.
+    cancel_key: (i32, i32),
 }
 
 /// One message from the server.
@@ -33,6 +35,7 @@ pub(crate) struct Frame {
 
 impl Frame {
     const AUTHENTICATION: u8 = b'R';
+    const CANCEL_KEY: u8 = b'K';
     pub const COPY_BOTH: u8 = b'W';
     pub const COPY_DATA: u8 = b'd';
     pub const DATA_ROW: u8 = b'D';
@@ -49,7 +52,8 @@ impl Connection {
         replication: bool,
     ) -> Result<Self> {
         super::attempt(options, async {
-            let mut connection = Self { socket: super::open(options).await?, received: BytesMut::new() };
+            let mut connection =
+                Self { socket: super::open(options).await?, received: BytesMut::new(), cancel_key: (0, 0) };
             let parameters = [
                 ("user", options.user.as_str()),
                 ("database", &options.database),
@@ -132,11 +136,40 @@ impl Connection {
         self.rows().await
     }
 
+    /// As `query`, for a command that may wait for ever. Postgres does not notice a closed socket while it waits, so
+    /// dropping this future also asks it to stop.
+    pub async fn query_or_cancel(&mut self, sql: &str, options: &ConnectOptions) -> Result<Vec<Row>> {
+        let (finished, outcome) = tokio::sync::oneshot::channel();
+        let (options, (pid, secret)) = (options.clone(), self.cancel_key);
+        tokio::spawn(async move {
+            if outcome.await.is_ok() {
+                return;
+            }
+            let cancel = super::attempt(&options, async {
+                let mut request = BytesMut::new();
+                frontend::cancel_request(pid, secret, &mut request);
+                let mut socket = super::open(&options).await?;
+                socket.write_all(&request).await?;
+                socket.flush().await?;
+                // Postgres answers by hanging up.
+                let _ = socket.read_u8().await;
+                Ok(())
+            });
+            if let Err(error) = cancel.await {
+                tracing::warn!(%error, pid, "could not cancel a command that was given up");
+            }
+        });
+        let rows = self.query(sql).await;
+        let _ = finished.send(());
+        rows
+    }
+
     async fn rows(&mut self) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
         loop {
-            let Frame { tag, body } = self.frame().await?;
+            let Frame { tag, mut body } = self.frame().await?;
             match tag {
+                Frame::CANCEL_KEY => self.cancel_key = (body.try_get_i32()?, body.try_get_i32()?),
                 Frame::DATA_ROW => rows.push(Row(Tuple::queried(body))),
                 Frame::ERROR => return Err(server_error(&body)),
                 Frame::READY => return Ok(rows),
