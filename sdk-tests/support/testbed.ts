@@ -6,9 +6,11 @@ import { resolve } from 'node:path';
 import { createInterface } from 'node:readline';
 import pg from 'pg';
 
-const built = resolve(import.meta.dirname, '../..', process.env.CARGO_TARGET_DIR ?? 'target', 'debug');
+/** Where `cargo build` puts a program. */
+export const built = (program: string) =>
+  resolve(import.meta.dirname, '../..', process.env.CARGO_TARGET_DIR ?? 'target', 'debug', program);
 
-export const BUCKETSYNC = process.env.BUCKETSYNC_BIN ?? resolve(built, 'bucketsync');
+export const BUCKETSYNC = process.env.BUCKETSYNC_BIN ?? built('bucketsync');
 
 export class Testbed {
   /** Each node's `host:port`. */
@@ -16,7 +18,7 @@ export class Testbed {
   postgresUrl = '';
   postgres!: pg.Pool;
 
-  private readonly process = spawn(resolve(built, 'bucketsync-testbed'), [BUCKETSYNC], {
+  private readonly process = spawn(built('bucketsync-testbed'), [BUCKETSYNC], {
     stdio: ['pipe', 'pipe', 'inherit'],
   });
   private readonly replies = createInterface(this.process.stdout)[Symbol.asyncIterator]();

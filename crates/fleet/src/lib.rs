@@ -33,6 +33,6 @@ mod fieldline;
 mod histogram;
 mod simulator;
 
-pub use fieldline::{Database, Layout, Mix, Pace, Rules, Shape, Stretch, Writer, Written};
+pub use fieldline::{Database, Layout, Mix, Pace, Rules, Shape, Stretch, Writer, Written, technician_id};
 pub use histogram::Latencies;
 pub use simulator::{Arrival, Class, Device, Download, Fleet, Habits, Service, Tally, Wrong};
