@@ -35,8 +35,14 @@ impl Store {
             is_whole: pages.len() <= STEP_PAGES,
         };
         if let Some((start, ops)) = bucket.tail_between(after, through).filter(|_| view.is_whole) {
-            view.tail = Some(Page::of_tail(start, &ops[..ops.len().min(STEP_TAIL_OPS)]));
-            view.is_whole = ops.len() <= STEP_TAIL_OPS;
+            // A line ends with a page, so the tail's may be no larger than a stored one.
+            let mut room = Some(self.options.page_bytes);
+            let fits = |(_, row): &&(_, bytes::Bytes)| {
+                room.take().inspect(|left| room = left.checked_sub(row.len())).is_some()
+            };
+            let count = ops.iter().take(STEP_TAIL_OPS).take_while(fits).count();
+            view.tail = Some(Page::of_tail(start, &ops[..count]));
+            view.is_whole = count == ops.len();
         }
         Some(view)
     }
