@@ -250,7 +250,14 @@ impl Pump {
             body.finish();
             self.link.queue(body.take());
         }
-        self.link.close(self.failure.as_ref()).await;
+        let explanation = self.failure.clone().or(match end {
+            End::ClientLeft | End::Stalled => None,
+            End::ProtocolError => Some(Reason::BadRequest.because("A frame is malformed or out of place")),
+            End::TokenExpired => Some(Reason::TokenExpired.because("The token has expired")),
+            End::Drained | End::NotReady => Some(Reason::NotReady.because("This node stopped serving")),
+            End::TooManyBuckets | End::Failed => Some(Reason::Failed.because("The stream failed")),
+        });
+        self.link.close(explanation.as_ref()).await;
     }
 }
 

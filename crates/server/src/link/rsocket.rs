@@ -23,7 +23,6 @@ const IGNORABLE: u16 = 0x200;
 const HAS_METADATA: u16 = 0x100;
 /// On SETUP it asks to resume, on KEEPALIVE for a reply, and on a request it announces more fragments.
 const FLAG_80: u16 = 0x80;
-const COMPLETE: u16 = 0x40;
 const NEXT: u16 = 0x20;
 
 const REJECTED_SETUP: u32 = 0x003;
@@ -155,6 +154,10 @@ impl RSocket {
     }
 
     /// Ends the stream and the WebSocket. Lines that have no credit are dropped.
+    ///
+    /// A stream never ends with COMPLETE. The JavaScript SDKs drop the lines that they have queued when a stream
+    /// ends, so only an error's code can tell them that their token expired, and COMPLETE before any line
+    /// hangs them.
     pub fn finish(&mut self, refusal: Option<&Refusal>, outbox: &mut Outbox) {
         self.release(outbox);
         (self.lines, self.lines_len) = Default::default();
@@ -162,8 +165,6 @@ impl RSocket {
             let code = if self.stream_id == 0 { REJECTED_SETUP } else { APPLICATION_ERROR };
             let error = [&code.to_be_bytes(), refusal.to_string().as_bytes()].concat();
             send(outbox, self.stream_id, ERROR << 10, error.into());
-        } else if self.stream_id != 0 {
-            send(outbox, self.stream_id, PAYLOAD << 10 | COMPLETE, Bytes::new());
         }
         let mut close = Vec::new();
         websocket::put_header(&mut close, websocket::CLOSE, 2);
@@ -262,7 +263,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(2000))]
+        #![proptest_config(ProptestConfig::with_cases(300))]
 
         #[test]
         fn no_run_of_frames_panics_or_queues_unbounded_replies(

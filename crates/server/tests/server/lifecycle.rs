@@ -22,7 +22,7 @@ async fn keepalives_count_down_to_a_clean_end_at_expiry() {
     let run = async |transport| {
         let mut device = node.connect("ann", transport).await;
         device.connection = node.open(&expiring_in(3.0), &device.tablet.connect(), transport).await.unwrap();
-        let notices = device.notices_until_end().await;
+        let notices = device.notices_until_end("PSYNC_S2103").await;
         assert!(notices.len() > 2 && notices.is_sorted_by(|a, b| a >= b) && notices[0] <= 3, "{notices:?}");
         assert_eq!(notices.iter().position(|&left| left == 0), Some(notices.len() - 1));
     };
@@ -55,7 +55,7 @@ async fn a_node_that_is_not_ready_lets_its_tablets_go_and_refuses_until_it_is() 
     assert_eq!(node.call("GET /probes/readiness", "", "").await.body["ready"], true);
 
     node.cluster.readiness.send_replace(Err(Unavailable("cut off".into()))).unwrap();
-    assert_eq!(device.notices_until_end().await, [0; 0]);
+    assert_eq!(device.notices_until_end("PSYNC_S2003").await, [0; 0]);
     let probe = node.call("GET /probes/readiness", "", "").await;
     assert_eq!(
         (probe.status, &probe.body["ready"], &probe.body["reason"]),
@@ -78,7 +78,7 @@ async fn a_drain_lets_tablets_go_one_by_one_and_tells_them_to_reconnect() {
     }
     let server = node.server.clone();
     let slow_drain = tokio::spawn(async move { server.drain(Duration::from_secs(3600)).await });
-    assert_eq!(devices.remove(0).notices_until_end().await, [20]);
+    assert_eq!(devices.remove(0).notices_until_end("PSYNC_S2003").await, [20]);
     assert_eq!(node.call("GET /probes/readiness", "", "").await.status, 400);
     assert_eq!(node.try_stream(&token("ann")).await.status, 503);
 

@@ -215,19 +215,22 @@ impl Device {
         }
     }
 
-    /// The `token_expires_in` lines from here to a clean end of the stream.
-    pub async fn notices_until_end(&mut self) -> Vec<i32> {
+    /// The `token_expires_in` lines from here to a clean end of the stream, which on RSocket is an error.
+    pub async fn notices_until_end(&mut self, rsocket_code: &str) -> Vec<i32> {
         let mut notices = Vec::new();
-        while let Some(line) =
-            tokio::time::timeout(PATIENCE, self.connection.next_line()).await.unwrap().unwrap()
-        {
+        loop {
+            let line = match tokio::time::timeout(PATIENCE, self.connection.next_line()).await.unwrap() {
+                Ok(Some(line)) => line,
+                Ok(None) if self.transport != Transport::WebSocket => return notices,
+                Err(client::TransportError::Refused(why)) if why.contains(rsocket_code) => return notices,
+                other => panic!("{other:?}"),
+            };
             if let client::Event::TokenExpiresIn(left) =
                 self.tablet.receive(self.transport.format(), line).unwrap()
             {
                 notices.push(left);
             }
         }
-        notices
     }
 }
 
