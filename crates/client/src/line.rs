@@ -143,7 +143,7 @@ impl Op<'_> {
         const JSON_FRAME: &str =
             r#"{"op_id":"","op":"PUT","object_type":"","object_id":"","checksum":,"subkey":"","data":""},"#;
         // An array entry's tag and index, the document's length and end, and each field's name and framing.
-        const BSON_FRAME: usize = 4 + 5 + 12 + 12 + 18 + 16 + 14 + 13 + 11;
+        const BSON_FRAME: usize = 3 + 5 + 12 + 12 + 18 + 16 + 18 + 13 + 11;
         let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
         let row = self.row();
         let key = digits(self.op_id) + row.object_type.len() + row.object_id.len() + row.subkey.len();

@@ -1,1 +1,192 @@
-//! The benchmark.
+//! The benchmark's phases. Each adds a section to a [`Report`], and every tablet in each checks what it is sent.
+//!
+//! Phases share nothing but the database and the tablets, so they can run in one process or in many.
+
+mod figures;
+mod meter;
+mod report;
+mod shard;
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use bucketsync_client::Mode;
+use tokio::time::{Instant, sleep};
+
+pub use self::figures::Figure;
+pub use self::meter::{Meter, Reading, Source};
+pub use self::report::{Phase, Report, Section};
+pub use self::shard::Shard;
+use crate::{Arrival, Database, Device, Fleet, Habits, Pace, Service, Writer, Written, clock};
+
+/// How many tablets of a process sync at once when their waits are not what is measured.
+const VISITORS: usize = 64;
+/// Files that a process needs besides one for each tablet.
+const SPARE_FILES: u64 = 200;
+
+pub struct Bench {
+    pub database: Database,
+    pub service: Service,
+    pub habits: Habits,
+    pub meter: Meter,
+    /// How long any one wait for the server may last.
+    pub patience: Duration,
+    pub report: Report,
+}
+
+impl Bench {
+    /// Times the servers from `started` until each has served the loaded data.
+    pub async fn first_copy(&mut self, started: SystemTime) -> Result<()> {
+        let served_us = self.scout(Phase::FirstCopy, self.database.fence(self.patience).await?).await?;
+        let section = self.report.section(Phase::FirstCopy);
+        section.seconds = served_us.saturating_sub(clock::micros(started)) as f64 / 1e6;
+        section.server_memory = self.meter.read().await.memory;
+        Ok(())
+    }
+
+    /// Writes until the pace ends, and waits until every server has served the last change.
+    pub async fn write(&mut self, phase: Phase, pace: Pace, connections: u64) -> Result<()> {
+        let start = self.meter.read().await;
+        let written = Writer::start(&self.database, pace, connections).await?.finish().await?;
+        let served_us = self.scout(phase, written.fence).await?;
+        let section = Section { catch_up: Some(lag(written.fence, served_us)), ..self.since(&start).await };
+        self.report.add(phase, &section.with_writes(written));
+        Ok(())
+    }
+
+    /// Brings tablets up to date, a few at a time, and judges their rows.
+    pub async fn sync(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
+        let start = self.meter.read().await;
+        let fleet = self.visit(devices).await?;
+        let section = Section { tablets: fleet.size() as u64, ..self.since(&start).await };
+        self.report.add(Phase::Sync, &section);
+        fleet.judge(&self.database, self.patience).await?;
+        Ok(self.stop(Phase::Sync, fleet).await)
+    }
+
+    /// Has up-to-date tablets connect, verify and leave, over and over.
+    pub async fn reconnect(&mut self, mut devices: Vec<Device>, time: Duration) -> Result<Vec<Device>> {
+        let (start, end) = (self.meter.read().await, Instant::now() + time);
+        while Instant::now() < end {
+            let fleet = self.visit(devices).await?;
+            devices = self.stop(Phase::Reconnect, fleet).await;
+        }
+        let section = self.since(&start).await;
+        self.report.add(Phase::Reconnect, &section);
+        Ok(devices)
+    }
+
+    /// Connects up-to-date tablets, and sees how much the servers grow.
+    pub async fn idle(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
+        let start = self.meter.read().await;
+        let over = Duration::from_secs_f64(devices.len() as f64 / 2000.0);
+        let fleet = self.connect(devices, Habits::default(), Arrival::now(over))?;
+        fleet.wait_arrived(over + self.patience).await?;
+        sleep(Duration::from_secs(2)).await;
+        let section = Section { tablets: fleet.connected() as u64, ..self.since(&start).await };
+        self.report.add(Phase::Idle, &section);
+        Ok(self.stop(Phase::Idle, fleet).await)
+    }
+
+    /// Brings tablets back, each at its own moment. Returns them connected, once all have verified a checkpoint.
+    pub async fn wave(&mut self, devices: Vec<Device>, start: SystemTime, over: Duration) -> Result<Fleet> {
+        let fleet = self.connect(devices, self.habits, Arrival::Wave { start, over })?;
+        clock::sleep_until(clock::micros(start)).await;
+        let reading = self.meter.read().await;
+        clock::sleep_until(clock::micros(start + over)).await;
+        let arrived = fleet.wait_arrived(self.patience).await;
+        self.record(Phase::Wave, &fleet, &reading).await;
+        arrived.map(|()| fleet)
+    }
+
+    /// Measures connected tablets for as long as `during` takes.
+    pub async fn watch<T>(&mut self, phase: Phase, fleet: &Fleet, during: impl Future<Output = T>) -> T {
+        let start = self.meter.read().await;
+        let outcome = during.await;
+        self.record(phase, fleet, &start).await;
+        outcome
+    }
+
+    /// Waits for the writer to finish and for its last change to reach every tablet, and judges their rows.
+    pub async fn settle(&mut self, phase: Phase, fleet: &Fleet) -> Result<()> {
+        let judged = fleet.judge(&self.database, self.patience).await;
+        self.report.section(phase).tally.merge(&fleet.take_tally());
+        judged?;
+        let fence = self.database.fence(self.patience).await?;
+        self.report.section(phase).catch_up =
+            Some(lag(fence, fleet.wait_for_fence(fence, self.patience).await?));
+        Ok(())
+    }
+
+    pub async fn stop(&mut self, phase: Phase, fleet: Fleet) -> Vec<Device> {
+        let (devices, tally) = fleet.stop().await;
+        self.report.section(phase).tally.merge(&tally);
+        devices
+    }
+
+    async fn record(&mut self, phase: Phase, fleet: &Fleet, start: &Reading) {
+        let section =
+            Section { tally: fleet.take_tally(), tablets: fleet.size() as u64, ..self.since(start).await };
+        self.report.add(phase, &section);
+    }
+
+    async fn since(&self, start: &Reading) -> Section {
+        Section::between(start, &self.meter.read().await)
+    }
+
+    fn connect(&self, devices: Vec<Device>, habits: Habits, arrival: Arrival) -> Result<Fleet> {
+        let (tablets, limit) = (devices.len() as u64, rlimit::increase_nofile_limit(u64::MAX)?);
+        ensure!(
+            tablets + SPARE_FILES <= limit,
+            "{tablets} tablets need more than {limit} open files: use more shards"
+        );
+        Ok(Fleet::start(devices, &self.service, habits, arrival))
+    }
+
+    async fn visit(&mut self, devices: Vec<Device>) -> Result<Fleet> {
+        let fence = self.database.fence(self.patience).await?;
+        let fleet = Fleet::start(
+            devices,
+            &self.service,
+            Habits::default(),
+            Arrival::Visit { at_once: VISITORS, fence },
+        );
+        let arrived = fleet.wait_arrived(self.patience).await;
+        if arrived.is_err() {
+            self.report.section(Phase::Sync).tally.merge(&fleet.take_tally());
+        }
+        arrived.map(|()| fleet)
+    }
+
+    /// Sends a fresh tablet to each server, and returns when the last of them verified `fence`.
+    async fn scout(&mut self, phase: Phase, fence: u64) -> Result<u64> {
+        let habits = Habits { retry: Duration::from_millis(50), ..Habits::default() };
+        let scout = |endpoint| {
+            let service = Service { endpoints: vec![endpoint], ..self.service.clone() };
+            let device = Device::new(self.database.layout(), 0, Mode::Light);
+            Fleet::start(vec![device], &service, habits, Arrival::now(Duration::ZERO))
+        };
+        let mut served_us = fence;
+        for scout in self.service.endpoints.iter().cloned().map(scout).collect::<Vec<_>>() {
+            let verified_us = scout.wait_for_fence(fence, self.patience).await;
+            self.report.section(phase).tally.wrong.merge(&scout.tally().wrong);
+            served_us = served_us.max(verified_us?);
+        }
+        Ok(served_us)
+    }
+}
+
+impl Section {
+    pub fn with_writes(self, written: Written) -> Self {
+        Self {
+            changes: written.changes,
+            write_seconds: written.seconds(),
+            write_delays: written.delays,
+            ..self
+        }
+    }
+}
+
+fn lag(fence: u64, verified_us: u64) -> f64 {
+    verified_us.saturating_sub(fence) as f64 / 1e6
+}

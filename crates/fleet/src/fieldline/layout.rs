@@ -13,7 +13,7 @@ pub const CREW_SIZE: u64 = 10;
 /// How many of its crew a work order is assigned to.
 pub const SEATS: u64 = 6;
 /// The length of `body` that makes a row's JSON about 300 bytes.
-pub const BODY_BYTES: usize = 125;
+pub const BODY_BYTES: usize = 136;
 /// A region's first notice is never changed, so compaction always meets an old live row. Its second is the fence.
 const RESERVED_NOTICES: u64 = 2;
 

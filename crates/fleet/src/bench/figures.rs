@@ -1,0 +1,186 @@
+//! Turns a report's raw measurements into named figures. A figure that was not measured is left out.
+
+use std::fmt;
+
+use super::{Phase, Report, Section};
+use crate::{Class, Latencies};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Figure {
+    /// Such as `wave.p99_ms`. The unit is in the name.
+    pub name: String,
+    pub value: f64,
+}
+
+impl fmt::Display for Figure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let decimals = match self.value.abs() {
+            size if size >= 100.0 || size.fract() == 0.0 => 0,
+            10.0.. => 1,
+            _ => 2,
+        };
+        write!(f, "{:<40}{:>12.decimals$}", self.name, self.value)
+    }
+}
+
+#[derive(Default)]
+struct Figures {
+    group: &'static str,
+    list: Vec<Figure>,
+}
+
+impl Figures {
+    fn add(&mut self, name: &str, value: impl Into<Option<f64>>) {
+        if let Some(value) = value.into().filter(|value| value.is_finite()) {
+            self.list.push(Figure { name: format!("{}.{name}", self.group), value });
+        }
+    }
+
+    fn count(&mut self, name: &str, count: u64) {
+        self.add(name, count as f64);
+    }
+
+    fn millis(&mut self, prefix: &str, latencies: &Latencies, quantiles: &[(&str, f64)]) {
+        for (name, quantile) in quantiles {
+            self.add(
+                &format!("{prefix}{name}_ms"),
+                latencies.quantile(*quantile).map(|wait| wait.as_secs_f64() * 1e3),
+            );
+        }
+    }
+
+    fn per_cpu_second(&mut self, name: &str, work: u64, section: &Section) {
+        self.add(
+            &format!("{name}_per_server_cpu_s"),
+            section.server_cpu_seconds.map(|cpu| work as f64 / cpu),
+        );
+    }
+
+    fn cpu(&mut self, section: &Section) {
+        self.add("server_cpu_s", section.server_cpu_seconds);
+        self.add("server_cores", section.server_cpu_seconds.map(|cpu| cpu / section.seconds));
+        self.add("server_memory_mb", section.server_memory.map(|bytes| bytes as f64 / 1e6));
+        self.add("simulator_cores", section.simulator_cores);
+    }
+
+    fn writes(&mut self, section: &Section) {
+        self.add("written_per_s", section.changes as f64 / section.write_seconds);
+        self.millis("write_delay_", &section.write_delays, &[P99]);
+        self.add("catch_up_s", section.catch_up);
+    }
+
+    fn live(&mut self, section: &Section) {
+        let tally = &section.tally;
+        self.millis("commit_to_tablet_", &tally.from_commit, &[P50, P99, MAX]);
+        self.millis("due_to_tablet_", &tally.from_due, &[P99]);
+        self.count("refusals", tally.refusals);
+        self.count("failures", tally.failures);
+    }
+
+    fn wave(&mut self, section: &Section) {
+        let (tally, all) = (&section.tally, section.tally.all_arrivals());
+        self.count("tablets", section.tablets);
+        self.count("unfinished", section.tablets.saturating_sub(all.count()));
+        self.millis("", &all, &[P50, P99, MAX]);
+        if tally.failures > 0 {
+            self.millis("excused_", &tally.arrivals_excused, &[P99]);
+        }
+        for class in Class::ALL {
+            let (name, download) = (format!("{class:?}").to_lowercase(), tally.downloads[class as usize]);
+            self.millis(&format!("{name}.",), &tally.arrivals[class as usize], &[P50, P99]);
+            self.add(&format!("{name}.amplification"), download.sent as f64 / download.needed as f64);
+            self.add(&format!("{name}.wire_amplification"), download.wire as f64 / download.needed as f64);
+        }
+        self.live(section);
+        self.count("resets", tally.counters.resets);
+        self.count("restarted_downloads", tally.counters.restarts);
+        self.count("rows", tally.counters.puts);
+        self.add("wire_mb", tally.wire_bytes as f64 / 1e6);
+        self.per_cpu_second("rows", tally.counters.puts, section);
+    }
+}
+
+const P50: (&str, f64) = ("p50", 0.5);
+const P99: (&str, f64) = ("p99", 0.99);
+const MAX: (&str, f64) = ("max", 1.0);
+
+impl Report {
+    pub fn figures(&self) -> Vec<Figure> {
+        let mut figures = Figures { group: "load", list: Vec::new() };
+        figures.count("tablets", self.layout.tablets);
+        figures.count("buckets", self.layout.buckets());
+        figures.count("rows", self.layout.slots());
+        figures.count("lookup_rows", self.layout.lookup_rows());
+        for (&phase, section) in &self.sections {
+            self.describe(phase, section, &mut figures);
+        }
+        let total = self.total();
+        figures.group = "checked";
+        figures.count("checkpoints", total.counters.checkpoints);
+        figures.count("tablets_against_postgres", total.judged_tablets);
+        figures.count("rows_against_postgres", total.judged_rows);
+        figures.count("wrong_answers", total.wrong.count);
+        figures.list
+    }
+
+    fn describe(&self, phase: Phase, section: &Section, figures: &mut Figures) {
+        let tally = &section.tally;
+        match phase {
+            Phase::FirstCopy => {
+                figures.group = "first_copy";
+                figures.add("seconds", section.seconds);
+                figures.add(
+                    "rows_per_s",
+                    (self.layout.slots() + self.layout.lookup_rows()) as f64 / section.seconds,
+                );
+                figures.add("server_memory_mb", section.server_memory.map(|bytes| bytes as f64 / 1e6));
+            }
+            Phase::Sync => {}
+            Phase::Idle => {
+                figures.group = "idle";
+                figures.add(
+                    "kb_per_tablet",
+                    section.server_growth.map(|bytes| bytes as f64 / 1e3 / section.tablets as f64),
+                );
+            }
+            Phase::Reconnect => {
+                figures.group = "reconnect";
+                figures.add("per_s", tally.all_arrivals().count() as f64 / section.seconds);
+                figures.per_cpu_second("count", tally.all_arrivals().count(), section);
+                figures.cpu(section);
+            }
+            Phase::Ingest => {
+                figures.group = "ingest";
+                let seconds = section.catch_up.map(|catch_up| section.write_seconds + catch_up);
+                figures.add("changes_per_s", seconds.map(|seconds| section.changes as f64 / seconds));
+                figures.per_cpu_second("changes", section.changes, section);
+                figures.writes(section);
+                figures.cpu(section);
+            }
+            Phase::History => {
+                figures.group = "history";
+                figures.count("changes", section.changes);
+            }
+            Phase::Wave => {
+                figures.group = "wave";
+                figures.wave(section);
+                figures.cpu(section);
+            }
+            Phase::Steady | Phase::Burst => {
+                figures.group = if phase == Phase::Steady { "steady" } else { "burst" };
+                figures.live(section);
+                figures.writes(section);
+                let writes = self.sections.get(&Phase::Writes).unwrap_or(section);
+                let (received, written) =
+                    (tally.live_ops as f64 / section.seconds, writes.changes as f64 / writes.write_seconds);
+                figures.add("tablets_reached_per_change", received / written);
+                figures.cpu(section);
+            }
+            Phase::Writes => {
+                figures.group = "writes";
+                figures.count("changes", section.changes);
+                figures.writes(section);
+            }
+        }
+    }
+}

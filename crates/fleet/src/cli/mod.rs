@@ -1,0 +1,95 @@
+//! The command line. Progress goes to standard error, and figures to standard output.
+
+mod flags;
+mod launch;
+mod phases;
+mod whole;
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Result;
+use bucketsync_fleet::bench::Report;
+use bucketsync_fleet::{Database, Layout, Rules, Shape};
+
+use self::flags::{Output, Size};
+
+/// Loads Fieldline, plays its tablets, and times any server that speaks the PowerSync protocol.
+#[derive(clap::Parser)]
+#[command(name = "bucketsync-fleet", version)]
+pub enum Command {
+    /// Run the whole benchmark in this process
+    Bench(Box<whole::Whole>),
+    /// Make and fill Fieldline's tables, and the publication `powersync`
+    Load {
+        #[arg(long, env = flags::POSTGRES, hide_env_values = true, value_name = "URI")]
+        postgres: String,
+        #[command(flatten)]
+        size: Size,
+    },
+    /// Print the sync config
+    Rules {
+        #[arg(long, default_value = "fieldline")]
+        shape: Shape,
+        #[arg(long, default_value = "buckets")]
+        rules: Rules,
+    },
+    /// Print the `client_auth` section of a service.yaml that accepts the tablets' tokens
+    ClientAuth {
+        #[arg(long, env = flags::JWT_SECRET, hide_env_values = true)]
+        jwt_secret: String,
+    },
+    /// Write changes, on a schedule or as fast as possible
+    Write(phases::Write),
+    /// Bring a shard's tablets up to date, judge them, and save them
+    Sync(phases::Sync),
+    /// Bring a shard's saved tablets back in a wave, keep them connected, and judge them
+    Wave(phases::Wave),
+    /// Add up the reports that shards saved with --out
+    Merge {
+        #[arg(required = true, value_name = "FILE")]
+        reports: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Bench(whole) => whole.run().await?,
+            Self::Load { postgres, size } => drop(load(&postgres, size.layout()).await?),
+            Self::Rules { shape, rules } => print!("{}", Layout::new(shape, 1).rules(rules)),
+            Self::ClientAuth { jwt_secret } => {
+                println!(
+                    "client_auth: {}",
+                    bucketsync_testkit::TokenSigner::with_secret(&jwt_secret).client_auth()
+                );
+            }
+            Self::Write(write) => write.run().await?,
+            Self::Sync(sync) => sync.run().await?,
+            Self::Wave(wave) => wave.run().await?,
+            Self::Merge { reports, output } => {
+                let mut merged = Report::load(&reports[0])?;
+                reports[1..].iter().try_for_each(|path| merged.merge(&Report::load(path)?))?;
+                output.finish(merged, Ok(()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn load(url: &str, layout: Layout) -> Result<Database> {
+    let (rows, lookups, buckets) = (layout.slots(), layout.lookup_rows(), layout.buckets());
+    let what = format!("loading {rows} rows in {buckets} buckets, and {lookups} lookup rows");
+    step(what, Database::load(url, layout)).await
+}
+
+/// Says what is being done, and then how long it took.
+async fn step<T>(what: impl AsRef<str>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    eprint!("{} ... ", what.as_ref());
+    let start = Instant::now();
+    let outcome = work.await;
+    eprintln!("{}{:.1} s", if outcome.is_ok() { "" } else { "failed after " }, start.elapsed().as_secs_f64());
+    outcome
+}
