@@ -25,6 +25,8 @@ use crate::socket::{self, Socket};
 
 /// Once its stream is open, a client sends only credits and keepalives.
 const MAX_MESSAGE_IN_STREAM: usize = 1024;
+/// What rustls accepts beyond a full socket. It does not say how much of that it holds.
+const TLS_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Link {
     socket: Socket,
@@ -87,11 +89,13 @@ impl Link {
 
     /// Bytes that wait for room in the socket, or for credit.
     pub fn unsent(&self) -> usize {
-        self.outbox.len() + if let Framing::RSocket(rsocket) = &self.framing { rsocket.held() } else { 0 }
+        let in_tls = matches!(self.socket, Socket::Right(_)) && !self.outbox.is_flushed();
+        let held = if let Framing::RSocket(rsocket) = &self.framing { rsocket.held() } else { 0 };
+        self.outbox.len() + held + if in_tls { TLS_BUFFER_BYTES } else { 0 }
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.outbox.is_flushed() && self.unsent() == 0
+        self.unsent() == 0
     }
 
     /// The bytes written since the last call.
