@@ -47,6 +47,7 @@ export class Testbed {
   token = (user: string, seconds = 3600) => this.ask<string>('token', { user, seconds });
   deploy = (node: number, syncConfig: string) => this.ask('deploy', { node, syncConfig });
   compact = (node: number, ...flags: string[]) => this.ask('admin', { node, args: ['compact', ...flags] });
+  adminToken = () => this.ask<string>('adminToken');
   leader = () => this.ask<number>('leader');
   kill = (node: number) => this.ask('kill', { node });
   restart = (node: number) => this.ask('restart', { node });

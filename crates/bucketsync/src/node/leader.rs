@@ -128,10 +128,12 @@ pub async fn offer_config(node: &Node) -> Result<()> {
     loop {
         match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
             Ok(Ok(Reply::Deploy(reply))) => {
-                if reply.started {
-                    info!(version = reply.version, "deploying {}", file.origin);
-                }
                 let saved = node.data_dir.set_offered_config(config_hash(&file.text));
+                info!(
+                    deploying = reply.started,
+                    version = reply.version,
+                    "the cluster has seen this node's sync config"
+                );
                 return saved.context("cannot write to the data directory");
             }
             Ok(Err(Refusal::Invalid(why))) => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use bucketsync_cluster::{Cluster, Peering};
+use bucketsync_cluster::{Cluster, Peering, Role};
 use bucketsync_config::{Config, Loaded};
 use bucketsync_rules::Plan;
 use bucketsync_server::{Server, Unavailable};
@@ -207,9 +207,12 @@ async fn drain(node: &Node) {
 }
 
 async fn hand_over(node: &Node) {
-    if node.cluster.status().voters.len() > 1
-        && let Ok(Err(error)) = timeout(STEP_LIMIT, node.cluster.hand_over()).await
-    {
-        warn!("cannot hand over the lead: {error}");
+    let status = node.cluster.status();
+    if status.role == Role::Leader && status.voters.len() > 1 {
+        match timeout(STEP_LIMIT, node.cluster.hand_over()).await {
+            Ok(Ok(())) => info!("handed over the lead"),
+            Ok(Err(error)) => warn!("cannot hand over the lead: {error}"),
+            Err(_) => warn!("no voter took over the lead in time"),
+        }
     }
 }

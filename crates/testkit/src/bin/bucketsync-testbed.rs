@@ -22,6 +22,7 @@ enum Request {
     Token { user: String, seconds: u64 },
     Admin { node: usize, args: Vec<String> },
     Deploy { node: usize, sync_config: String },
+    AdminToken,
     Leader,
     Kill { node: usize },
     Restart { node: usize },
@@ -64,6 +65,7 @@ impl Testbed {
                 json!(self.node(node)?.admin(&args.iter().map(String::as_str).collect::<Vec<_>>()).await?)
             }
             Request::Deploy { node, sync_config } => json!(self.node(node)?.deploy(&sync_config).await?),
+            Request::AdminToken => json!(self.cluster()?.admin_token()),
             Request::Leader => json!(self.cluster()?.leader().await?.index()),
             Request::Kill { node } => json!(self.node(node)?.kill()),
             Request::Restart { node } => {

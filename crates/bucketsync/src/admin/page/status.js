@@ -41,9 +41,10 @@ async function ask(route, body) {
     signal: AbortSignal.timeout(15_000),
     ...(body && { method: 'POST', body: JSON.stringify(body) }),
   });
-  const answer = /** @type {{ error?: string }} */ (await response.json().catch(() => ({})));
+  /** @type {unknown} */
+  const answer = await response.json().catch(() => ({}));
   if (response.ok) return answer;
-  const message = answer.error ?? `the node answered ${response.status}`;
+  const message = /** @type {{ error?: string }} */ (answer).error ?? `the node answered ${response.status}`;
   throw [401, 403].includes(response.status) ? new SignedOut(`Refused: ${message}.`) : new Error(message);
 }
 
@@ -189,7 +190,7 @@ onSubmit('explain', async (field) => {
       user: field('user') || null,
       claims: /** @type {unknown} */ (JSON.parse(field('claims') || '{}')),
       table: field('table') || null,
-      key: key.startsWith('[') ? /** @type {unknown[]} */ (JSON.parse(key)).map(String) : [key],
+      key: key.startsWith('[') ? /** @type {unknown} */ (JSON.parse(key)) : [key],
     };
     showExplanation(/** @type {Explanation} */ (await ask('explain', request)));
   } catch (error) {

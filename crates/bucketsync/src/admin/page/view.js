@@ -138,7 +138,7 @@ export function chart(title, format, labels) {
   return {
     node: element('figure', 'card', element('h2', '', title), readings, plot, axis),
     /** @param {(number | null)[][]} newSeries */
-    update(newSeries) {
+    update: (newSeries) => {
       series = newSeries;
       draw();
     },

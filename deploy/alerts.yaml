@@ -1,0 +1,83 @@
+# Example Prometheus rules. Scrape every node as the job `bucketsync`, with an admin token as the bearer token.
+groups:
+  - name: bucketsync
+    rules:
+      - alert: BucketsyncNodeDown
+        expr: up{job="bucketsync"} == 0 or bucketsync_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} serves no tablets. `bucketsync status` says why."
+
+      - alert: BucketsyncNoLeader
+        expr: absent(bucketsync_leader == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node reads from Postgres, and WAL is piling up there.
+
+      - alert: BucketsyncIngestStopped
+        expr: bucketsync_source_stopped == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The leader cannot publish changes. `bucketsync status` says why.
+
+      - alert: BucketsyncStale
+        expr: bucketsync_staleness_seconds > 30
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} serves data that may be {{ $value | humanizeDuration }} old."
+
+      - alert: BucketsyncWalRetained
+        expr: bucketsync_source_retained_wal_bytes > 10e9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Postgres keeps {{ $value | humanize }}B of WAL for our slot. Look for a long transaction."
+
+      - alert: BucketsyncSlotAtRisk
+        expr: bucketsync_source_safe_wal_bytes < bucketsync_source_retained_wal_bytes / 3
+        labels: { severity: critical }
+        annotations:
+          summary: The slot has used three quarters of max_slot_wal_keep_size. Losing it means reading every table again.
+
+      - alert: BucketsyncRowsLeftOut
+        expr: increase(bucketsync_source_poison_rows_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Rows were left out of their buckets. `bucketsync status` names them.
+
+      - alert: BucketsyncRewriteFailedItsProof
+        expr: bucketsync_compaction_failed_proofs_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A rewrite on {{ $labels.instance }} was wrong and replaced nothing. Run `bucketsync verify`."
+
+      - alert: BucketsyncResetStorm
+        expr: sum(rate(bucketsync_tablet_resets_total[10m])) > sum(rate(bucketsync_streams_started_total[10m]))
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The average connection has to download a bucket again. History is folded too soon for this fleet.
+
+      - alert: BucketsyncDownloadsRestart
+        expr: sum(increase(bucketsync_restarted_downloads_total[15m])) > 100
+        labels: { severity: warning }
+        annotations:
+          summary: Unfinished downloads are being thrown away.
+
+      - alert: BucketsyncSlowCatchUp
+        expr: histogram_quantile(0.99, sum by (le) (rate(bucketsync_catch_up_seconds_bucket[10m]))) > 30
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One tablet in a hundred takes over {{ $value | humanizeDuration }} to catch up."
+
+      - alert: BucketsyncNearlyFull
+        expr: bucketsync_tablets / bucketsync_tablets_limit > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit of connections. Add a read replica, or raise its open files."
