@@ -18,6 +18,15 @@ pub fn push_value(out: &mut String, value: &Value) {
     }
 }
 
+/// Appends a value of a synced row. Infinities become the largest finite reals, because a client with raw tables
+/// stops syncing at a number that overflows.
+pub fn push_column(out: &mut String, value: &Value) {
+    match value {
+        Value::Real(real) => push_real(out, real.clamp(f64::MIN, f64::MAX)),
+        _ => push_value(out, value),
+    }
+}
+
 /// Appends a value so that two get the same text exactly when `=` holds between them.
 pub fn push_key(out: &mut String, value: &Value) {
     match value {
@@ -60,7 +69,7 @@ pub fn read_tuple(text: &str) -> Result<Vec<Value<'_>>, Failure> {
     values.into_iter().collect()
 }
 
-/// JSON has no infinity, but SQLite and JavaScript both read an overflowing number as one.
+/// JSON has no infinity, but a number that overflows reads back as one.
 fn push_real(out: &mut String, real: f64) {
     if real.is_finite() {
         let mut buffer = ryu_js::Buffer::new();

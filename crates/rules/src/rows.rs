@@ -8,7 +8,7 @@ use std::ops::Range;
 use bucketsync_model::Value;
 use indexmap::{IndexMap, IndexSet};
 
-use crate::encode::{push_keys, push_string, push_value};
+use crate::encode::{push_column, push_keys, push_string, push_value};
 use crate::expr::{Expr, Failure, as_text, is_true, json, read};
 use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Place, Plan};
@@ -409,7 +409,7 @@ impl Object {
                     text.push(',');
                 }
                 text.push_str(key);
-                push_value(text, &value);
+                push_column(text, &value);
             }
         }
         text.push('}');

@@ -79,6 +79,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Is => boolean(equal() || (a == Value::Null && *second == Value::Null)),
         F::Nullif if equal() => Value::Null,
         F::Nullif => a,
+        F::Replace if *second == Value::Text("".into()) => {
+            scalar::as_text(a).map_or(Value::Null, Value::Text)
+        }
         F::Typeof => Value::Text(scalar::type_name(&a).into()),
         F::Hex => text::hex(a),
         F::Base64 => text::base64(a),

@@ -65,6 +65,7 @@ fn text_functions_know_unicode() {
             ("word LIKE 'h!_llo' ESCAPE '!'", "0"),
             ("substring(word FROM 2 FOR 2)", r#""él""#),
             ("position('l' IN word)", "3"),
+            ("replace(word, '', nothing)", r#""héllo""#),
             ("trim(LEADING 'h' FROM word)", r#""éllo""#),
             ("seven * 1.0 || ''", r#""7""#),
             ("base64(bytes)", r#""QUI=""#),
@@ -75,7 +76,7 @@ fn text_functions_know_unicode() {
             ("uuid_blob(word)", "error"),
             ("-9223372036854775808", "-9223372036854775808"),
             ("-seven::text", "-7"),
-            ("1e308 * seven", "9e999"),
+            ("1e308 * seven", "1.7976931348623157e+308"),
         ],
     );
 }

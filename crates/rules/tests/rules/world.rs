@@ -27,6 +27,8 @@ pub struct Stored {
     pub data: String,
 }
 
+type Visit<'a> = &'a mut dyn FnMut(&str);
+
 pub struct World {
     pub plan: Plan,
     pub buckets: BTreeMap<(usize, String), Vec<Stored>>,
@@ -95,7 +97,7 @@ impl World {
         )
     }
 
-    pub fn lookup(&self) -> impl FnMut(usize, &str, &mut dyn FnMut(&str)) {
+    pub fn lookup(&self) -> impl FnMut(usize, &str, Visit) {
         let mut asked = BTreeSet::new();
         move |definition, key, visit| {
             assert!(asked.insert((definition, key.to_owned())), "{key} was looked up twice");

@@ -1,0 +1,315 @@
+//! Random rules, each written twice: in our language, and in SQLite's with the documented differences spelt out.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value as Json, json};
+
+pub const TABLES: [&str; 3] = ["t", "u", "w"];
+pub const COLUMNS: [&str; 4] = ["id", "a", "b", "list"];
+
+#[derive(Clone, Debug)]
+pub struct Sql {
+    pub ours: String,
+    pub sqlite: String,
+}
+
+fn same(text: impl Into<String>) -> Sql {
+    let text = text.into();
+    Sql { ours: text.clone(), sqlite: text }
+}
+
+/// Puts `parts` in for `$0`, `$1` and so on.
+fn fill(ours: &str, sqlite: &str, parts: &[&Sql]) -> Sql {
+    let mut filled = Sql { ours: ours.into(), sqlite: sqlite.into() };
+    for (nth, part) in parts.iter().enumerate() {
+        filled.ours = filled.ours.replace(&format!("${nth}"), &part.ours);
+        filled.sqlite = filled.sqlite.replace(&format!("${nth}"), &part.sqlite);
+    }
+    filled
+}
+
+fn both(template: &str, parts: &[&Sql]) -> Sql {
+    fill(template, template, parts)
+}
+
+/// `txt` writes reals as we do, and a unary plus takes away the affinity that SQLite gives a cast.
+#[rustfmt::skip]
+const OPERATORS: &[(&str, &str)] = &[
+    ("$0 AND $1", "coalesce($0 AND $1, 0)"), ("$0 OR $1", "coalesce($0 OR $1, 0)"), ("NOT $0", "NOT coalesce($0, 0)"),
+    ("$0 BETWEEN $1 AND $2", "coalesce($0 BETWEEN $1 AND $2, 0)"),
+    ("$0 NOT BETWEEN $1 AND $2", "NOT coalesce($0 BETWEEN $1 AND $2, 0)"),
+    ("$0 = $1", ""), ("$0 <> $1", ""), ("$0 < $1", ""), ("$0 <= $1", ""), ("$0 > $1", ""), ("$0 >= $1", ""),
+    ("$0 + $1", ""), ("$0 - $1", ""), ("$0 * $1", ""), ("$0 / $1", ""), ("$0 % $1", ""), ("- $0", "0 - $0"),
+    ("$0 & $1", ""), ("$0 | $1", ""), ("$0 << $1", ""), ("$0 >> $1", ""), ("abs($0)", ""),
+    ("$0 IS NULL", ""), ("$0 IS NOT NULL", ""), ("$0 IS TRUE", ""), ("$0 IS NOT TRUE", ""), ("$0 IS FALSE", ""),
+    ("$0 IS NOT FALSE", ""), ("$0 IS DISTINCT FROM $1", ""), ("$0 IS NOT DISTINCT FROM $1", ""),
+    ("$0 IN ($1, $2)", ""), ("$0 NOT IN ($1, $2)", ""), ("$0 IN ARRAY[$1, $2]", "$0 IN ($1, $2)"),
+    ("CASE WHEN $0 THEN $1 END", ""), ("CASE $0 WHEN $1 THEN 'same' ELSE $2 END", ""), ("iif($0, $1, $2)", ""),
+    ("coalesce($0, $1, $2)", ""), ("ifnull($0, $1)", ""), ("nullif($0, $1)", ""), ("typeof($0)", ""),
+    ("CAST($0 AS integer)", "+CAST($0 AS integer)"), ("$0::real", "+CAST($0 AS real)"),
+    ("$0::numeric", "+CAST($0 AS numeric)"), ("$0::text", "+CAST(txt($0) AS text)"),
+    ("$0::blob", "+CAST(txt($0) AS blob)"), ("$0 || $1", "txt($0) || txt($1)"),
+    ("length($0)", "length(txt($0))"), ("hex($0)", "hex(txt($0))"), ("instr($0, $1)", "instr(txt($0), txt($1))"),
+    ("upper($0)", "upper(txt($0))"), ("lower($0)", "lower(txt($0))"), ("trim($0)", "trim(txt($0))"),
+    ("ltrim($0, $1)", "ltrim(txt($0), txt($1))"), ("rtrim($0, $1)", "rtrim(txt($0), txt($1))"),
+    ("replace($0::text, $1, $2)", "replace(CAST(txt($0) AS text), txt($1), txt($2))"),
+    ("substr($0::text, $1 % 5)", "substr(CAST(txt($0) AS text), $1 % 5)"),
+    ("substring($0::text, $1 % 5, $2 % 5)", "substr(CAST(txt($0) AS text), $1 % 5, $2 % 5)"),
+    ("$0 LIKE $1", "CAST(txt($0) AS text) LIKE CAST(txt($1) AS text)"),
+    ("$0 NOT LIKE $1", "CAST(txt($0) AS text) NOT LIKE CAST(txt($1) AS text)"),
+];
+
+#[rustfmt::skip]
+const LEAVES: &[&str] = &[
+    "a", "b", "c", "a", "b", "c", "NULL", "0", "1", "2", "(-3)", "2.5", "'a'", "'1'", "'%b'", "'_%1%'",
+    "(doc ->> 'k')", "(doc -> 'k')", "(doc ->> 1)", "(doc -> '$[#-1]')", "(doc ->> '$.k[0]')", "json_array_length(doc)",
+];
+
+pub struct Generator {
+    rng: StdRng,
+    aliases: usize,
+    /// Whether the rules are in a bucket definition.
+    pub legacy: bool,
+    /// Set once something is written that may be refused.
+    pub is_doubtful: bool,
+}
+
+impl Generator {
+    pub fn new(seed: u64) -> Self {
+        Self { rng: StdRng::seed_from_u64(seed), aliases: 0, legacy: false, is_doubtful: false }
+    }
+
+    pub fn below(&mut self, end: usize) -> usize {
+        self.rng.random_range(0..end)
+    }
+
+    pub fn pick<T: Clone>(&mut self, options: &[T]) -> T {
+        options.choose(&mut self.rng).unwrap().clone()
+    }
+
+    /// Over the columns `a`, `b`, `c` and `doc`.
+    pub fn expression(&mut self, depth: usize) -> Sql {
+        if depth == 0 || self.below(6) == 0 {
+            return same(self.pick(LEAVES));
+        }
+        let (ours, sqlite) = self.pick(OPERATORS);
+        let [a, b, c] = [(); 3].map(|()| self.expression(depth - 1));
+        both("($0)", &[&fill(ours, if sqlite.is_empty() { ours } else { sqlite }, &[&a, &b, &c])])
+    }
+
+    /// Few enough to meet often, and alike enough to be confused.
+    fn value(&mut self) -> Json {
+        self.pick(&[
+            json!(null),
+            json!(1),
+            json!(1),
+            json!(2),
+            json!(2),
+            json!(1.0),
+            json!(2.5),
+            json!("1"),
+            json!("x"),
+        ])
+    }
+
+    /// A row, or the parameters of a request.
+    pub fn record(&mut self, id: usize) -> Json {
+        let list = (self.below(6) > 0).then(|| (0..self.below(4)).map(|_| self.value()).collect::<Vec<_>>());
+        json!({"id": id, "a": self.value(), "b": self.value(), "list": list})
+    }
+
+    fn input(&mut self, key: &str) -> Sql {
+        let (ours, sqlite) = match self.legacy {
+            true => {
+                self.pick(&[("(request.jwt() ->> '?')", ":claims"), ("user_parameters.?", ":connection")])
+            }
+            false => self.pick(&[
+                ("auth.parameter('?')", ":claims"),
+                ("connection.parameter('?')", ":connection"),
+                ("subscription.parameter('?')", ":subscription"),
+            ]),
+        };
+        Sql { ours: ours.replace('?', key), sqlite: format!("({sqlite} ->> '{key}')") }
+    }
+
+    fn disguise(&mut self, value: Sql) -> Sql {
+        match self.below(12) {
+            0 => both("ifnull($0, 2)", &[&value]),
+            1 => both("($0 + 1)", &[&value]),
+            2 => fill("CAST($0 AS integer)", "(+CAST($0 AS integer))", &[&value]),
+            _ => value,
+        }
+    }
+
+    fn column(&mut self, table: &str) -> Sql {
+        let column = same(format!("{table}.{}", self.pick(&["id", "a", "a", "b"])));
+        self.disguise(column)
+    }
+
+    /// Something to compare the innermost table of `scope` with.
+    fn other(&mut self, scope: &[String]) -> Sql {
+        let key = self.pick(&["a", "b"]);
+        let input = self.input(key);
+        match (self.below(8), scope) {
+            (0..=1, [outer @ .., _]) if !outer.is_empty() => {
+                let table = self.pick(outer);
+                self.column(&table)
+            }
+            (2, _) => both("coalesce($0, $1)", &[&input, &self.input("b")]),
+            _ => self.disguise(input),
+        }
+    }
+
+    fn alias(&mut self) -> String {
+        self.aliases += 1;
+        format!("s{}", self.aliases)
+    }
+
+    fn member(value: &Sql, array: &Sql) -> Sql {
+        fill("$0 IN $1", "EXISTS (SELECT 1 FROM json_each($1) e WHERE e.value = $0)", &[value, array])
+    }
+
+    fn row_test(&mut self, table: &str) -> Sql {
+        let (column, constant) = (self.column(table), same(self.pick(&["1", "2", "'1'"])));
+        match self.below(7) {
+            0 => Self::member(&constant, &same(format!("{table}.list"))),
+            1 => both("$0 IS NOT NULL", &[&column]),
+            2 => both("$0 IN (2, 'x')", &[&column]),
+            3 => both("$0 = $1", &[&column, &self.column(table)]),
+            4 => fill("NOT ($0 = $1)", "NOT coalesce($0 = $1, 0)", &[&column, &constant]),
+            _ => both(self.pick(&["$0 = $1", "$0 >= $1", "$0 != $1"]), &[&column, &constant]),
+        }
+    }
+
+    fn select(&mut self, scope: &[String], depth: usize) -> Sql {
+        let alias = self.alias();
+        let (from, filter) = self.source(scope, &alias, depth);
+        both("SELECT $0 AS v FROM $1 WHERE $2", &[&self.column(&alias), &from, &filter])
+    }
+
+    /// A `FROM` clause with a table called `name`, and a `WHERE` clause for it.
+    fn source(&mut self, scope: &[String], name: &str, depth: usize) -> (Sql, Sql) {
+        let table = if TABLES.contains(&name) {
+            name.to_owned()
+        } else {
+            format!("{} AS {name}", self.pick(&TABLES))
+        };
+        let scope = [scope, &[name.to_owned()]].concat();
+        let (table, alias, column) = (same(table), self.alias(), self.column(name));
+        let filter = self.filter(&scope, depth);
+        let from = match self.below(10) {
+            0 | 1 if depth > 0 => {
+                let on = self.filter(&[&scope[..], std::slice::from_ref(&alias)].concat(), depth - 1);
+                let join = format!("$0 JOIN {} AS {alias} ON $1 = $2 AND $3", self.pick(&TABLES));
+                both(&join, &[&table, &column, &self.column(&alias), &on])
+            }
+            2 if depth > 0 => both(
+                &format!("$0 JOIN ($1) AS {alias} ON {alias}.v = $2"),
+                &[&table, &self.select(&[], depth - 1), &column],
+            ),
+            3 => both(
+                &format!("$0 JOIN json_each({name}.list) AS {alias} ON {alias}.value = $1"),
+                &[&table, &self.input("a")],
+            ),
+            4 => both(
+                &format!("json_each($1) AS {alias} JOIN $0 ON {alias}.value = $2"),
+                &[&table, &self.input("list"), &column],
+            ),
+            _ => table,
+        };
+        (from, filter)
+    }
+
+    fn filter(&mut self, scope: &[String], depth: usize) -> Sql {
+        let table = scope.last().unwrap();
+        let (column, list, other) = (self.column(table), same(format!("{table}.list")), self.other(scope));
+        let filter = match self.below(if depth == 0 { 10 } else { 24 }) {
+            0 | 1 => self.row_test(table),
+            2..=4 => both(self.pick(&["$0 = $1", "$1 = $0"]), &[&column, &other]),
+            5 => Self::member(&column, &self.input("list")),
+            6 => Self::member(&other, &list),
+            7 => {
+                let sqlite =
+                    "EXISTS (SELECT 1 FROM json_each($0) e, json_each($1) f WHERE e.value = f.value)";
+                fill("$0 && $1", sqlite, &[&list, &self.input("list")])
+            }
+            8 => both("$0 IN ($1, 2)", &[&column, &other]),
+            9 => both(
+                self.pick(&["$0 = 1", "$0 IS NOT NULL", "$0 < $1"]),
+                &[&self.input("a"), &self.input("b")],
+            ),
+            10..=16 => {
+                let (left, right) = (self.filter(scope, depth - 1), self.filter(scope, depth - 1));
+                match self.below(5) {
+                    0 => fill("NOT (NOT $0 AND NOT $1)", "$0 OR $1", &[&left, &right]),
+                    1 | 2 => both("$0 OR $1", &[&left, &right]),
+                    _ => both("$0 AND $1", &[&left, &right]),
+                }
+            }
+            17..=19 => both("$0 IN ($1)", &[&column, &self.select(scope, depth - 1)]),
+            20 => both(self.pick(&["$0 IN ($1)", "EXISTS ($1)"]), &[&other, &self.select(scope, depth - 1)]),
+            21 => {
+                let sqlite = "EXISTS (SELECT 1 FROM ($1) q, json_each($0) e WHERE e.value = q.v)";
+                fill("$0 && ($1)", sqlite, &[&list, &self.select(scope, depth - 1)])
+            }
+            22 => {
+                self.is_doubtful = true;
+                both(
+                    self.pick(&["$0 > $1", "$0 != $1", "$0 + $1 = 3", "$0 IS NOT DISTINCT FROM $1"]),
+                    &[&column, &other],
+                )
+            }
+            _ => {
+                self.is_doubtful = true;
+                fill("NOT $0", "NOT coalesce($0, 0)", &[&self.filter(scope, depth - 1)])
+            }
+        };
+        both("($0)", &[&filter])
+    }
+
+    /// SQLite's form selects the table's name and the id.
+    pub fn stream_query(&mut self) -> Sql {
+        let (table, depth) = (self.pick(&TABLES), self.below(4));
+        let (from, filter) = self.source(&[], table, depth);
+        let sqlite = format!("SELECT '{table}', {table}.id FROM $0 WHERE $1");
+        fill(&format!("SELECT {table}.* FROM $0 WHERE $1"), &sqlite, &[&from, &filter])
+    }
+
+    /// With the columns `p` and `q`.
+    pub fn parameter_query(&mut self) -> Sql {
+        let (alias, input) = (self.alias(), self.input("a"));
+        if self.below(4) == 0 {
+            return both("SELECT value AS p, $0 AS q FROM json_each($1)", &[&input, &self.input("list")]);
+        }
+        let depth = self.below(3);
+        let (from, filter) = self.source(&[], &alias, depth);
+        let column = self.column(&alias);
+        let q = self.pick(&[input, column]);
+        both("SELECT $0 AS p, $1 AS q FROM $2 WHERE $3", &[&self.column(&alias), &q, &from, &filter])
+    }
+
+    fn parameter_match(&mut self, table: &str, parameter: &str) -> Sql {
+        let parameter = same(parameter);
+        match self.below(6) {
+            0 => Self::member(&parameter, &same(format!("{table}.list"))),
+            choice @ (1 | 2) => {
+                let [a, b] = [(); 2].map(|()| self.parameter_match(table, &parameter.ours));
+                both(if choice == 1 { "($0 OR $1)" } else { "($0 AND $1)" }, &[&a, &b])
+            }
+            _ => both("$0 = $1", &[&self.column(table), &parameter]),
+        }
+    }
+
+    /// SQLite's form reads the parameters from a table called `bucket`.
+    pub fn data_query(&mut self) -> Sql {
+        let table = self.pick(&TABLES);
+        let parts = [&self.parameter_match(table, "bucket.q"), &self.parameter_match(table, "bucket.p")];
+        let filter = both(
+            "$0 AND $1 AND ($2 OR $3)",
+            &[parts[0], parts[1], &self.row_test(table), &self.row_test(table)],
+        );
+        let sqlite = format!("SELECT '{table}', {table}.id FROM {table}, bucket WHERE $0");
+        fill(&format!("SELECT * FROM {table} WHERE $0"), &sqlite, &[&filter])
+    }
+}
