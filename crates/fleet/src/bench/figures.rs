@@ -12,6 +12,17 @@ pub struct Figure {
     pub value: f64,
 }
 
+impl Figure {
+    /// An integer, or a number with three decimals.
+    pub fn json(&self) -> serde_json::Value {
+        if self.value.fract() == 0.0 {
+            (self.value as i64).into()
+        } else {
+            ((self.value * 1e3).round() / 1e3).into()
+        }
+    }
+}
+
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let decimals = match self.value.abs() {
@@ -87,7 +98,7 @@ impl Figures {
         }
         for class in Class::ALL {
             let (name, download) = (format!("{class:?}").to_lowercase(), tally.downloads[class as usize]);
-            self.millis(&format!("{name}.",), &tally.arrivals[class as usize], &[P50, P99]);
+            self.millis(&format!("{name}."), &tally.arrivals[class as usize], &[P50, P99]);
             self.add(&format!("{name}.amplification"), download.sent as f64 / download.needed as f64);
             self.add(&format!("{name}.wire_amplification"), download.wire as f64 / download.needed as f64);
         }
@@ -116,10 +127,12 @@ impl Report {
         }
         let total = self.total();
         figures.group = "checked";
-        figures.count("checkpoints", total.counters.checkpoints);
-        figures.count("tablets_against_postgres", total.judged_tablets);
-        figures.count("rows_against_postgres", total.judged_rows);
-        figures.count("wrong_answers", total.wrong.count);
+        if total.connections > 0 || !total.wrong.is_empty() {
+            figures.count("checkpoints", total.counters.checkpoints);
+            figures.count("tablets_against_postgres", total.judged_tablets);
+            figures.count("rows_against_postgres", total.judged_rows);
+            figures.count("wrong_answers", total.wrong.count);
+        }
         figures.list
     }
 

@@ -239,7 +239,7 @@ impl Output {
         report.errors.extend(outcome.err().map(|error| format!("{error:#}")));
         let (figures, mut stdout) = (report.figures(), std::io::stdout().lock());
         if self.json {
-            let fields = figures.into_iter().map(|figure| (figure.name, figure.value.into()));
+            let fields = figures.into_iter().map(|figure| (figure.name.clone(), figure.json()));
             writeln!(stdout, "{}", serde_json::Value::Object(fields.collect()))?;
         } else {
             for group in figures.chunk_by(|a, b| a.name.split('.').next() == b.name.split('.').next()) {

@@ -11,12 +11,10 @@ use futures::future::try_join_all;
 
 use super::flags::Servers;
 
-const POSTGRES_SETTINGS: [(&str, &str); 6] = [
+const POSTGRES_SETTINGS: [(&str, &str); 5] = [
     ("shared_buffers", "1GB"),
     ("wal_buffers", "64MB"),
     ("max_wal_size", "2GB"),
-    // Unpaced writes are decoded only once the WAL writer has flushed them.
-    ("wal_writer_delay", "10ms"),
     ("full_page_writes", "off"),
     ("max_connections", "300"),
 ];

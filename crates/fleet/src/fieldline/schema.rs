@@ -2,7 +2,8 @@
 
 use super::layout::{Layout, SEATS, Table};
 
-pub const COLUMNS: &str = "status, reading, body, due_us, written_us, peer";
+const NOW_US: &str = "date_part('epoch', clock_timestamp()) * 1e6::float8";
+const COLUMNS: &str = "status, reading, body, due_us, written_us, peer";
 
 /// What [`PROCEDURE_CALL`] does with one element of its arrays. Each changes exactly one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +94,7 @@ fn procedure() -> String {
             dues int8[], peers int8[], commit_after bool[]
         ) LANGUAGE plpgsql AS $$
         DECLARE
-            now_us int8 := date_part('epoch', clock_timestamp()) * 1e6::float8;
+            now_us int8 := {NOW_US};
             act int2;
         BEGIN
             FOR i IN 1..cardinality(actions) LOOP
@@ -108,7 +109,10 @@ fn procedure() -> String {
                 {branches}
                 END IF;
                 IF commit_after[i] THEN
+                    -- The call's last transaction waits for a flush, which covers these too.
+                    SET LOCAL synchronous_commit = off;
                     COMMIT;
+                    now_us := {NOW_US};
                 END IF;
             END LOOP;
         END $$;"

@@ -8,15 +8,18 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
 use super::plan::{Changes, Lane};
 use super::{Database, schema};
 use crate::{Latencies, clock};
 
-/// An unpaced call to Postgres carries this many changes, or this much text.
+/// A call to Postgres carries up to this many changes, or this much text.
 const CALL_CHANGES: usize = 500;
 const CALL_BYTES: usize = 4 << 20;
+/// How far past the present a lane searches for its next transaction. A lane with no crews would never find one.
+const LOOK_AHEAD_US: u64 = 100_000;
 
 /// A time of steady writing.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +30,7 @@ pub struct Stretch {
 
 #[derive(Clone, Debug)]
 pub enum Pace {
-    /// Each transaction is sent when it is due, and waits for its flush.
+    /// Each transaction is sent when it is due.
     Timed(Vec<Stretch>),
     /// The same transactions, as fast as Postgres takes them.
     Backlog { changes: u64 },
@@ -100,15 +103,16 @@ impl Writer {
             ensure!(stretches.iter().all(valid), "a write rate must be above zero");
         }
         Lane::new(database.layout(), 0, 0, connections)?;
-        let sessions = try_join_all((0..connections).map(|_| Session::open(database, &pace))).await?;
+        let changes = Arc::new(AtomicU64::new(0));
+        let sessions =
+            try_join_all((0..connections).map(|_| Session::open(database, changes.clone()))).await?;
         let control = database.connect().await?;
         let seed = database.layout().seed.rotate_left(32) ^ database.lower_fence(&control).await?;
 
-        let (changes, stop) = (Arc::new(AtomicU64::new(0)), watch::Sender::new(false));
-        let (started_us, mut lanes) = (clock::now(), JoinSet::new());
+        let (started_us, stop, mut lanes) = (clock::now(), watch::Sender::new(false), JoinSet::new());
         for (index, session) in (0..).zip(sessions) {
             let lane = Lane::new(database.layout(), seed, index, connections)?;
-            lanes.spawn(session.run(lane, pace.clone(), started_us, changes.clone(), stop.subscribe()));
+            lanes.spawn(session.run(lane, pace.clone(), started_us, stop.subscribe()));
         }
         Ok(Self { database: database.clone(), control, lanes, changes, stop, started_us })
     }
@@ -135,74 +139,83 @@ impl Writer {
     }
 }
 
+/// One lane's connection.
 struct Session {
     client: Client,
     call: Statement,
+    /// Transactions that are due and not yet sent, and when each was due.
+    pending: Changes,
+    pending_since: Vec<u64>,
+    delays: Latencies,
+    total: Arc<AtomicU64>,
 }
 
 impl Session {
-    async fn open(database: &Database, pace: &Pace) -> Result<Self> {
+    async fn open(database: &Database, total: Arc<AtomicU64>) -> Result<Self> {
         let client = database.connect().await?;
         client.batch_execute("SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off").await?;
-        // Postgres decodes only what it has flushed, so timed writes must keep waiting for their flush.
-        if !matches!(pace, Pace::Timed(_)) {
-            client.batch_execute("SET synchronous_commit = off").await?;
-        }
-        Ok(Self { call: client.prepare(schema::PROCEDURE_CALL).await?, client })
+        let call = client.prepare(schema::PROCEDURE_CALL).await?;
+        let (pending, pending_since, delays) = Default::default();
+        Ok(Self { client, call, pending, pending_since, delays, total })
     }
 
+    /// A lane that keeps up sends each transaction alone. One that is behind sends all that are due in one call,
+    /// where they commit one by one and share a flush.
     async fn run(
-        self,
+        mut self,
         mut lane: Lane,
         pace: Pace,
         started_us: u64,
-        total: Arc<AtomicU64>,
         mut stop: watch::Receiver<bool>,
     ) -> Result<Latencies> {
-        let (mut delays, mut changes, mut stamp) = (Latencies::default(), Changes::default(), 0);
+        let mut stamp = 0;
         while !*stop.borrow() {
+            tokio::task::consume_budget().await;
             let (transaction, ours) = lane.next();
             let Some(due) = pace.due(transaction.changes_before) else { break };
             let due_us = started_us + (due * 1e6) as u64;
-            match pace {
-                // A lane with no crews has nothing else to wait for.
-                Pace::Timed(_) if !ours && due_us < clock::now() + 1_000_000 => {}
-                Pace::Timed(_) => {
-                    tokio::select! {
-                        () = clock::sleep_until(due_us - u64::from(!ours) * 500_000) => {}
-                        _ = stop.changed() => break,
-                    }
-                    if ours {
-                        lane.fill(transaction, due_us, &mut changes);
-                        self.send(&mut changes, &total).await?;
-                        delays.record(clock::now().saturating_sub(due_us));
-                    }
-                }
-                _ if !ours => tokio::task::consume_budget().await,
-                _ => {
-                    stamp = clock::now().max(stamp + 1);
-                    lane.fill(transaction, stamp, &mut changes);
-                    if let (Pace::Backlog { .. }, Some(last)) = (&pace, changes.commit_after.last_mut()) {
-                        *last = true;
-                    }
-                    if changes.slots.len() >= CALL_CHANGES || changes.body_bytes >= CALL_BYTES {
-                        self.send(&mut changes, &total).await?;
-                    }
+            let wake_us = if ours { due_us } else { due_us - LOOK_AHEAD_US };
+            if wake_us > stamp && wake_us > clock::now() {
+                self.send().await?;
+                tokio::select! {
+                    () = clock::sleep_until(wake_us) => {}
+                    _ = stop.changed() => break,
                 }
             }
+            if !ours {
+                continue;
+            }
+            if let Pace::Timed(_) = pace {
+                stamp = due_us;
+                self.pending_since.push(due_us);
+            } else {
+                stamp = clock::now().max(stamp + 1);
+            }
+            if let Some(last) = self.pending.commit_after.last_mut() {
+                *last = !matches!(pace, Pace::Bulk { .. });
+            }
+            lane.fill(transaction, stamp, &mut self.pending);
+            if self.pending.slots.len() >= CALL_CHANGES || self.pending.body_bytes >= CALL_BYTES {
+                self.send().await?;
+            }
         }
-        self.send(&mut changes, &total).await?;
-        Ok(delays)
+        self.send().await?;
+        Ok(self.delays)
     }
 
-    async fn send(&self, changes: &mut Changes, total: &AtomicU64) -> Result<()> {
+    async fn send(&mut self) -> Result<()> {
         let Changes {
             actions, slots, parents, statuses, readings, bodies, dues, peers, commit_after, ..
-        } = &std::mem::take(changes);
-        let arguments: [&(dyn tokio_postgres::types::ToSql + Sync); _] =
+        } = &std::mem::take(&mut self.pending);
+        if slots.is_empty() {
+            return Ok(());
+        }
+        let arguments: [&(dyn ToSql + Sync); _] =
             [actions, slots, parents, statuses, readings, bodies, dues, peers, commit_after];
         self.client.execute(&self.call, &arguments).await?;
-        total.fetch_add(slots.len() as u64, Ordering::Relaxed);
+        self.total.fetch_add(slots.len() as u64, Ordering::Relaxed);
+        let now = clock::now();
+        self.pending_since.drain(..).for_each(|due_us| self.delays.record(now.saturating_sub(due_us)));
         Ok(())
     }
 }
