@@ -23,6 +23,10 @@ impl Diagnostic {
     pub(crate) fn from_yaml(origin: &str, error: &YamlError) -> Self {
         let message = match error.original_error() {
             YamlError::SerdeUnknownField { field, expected, .. } => unknown_key(field, expected),
+            YamlError::Unexpected { expected: "mapping start", .. } => {
+                "expected `key: value` pairs here".into()
+            }
+            YamlError::Unexpected { expected: "sequence start", .. } => "expected a list here".into(),
             other => UserMessageFormatter.format_message(other).into_owned(),
         };
         Self::new(origin, error.location(), message)

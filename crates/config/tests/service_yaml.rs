@@ -113,6 +113,8 @@ fn every_bad_value_is_reported_in_one_run() {
 #[test]
 fn a_source_that_cannot_be_used_is_refused_without_showing_its_password() {
     for (text, expected) in [
+        (SOURCE.replace("uri: ", "uri:"), "f:3:7: expected `key: value` pairs here"),
+        (SOURCE.replace("- ", ""), "f:3:5: expected a list here"),
         (String::new(), "must list the source database"),
         (SOURCE.replace("app@", "app:sec/ret@"), "invalid Postgres URI"),
         (SOURCE.replace("uri:", "hostname:"), "the source needs `uri`"),
