@@ -43,10 +43,10 @@ impl Default for Options {
 /// The rules that keep compaction invisible. `docs/compaction.md` argues why each is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
-    /// A reader gives up a checkpoint that is older than the horizon of the pages it finds.
-    Retarget,
     /// Compaction stays behind the checkpoint of every reader that advances.
     Pins,
+    /// A reader gives up a checkpoint that compaction has passed. Taking it out takes out `Pins` too.
+    Retarget,
     /// A tablet resumes only where the bucket's checksum is known.
     KnownSum,
     /// A tablet resumes only if no REMOVE that it needs was forgotten.
@@ -55,8 +55,8 @@ pub enum Safeguard {
     Tags,
     /// Ops after the horizon are no grounds for a rewrite. Without it, the proof refuses the rewrite.
     FixedHorizon,
-    /// As `FixedHorizon`, and no proof either.
-    FixedHorizonAndProof,
+    /// A rewrite proves itself. Taking it out takes out `FixedHorizon` too.
+    Proof,
     /// Heads are saved as of the same log index as the pages.
     AtomicHeads,
 }
@@ -64,7 +64,10 @@ pub enum Safeguard {
 impl Options {
     #[cfg(feature = "sabotage")]
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
-        self.without != Some(safeguard)
+        use Safeguard::{FixedHorizon, Pins, Proof, Retarget};
+        let is_implied =
+            matches!((self.without, safeguard), (Some(Retarget), Pins) | (Some(Proof), FixedHorizon));
+        self.without != Some(safeguard) && !is_implied
     }
 
     #[cfg(not(feature = "sabotage"))]

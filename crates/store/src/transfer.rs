@@ -72,7 +72,6 @@ impl Store {
         let replaced = std::mem::replace(&mut *current, state);
         let woken = self.followers.mark_all();
         drop((current, replaced));
-        self.kill_cache.clear();
         self.durable.store(index, SeqCst);
         self.manifest_bytes.store(manifest.len, SeqCst);
         *self.failure.lock() = None;

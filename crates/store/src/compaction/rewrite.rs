@@ -83,7 +83,7 @@ impl Job {
         }
         let fold = self.choose_fold(policy)?.min(self.fold_limit).min(horizon.era());
 
-        let is_proved = store.options.keeps(Safeguard::FixedHorizonAndProof);
+        let is_proved = store.options.keeps(Safeguard::Proof);
         let mut rewrite = Rewrite {
             store,
             builder,
@@ -107,10 +107,8 @@ impl Job {
 
     /// Returns the kills up to the horizon, and that horizon: the job's, unless there are too many.
     fn find_kills(&self, store: &Store, kept: &[Page]) -> Result<(Kills, OpId)> {
-        let is_fixed =
-            [Safeguard::FixedHorizon, Safeguard::FixedHorizonAndProof].map(|rule| store.options.keeps(rule));
-        let (after, through) =
-            (self.horizons.stripped, if is_fixed == [true; 2] { self.horizon } else { OpId::MAX });
+        let after = self.horizons.stripped;
+        let through = if store.options.keeps(Safeguard::FixedHorizon) { self.horizon } else { OpId::MAX };
         let mut kills = Kills::default();
         kills.add(kept.iter().flat_map(|page| &page.entries), after, through);
         for pages in self.pages[kept.len()..].chunks(1024) {

@@ -97,15 +97,19 @@ impl Cursor {
                 return Ok(Step::Skipped);
             }
         }
+        self.dead.take_if(|dead| dead.stripped > horizons.stripped);
         if self.dead.is_none() && !is_whole {
-            // Later views may be of rewritten pages, but never of older ones than this scan saw.
             self.dead = Some(store.dead_between(key, self.scanned.id, self.head.last_op)?);
             return Ok(Step::Skipped);
         }
         if self.dead.is_none() {
             unread.try_for_each(|page| page.map(|page| read.push(page)))?;
             let entries = read.iter().flat_map(|page| &page.entries);
-            self.dead.insert(Dead::default()).own.add(entries, self.scanned.id, self.head.last_op);
+            self.dead.insert(Dead::new(horizons.stripped)).own.add(
+                entries,
+                self.scanned.id,
+                self.head.last_op,
+            );
         }
         let line = self.pick(store, key, read.into_iter().map(Ok).chain(unread))?;
         self.close(store, key, line)

@@ -1,5 +1,6 @@
 //! Which PUTs are superseded. Each op names the one that it replaces, so this takes no row keys.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bucketsync_model::{Era, OpId};
@@ -56,21 +57,29 @@ impl Kills {
 }
 
 /// All that a reader must leave out.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Dead {
+    /// It holds no kills up to here, as the pages that it was made from had lost their victims. So it does not
+    /// suit less compacted pages, which a peer's copy of the store can bring.
+    pub stripped: OpId,
     shared: Option<Arc<Kills>>,
     pub own: Kills,
 }
 
 impl Dead {
+    pub fn new(stripped: OpId) -> Self {
+        Self { stripped, shared: None, own: Kills::default() }
+    }
+
     pub fn contains(&self, id: OpId) -> bool {
         self.shared.as_deref().into_iter().chain([&self.own]).any(|kills| kills.era_of_death(id).is_some())
     }
 }
 
-/// The kills of a bucket's pages through an id. It stays true however they are rewritten.
+/// The kills of a bucket's pages above one id through another. Compacting them further leaves it true.
 #[derive(Default)]
 struct Shared {
+    stripped: OpId,
     through: OpId,
     kills: Arc<Kills>,
 }
@@ -88,46 +97,62 @@ impl KillCache {
     pub fn forget(&self, bucket: &str) {
         self.0.remove(bucket);
     }
+}
 
-    pub fn clear(&self) {
-        self.0.clear();
-    }
+/// The part of a stretch whose kills compaction has not carried out.
+#[derive(Default)]
+struct Unstripped {
+    stripped: OpId,
+    after: OpId,
+    pages: Vec<Stored>,
+    tail: Vec<Entry>,
 }
 
 impl Store {
     /// The PUTs above `after` that are superseded at `through`, for a stretch too long to hold in memory.
     pub(super) fn dead_between(&self, key: &BucketKey, after: OpId, through: OpId) -> Result<Dead> {
-        let mut dead = Dead::default();
-        let mut scanned = after;
-        if self.unstripped(key, after, through).0.len() > STEP_PAGES {
-            let cache = &self.kill_cache.0;
+        let mut rest = self.unstripped(key, after, through);
+        let mut dead = Dead::new(rest.stripped);
+        if rest.pages.len() > STEP_PAGES {
             let Ok(shared) =
-                cache.get_or_insert_with(key.name(), || Ok::<_, std::convert::Infallible>(Arc::default()));
+                self.kill_cache.0.get_or_insert_with(key.name(), || Ok::<_, Infallible>(Arc::default()));
             let mut shared = shared.lock();
+            if shared.stripped > rest.stripped {
+                *shared = Shared::default();
+            }
             if shared.through <= through {
-                let (mut pages, from, _) = self.unstripped(key, shared.through, through);
-                pages.pop_if(|stored| stored.page.last_op > through);
-                if let Some(last) = pages.last() {
-                    Arc::make_mut(&mut shared.kills).scan(&pages, from, last.page.last_op)?;
-                    shared.through = last.page.last_op;
-                }
-                (dead.shared, scanned) = (Some(shared.kills.clone()), after.max(shared.through));
+                self.extend(&mut shared, key, through)?;
+                rest = self.unstripped(key, after.max(shared.through), through);
+                dead = Dead {
+                    shared: Some(shared.kills.clone()),
+                    ..Dead::new(shared.stripped.max(rest.stripped))
+                };
             }
         }
-        let (pages, from, tail) = self.unstripped(key, scanned, through);
-        dead.own.scan(&pages, from, through)?;
-        dead.own.add(&tail, from, through);
+        dead.own.scan(&rest.pages, rest.after, through)?;
+        dead.own.add(&rest.tail, rest.after, through);
         Ok(dead)
     }
 
-    /// The pages and tail entries whose kills compaction has not carried out, and the id after which they start.
-    fn unstripped(&self, key: &BucketKey, after: OpId, through: OpId) -> (Vec<Stored>, OpId, Vec<Entry>) {
+    /// Adds the whole pages up to `through`.
+    fn extend(&self, shared: &mut Shared, key: &BucketKey, through: OpId) -> Result<()> {
+        let mut new = self.unstripped(key, shared.through, through);
+        new.pages.pop_if(|stored| stored.page.last_op > through);
+        if let Some(last) = new.pages.last() {
+            Arc::make_mut(&mut shared.kills).scan(&new.pages, new.after, last.page.last_op)?;
+            (shared.through, shared.stripped) = (last.page.last_op, shared.stripped.max(new.stripped));
+        }
+        Ok(())
+    }
+
+    fn unstripped(&self, key: &BucketKey, after: OpId, through: OpId) -> Unstripped {
         let state = self.state.read();
-        let Some(bucket) = state.bucket(key) else { return Default::default() };
-        let from = after.max(bucket.horizons.stripped);
+        let Some(bucket) = state.bucket(key) else { return Unstripped::default() };
+        let stripped = bucket.horizons.stripped;
+        let after = after.max(stripped);
         let pages =
-            pages_between(&bucket.pages, from, through).iter().map(|page| state.segments.locate(*page));
-        let tail = bucket.tail_between(from, through).into_iter().flat_map(|(_, ops)| ops);
-        (pages.collect(), from, tail.map(|(entry, _)| *entry).collect())
+            pages_between(&bucket.pages, after, through).iter().map(|page| state.segments.locate(*page));
+        let tail = bucket.tail_between(after, through).into_iter().flat_map(|(_, ops)| ops);
+        Unstripped { stripped, after, pages: pages.collect(), tail: tail.map(|(entry, _)| *entry).collect() }
     }
 }

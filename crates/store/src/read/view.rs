@@ -10,7 +10,6 @@ use crate::{BucketKey, Store};
 
 /// Bounds one step of a reader, and its time under the lock.
 pub(super) const STEP_PAGES: usize = 16;
-const STEP_TAIL_OPS: usize = 1024;
 
 pub(super) struct View {
     pub horizons: Horizons,
@@ -35,12 +34,12 @@ impl Store {
             is_whole: pages.len() <= STEP_PAGES,
         };
         if let Some((start, ops)) = bucket.tail_between(after, through).filter(|_| view.is_whole) {
-            // A line ends with a page, so the tail's may be no larger than a stored one.
-            let mut room = Some(self.options.page_bytes);
-            let fits = |(_, row): &&(_, bytes::Bytes)| {
-                room.take().inspect(|left| room = left.checked_sub(row.len())).is_some()
-            };
-            let count = ops.iter().take(STEP_TAIL_OPS).take_while(fits).count();
+            let mut bytes = 0;
+            let fills_page = ops.iter().position(|(_, row)| {
+                bytes += row.len();
+                bytes >= self.options.page_bytes
+            });
+            let count = fills_page.map_or(ops.len(), |last| last + 1);
             view.tail = Some(Page::of_tail(start, &ops[..count]));
             view.is_whole = count == ops.len();
         }
