@@ -1,0 +1,135 @@
+//! Many small buckets under skewed writes, with automatic compaction only.
+
+use std::fs::File;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bucketsync_client::{Counters, Mode};
+use bucketsync_drill::{Key, Reader, Replica, Source};
+use bucketsync_store::{Maintenance, Options};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::megabytes;
+
+const ROWS_PER_BUCKET: u32 = 5;
+const BUCKETS_PER_TABLET: u32 = 40;
+const TABLETS: u32 = 1000;
+const JUDGED: u32 = 20;
+const CHANGES_PER_CHECKPOINT: u32 = 500;
+
+#[derive(clap::Args)]
+pub struct Size {
+    #[arg(long, default_value_t = 2_000_000)]
+    buckets: u32,
+    /// How many times as many changes as there are rows. Each time takes an era.
+    #[arg(long, default_value_t = 2)]
+    overwrites: u32,
+}
+
+pub fn run(size: &Size) -> Result<()> {
+    let (mut source, mut rng) = (Source::new(crate::BODY_BYTES), SmallRng::from_os_rng());
+    let replica = Replica::new(Options::default());
+    let maintenance = Maintenance::spawn(replica.store.clone());
+    let rows = size.buckets * ROWS_PER_BUCKET;
+    for user in 0..TABLETS {
+        source.enrol(user, (0..BUCKETS_PER_TABLET).map(|_| rng.random_range(0..size.buckets)));
+    }
+    write(&mut source, &replica, rows, |source, id| source.put(Key::Item(id), id % size.buckets));
+    let mut readers: Vec<_> = (0..TABLETS)
+        .map(|user| Reader::new(user, if user < JUDGED { Mode::Full } else { Mode::Light }))
+        .collect();
+    let (_, fresh) = sync_all(&mut readers, &replica, &source)?;
+    let json_per_row = fresh.iter().map(|sent| sent.bytes).sum::<u64>() as f64
+        / fresh.iter().map(|sent| sent.puts).sum::<u64>() as f64;
+
+    let before = replica.store.stats();
+    for pass in 1..=size.overwrites {
+        write(&mut source, &replica, rows, |source, _| {
+            let id = crate::skewed(&mut rng, rows);
+            match rng.random_range(0..20) {
+                0 => source.delete(Key::Item(id)),
+                1 => source.put(Key::Item(id), rng.random_range(0..size.buckets)),
+                _ => source.put(Key::Item(id), id % size.buckets),
+            }
+        });
+        let stats = replica.store.stats();
+        let ratio = stats.disk_bytes as f64 / (stats.live_rows as f64 * json_per_row);
+        println!(
+            "overwritten {pass} times: {:.0} MB on disk, {ratio:.2} times a fresh download",
+            megabytes(stats.disk_bytes)
+        );
+    }
+    drop(maintenance);
+    replica.store.flush()?;
+    let after = replica.store.stats();
+    let changed =
+        (after.ops_applied - before.ops_applied) as f64 * after.live_bytes as f64 / after.live_rows as f64;
+    println!(
+        "wrote {:.1} bytes for each byte changed",
+        (after.bytes_written - before.bytes_written) as f64 / changed
+    );
+
+    crate::process::measure_copy(&replica, false)?;
+    let replica = replica.crash();
+    report("catch-up, cached", &mut readers.iter().map(Reader::twin).collect::<Vec<_>>(), &replica, &source)?;
+    for file in replica.files() {
+        rustix::fs::fadvise(File::open(file)?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    report("catch-up, from the disk", &mut readers, &replica, &source)?;
+    let pages_read = replica.store.stats().pages_read;
+    report("reconnect, up to date", &mut readers, &replica, &source)?;
+    let pages_read = replica.store.stats().pages_read - pages_read;
+    ensure!(
+        pages_read <= TABLETS.into(),
+        "reconnects read {pages_read} pages, which is more than their lookups"
+    );
+    ensure!(after.proofs_failed == 0, "a rewrite failed its proof");
+    Ok(())
+}
+
+fn write(source: &mut Source, replica: &Replica, changes: u32, mut change: impl FnMut(&mut Source, u32)) {
+    for nth in 0..changes {
+        change(source, nth);
+        if nth % CHANGES_PER_CHECKPOINT == 0 {
+            source.publish();
+            replica.catch_up(source);
+            source.trim();
+        }
+    }
+    source.next_era();
+    replica.catch_up(source);
+}
+
+/// Returns the sorted times, which include the tablet's own work, and what each tablet was sent.
+fn sync_all(
+    readers: &mut [Reader],
+    replica: &Replica,
+    source: &Source,
+) -> Result<(Vec<Duration>, Vec<Counters>)> {
+    let (mut times, mut sent) = (Vec::new(), Vec::new());
+    for reader in readers {
+        reader.tablet.take_counters();
+        let began = Instant::now();
+        reader.connect(&replica.hub)?;
+        let completed = reader.read_unjudged(usize::MAX)?;
+        times.push(began.elapsed());
+        ensure!(completed == Some(source.published()), "a tablet stopped short of the last checkpoint");
+        reader.judge(source.published(), source)?;
+        reader.cut();
+        sent.push(reader.counters());
+    }
+    times.sort_unstable();
+    Ok((times, sent))
+}
+
+fn report(what: &str, readers: &mut [Reader], replica: &Replica, source: &Source) -> Result<()> {
+    let (times, sent) = sync_all(readers, replica, source)?;
+    let ops = sent.iter().map(Counters::ops).sum::<u64>() / sent.len() as u64;
+    println!(
+        "{what}: p50 {:.2?}, p99 {:.2?}, {ops} ops a tablet",
+        times[times.len() / 2],
+        times[times.len() * 99 / 100]
+    );
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! A tablet on a session, with the lines in flight between them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bucketsync_client::{Counters, Event, Fault, Mode, Tablet};
+use bucketsync_model::{OpId, WireId};
+use bucketsync_stream::{Hub, Progress, Session};
+use bucketsync_wire::{Body, Encoding, Format, split_documents};
+use bytes::Bytes;
+use serde_json::json;
+
+use crate::Source;
+
+/// A broken promise.
+#[derive(Debug, thiserror::Error)]
+pub enum Breach {
+    #[error(transparent)]
+    Tablet(#[from] Fault),
+    #[error(transparent)]
+    Server(#[from] bucketsync_stream::Error),
+    #[error("the rows at checkpoint {0} are not the source's")]
+    WrongRows(OpId),
+    #[error("checkpoint {0} is older than one seen before")]
+    WentBack(OpId),
+}
+
+pub struct Reader {
+    user: u32,
+    pub tablet: Tablet,
+    pub session: Option<Session>,
+    in_flight: VecDeque<Bytes>,
+    /// The bytes that the server is asked for at a time.
+    pub budget: usize,
+    pub format: Format,
+}
+
+impl Reader {
+    pub fn new(user: u32, mode: Mode) -> Self {
+        let tablet = Tablet::new(format!("tablet{user}"), mode);
+        Self { user, tablet, session: None, in_flight: VecDeque::new(), budget: 1, format: Format::Ndjson }
+    }
+
+    /// Another tablet that holds the same, and is not connected.
+    #[must_use]
+    pub fn twin(&self) -> Self {
+        Self { tablet: self.tablet.clone(), ..Self::new(self.user, self.tablet.mode()) }
+    }
+
+    /// The caller stands in for the read barrier.
+    pub fn connect(&mut self, hub: &Arc<Hub>) -> Result<(), Breach> {
+        self.cut();
+        let request = serde_json::from_slice(&self.tablet.connect()).expect("the request is valid");
+        let claims = [("sub".to_owned(), json!(format!("user{}", self.user)))];
+        self.session = Some(hub.open(request, claims.into_iter().collect())?);
+        Ok(())
+    }
+
+    /// Drops the connection, and the lines that had not arrived.
+    pub fn cut(&mut self) {
+        self.session = None;
+        self.in_flight.clear();
+    }
+
+    /// Receives up to `lines` lines, and stops at a completed checkpoint, which it returns.
+    pub fn read_unjudged(&mut self, lines: usize) -> Result<Option<OpId>, Breach> {
+        let format = match self.format {
+            Format::Ndjson => bucketsync_client::Format::Ndjson,
+            Format::Bson => bucketsync_client::Format::Bson,
+        };
+        for _ in 0..lines {
+            let Some(line) = self.next_line()? else { break };
+            if let Event::Complete(completion) = self.tablet.receive(format, &line)? {
+                let checkpoint = WireId(completion.checkpoint).op();
+                return if self.counters().regressions > 0 {
+                    Err(Breach::WentBack(checkpoint))
+                } else {
+                    Ok(Some(checkpoint))
+                };
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`Reader::read_unjudged`], and compares the rows with the source at a completed checkpoint.
+    pub fn read(&mut self, lines: usize, source: &Source) -> Result<Option<OpId>, Breach> {
+        let completed = self.read_unjudged(lines)?;
+        completed.map(|checkpoint| self.judge(checkpoint, source).map(|()| checkpoint)).transpose()
+    }
+
+    /// Connects, and reads to a judged checkpoint. Returns what that took.
+    pub fn sync(&mut self, hub: &Arc<Hub>, source: &Source) -> Result<Counters, Breach> {
+        self.connect(hub)?;
+        self.tablet.take_counters();
+        self.read(usize::MAX, source)?.expect("a new connection completes a checkpoint");
+        Ok(self.counters())
+    }
+
+    /// A light tablet keeps no rows, and always passes.
+    pub fn judge(&self, checkpoint: OpId, source: &Source) -> Result<(), Breach> {
+        if self.tablet.mode() == Mode::Light {
+            return Ok(());
+        }
+        let truth = source.truth(self.user, checkpoint);
+        let truth = truth.iter().map(|((table, id), data)| ((*table, id.as_str()), data.as_str()));
+        let rows: BTreeMap<_, _> =
+            self.tablet.rows().map(|(row, data)| ((&*row.table, &*row.id), data)).collect();
+        if rows.into_iter().eq(truth) { Ok(()) } else { Err(Breach::WrongRows(checkpoint)) }
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.tablet.counters()
+    }
+
+    fn next_line(&mut self) -> Result<Option<Bytes>, Breach> {
+        let Some(session) = &mut self.session else { return Ok(None) };
+        let mut progress = Progress::More;
+        while self.in_flight.is_empty() && progress == Progress::More {
+            let mut body = Body::new(self.format, Encoding::Identity);
+            progress = session.advance(&mut body, self.budget)?;
+            for chunk in body.take() {
+                match self.format {
+                    Format::Ndjson => {
+                        self.in_flight.extend(
+                            chunk.split_inclusive(|byte| *byte == b'\n').map(|line| chunk.slice_ref(line)),
+                        );
+                    }
+                    Format::Bson => self.in_flight.extend(split_documents(chunk)),
+                }
+            }
+        }
+        Ok(self.in_flight.pop_front())
+    }
+}

@@ -1,0 +1,64 @@
+//! One node's store and hub, in a temporary folder.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bucketsync_store::{Options, Store};
+use bucketsync_stream::{Hub, Limits};
+use tempfile::TempDir;
+
+use crate::Source;
+
+pub struct Replica {
+    pub store: Arc<Store>,
+    pub hub: Arc<Hub>,
+    options: Options,
+    dir: TempDir,
+}
+
+impl Replica {
+    pub fn new(options: Options) -> Self {
+        Self::open(TempDir::new().expect("there is a temporary folder"), options)
+    }
+
+    fn open(dir: TempDir, options: Options) -> Self {
+        let store = Store::open(&dir, options.clone()).expect("the store opens");
+        Self { hub: Hub::new(store.clone(), Limits::default()), store, options, dir }
+    }
+
+    /// Options under which a few dozen rows make several pages and lines.
+    pub fn tiny_pages() -> Options {
+        Options { page_bytes: 512, line_bytes: 256, ..Options::default() }
+    }
+
+    /// Opens the store again as a kill would leave it. Sessions on the old one must be dropped first.
+    #[must_use]
+    pub fn crash(self) -> Self {
+        drop((self.store, self.hub));
+        Self::open(self.dir, self.options)
+    }
+
+    /// Applies at most `count` more of the source's entries.
+    pub fn apply(&self, source: &Source, count: usize) {
+        for (index, entry) in source.entries_after(self.store.applied()).take(count) {
+            self.store.apply(index, entry).expect("the entry applies");
+        }
+    }
+
+    /// What the read barrier guarantees.
+    pub fn catch_up(&self, source: &Source) {
+        self.apply(source, usize::MAX);
+    }
+
+    /// Does what the maintenance threads would, until the space that compaction frees is free.
+    pub fn settle(&self) {
+        self.store.flush().expect("the flush succeeds");
+        while self.store.compact_step().expect("compaction succeeds") {}
+        self.store.flush().expect("the flush succeeds");
+    }
+
+    pub fn files(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.dir.path().join("current")).expect("the store has a folder");
+        entries.flatten().map(|entry| entry.path()).collect()
+    }
+}

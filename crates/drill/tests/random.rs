@@ -1,0 +1,178 @@
+//! Random writes, compactions, crashes, cuts and moves between replicas. `PROPTEST_CASES` runs more.
+
+use bucketsync_client::Mode;
+use bucketsync_drill::{Breach, Key, Reader, Replica, Source};
+use bucketsync_model::{Checksum, Era, OpId};
+use bucketsync_store::{Options, PastChecksum, Safeguard};
+use bucketsync_wire::Format;
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const USERS: u32 = 8;
+const LISTS: u32 = 4;
+
+struct World {
+    rng: SmallRng,
+    source: Source,
+    replicas: Vec<Replica>,
+    /// Each with the replica that it last connected to.
+    readers: Vec<(Reader, usize)>,
+    /// The first list's checksum as it was published.
+    checksums: Vec<(OpId, Checksum)>,
+    completions: usize,
+}
+
+impl World {
+    fn new(seed: u64, first_era: Era, without: Option<Safeguard>) -> Self {
+        let mut source = Source::starting_after(first_era, 20);
+        (0..USERS).for_each(|user| source.enrol(user, [0, user % LISTS]));
+        source.publish();
+        // Replicas cut their pages and lines in different places.
+        let options =
+            |size| Options { page_bytes: 2 * size, line_bytes: size, without, ..Options::default() };
+        Self {
+            rng: SmallRng::seed_from_u64(seed),
+            source,
+            replicas: [64, 200, 900].map(|size| Replica::new(options(size))).into(),
+            readers: (0..USERS).map(|user| (Reader::new(user, Mode::Full), 0)).collect(),
+            checksums: Vec::new(),
+            completions: 0,
+        }
+    }
+
+    fn write(&mut self) {
+        let rng = &mut self.rng;
+        for _ in 0..rng.random_range(1..12) {
+            let id = (120.0 * rng.random::<f64>().powi(3)) as u32;
+            let key = match rng.random_range(0..20) {
+                0 => Key::Member { user: rng.random_range(0..USERS), id: rng.random_range(1..4) },
+                1..3 => Key::Alert(id / 8),
+                _ => Key::Item(id),
+            };
+            match rng.random_range(0..10) {
+                0..3 => self.source.delete(key),
+                3 => self.source.put(key, rng.random_range(0..LISTS)),
+                _ => self.source.put(key, id % 2 * (id % LISTS)),
+            }
+        }
+        match rng.random_range(0..10) {
+            0..2 => self.source.hold(),
+            2 => self.source.next_era(),
+            _ => _ = self.source.publish(),
+        }
+    }
+
+    fn disconnect_all_from(&mut self, node: usize) {
+        self.readers.iter_mut().filter(|(_, at)| *at == node).for_each(|(reader, _)| reader.cut());
+    }
+
+    fn disturb(&mut self, node: usize) {
+        let replica = &self.replicas[node];
+        match self.rng.random_range(0..40) {
+            0..16 => replica.apply(&self.source, self.rng.random_range(1..8)),
+            16..24 => replica.store.flush().unwrap(),
+            24..32 => replica.settle(),
+            32..38 => _ = replica.store.compact(self.rng.random()).unwrap(),
+            38 => {
+                self.disconnect_all_from(node);
+                let restarted = self.replicas.remove(node).crash();
+                self.replicas.insert(node, restarted);
+            }
+            _ => {
+                let (peer, mut export) = (&self.replicas[(node + 1) % 3], Vec::new());
+                peer.catch_up(&self.source);
+                let index = peer.store.export(&mut export).unwrap();
+                assert_eq!(replica.store.import(&mut export.as_slice()).unwrap(), index);
+            }
+        }
+    }
+
+    /// A published checksum is either remembered exactly or folded.
+    fn ask_for_a_past_checksum(&mut self, node: usize) {
+        let (store, bucket) = (&self.replicas[node].store, self.source.list_bucket(0));
+        self.checksums.push((store.published(), store.head(&bucket).checksum));
+        let (checkpoint, checksum) = self.checksums[self.rng.random_range(0..self.checksums.len())];
+        match store.checksum_at(&bucket, checkpoint).unwrap() {
+            PastChecksum::Known(known) => assert_eq!(known, checksum),
+            PastChecksum::Folded => assert!(checkpoint.era() < store.published().era()),
+            PastChecksum::Unpublished => assert!(checkpoint > store.published() || checkpoint == OpId::ZERO),
+        }
+    }
+
+    fn step(&mut self) -> Result<(), Breach> {
+        let (node, user) = (self.rng.random_range(0..3), self.rng.random_range(0..USERS));
+        let (reader, at) = &mut self.readers[user as usize];
+        match self.rng.random_range(0..100) {
+            0..14 => self.write(),
+            14..30 => self.disturb(node),
+            30..32 => self.ask_for_a_past_checksum(node),
+            32..40 => reader.cut(),
+            40 => *reader = Reader::new(user, Mode::Full),
+            41..45 => reader.session.iter_mut().for_each(|session| session.stalled()),
+            _ if reader.session.is_some() => {
+                self.completions +=
+                    usize::from(reader.read(self.rng.random_range(1..5), &self.source)?.is_some());
+            }
+            // Some users are away for many eras.
+            _ if self.rng.random_ratio(1, 1 + user * user / 4) => {
+                self.replicas[node].catch_up(&self.source);
+                (*at, reader.format) = (node, if self.rng.random() { Format::Ndjson } else { Format::Bson });
+                reader.connect(&self.replicas[node].hub)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn run(mut self) -> Result<(), Breach> {
+        (0..1200).try_for_each(|_| self.step())?;
+        let last = self.source.publish();
+        self.replicas.iter().for_each(|replica| replica.catch_up(&self.source));
+        for (reader, at) in &mut self.readers {
+            if reader.session.is_none() {
+                reader.connect(&self.replicas[*at].hub)?;
+            }
+            while reader.read(usize::MAX, &self.source)?.is_some() {}
+            reader.judge(last, &self.source)?;
+        }
+        for replica in &self.replicas {
+            replica.store.scrub().unwrap();
+            assert_eq!(replica.store.stats().proofs_failed, 0);
+        }
+        assert!(self.completions > 5, "only {} checkpoints were completed along the way", self.completions);
+        Ok(())
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(cases()) })]
+
+    #[test]
+    fn every_completed_checkpoint_holds_the_sources_rows(seed: u64) {
+        World::new(seed, Era::FIRST, None).run().unwrap();
+    }
+
+    #[test]
+    fn the_same_holds_in_the_last_era(seed: u64) {
+        World::new(seed, Era(Era::LAST.0 - 8), None).run().unwrap();
+    }
+}
+
+fn cases() -> u32 {
+    std::env::var("PROPTEST_CASES").ok().and_then(|cases| cases.parse().ok()).unwrap_or(24)
+}
+
+#[test]
+fn the_check_catches_a_tablet_that_resumes_without_a_forgotten_remove() {
+    let mut breaches =
+        (0..200).filter_map(|seed| World::new(seed, Era::FIRST, Some(Safeguard::KnownRemoves)).run().err());
+    assert!(breaches.next().is_some());
+}
+
+#[test]
+fn the_check_catches_a_tablet_that_resumes_at_an_unknown_checksum() {
+    let mut breaches =
+        (0..200).filter_map(|seed| World::new(seed, Era::FIRST, Some(Safeguard::KnownSum)).run().err());
+    assert!(breaches.next().is_some());
+}
