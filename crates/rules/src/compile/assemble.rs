@@ -195,6 +195,7 @@ impl Builder<'_> {
     }
 
     fn bucket_definition(&mut self, parameters: &[Sql], data: &[Sql], report: &mut Report) {
+        let with = [&self.config.with];
         // The first parameter query decides the names. Keys are in their order, however the columns are listed.
         let mut names: Option<Vec<String>> = parameters.is_empty().then(Vec::new);
         let mut routes = Vec::new();
@@ -202,7 +203,7 @@ impl Builder<'_> {
             routes.push((Route::default(), None, origin(first, report)));
         }
         for sql in parameters {
-            each_branch(sql, self.context(Language::Parameters, &[]), report, |query, branch, report| {
+            each_branch(sql, self.context(Language::Parameters, &with), report, |query, branch, report| {
                 let (values, priority) = bucket_parameters(query)?;
                 let names = names.get_or_insert_with(|| values.keys().cloned().collect());
                 if !values.keys().eq(names.iter()) {
@@ -222,7 +223,7 @@ impl Builder<'_> {
         let Some(names) = names else { return };
         let mut selections = Selections::new();
         for sql in data {
-            each_branch(sql, self.context(Language::Data, &[]), report, |query, branch, report| {
+            each_branch(sql, self.context(Language::Data, &with), report, |query, branch, report| {
                 let selection = data_selection(query, branch, &names, report)?;
                 selections.entry(selection.canonical()).or_insert(selection);
                 Ok(())

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::query::{Condition, Scalar, SourceId, Sources, Term, Test};
+use super::query::{Condition, Scalar, SourceId, Sources, Term, Test, equal};
 use super::report::{Checked, Problem, Report, Span};
 use crate::expr::{Expr, Function, is_true};
 
@@ -63,7 +63,6 @@ impl Splitter<'_, '_> {
 
     fn test(&mut self, value: &Scalar, span: &Span, negated: bool) -> Checked<Vec<Branch>> {
         self.report.spend(value.weight(), span)?;
-        let equal = |a: &Scalar, b: &Scalar| Expr::Call(Function::Equal, vec![a.clone(), b.clone()]);
         let mut sources = BTreeSet::new();
         let mut element_of = |all: &mut Sources, array: &Scalar| {
             let id = all.add_each(array.clone(), span.clone());
@@ -82,14 +81,14 @@ impl Splitter<'_, '_> {
             Expr::Call(Function::InList, arguments) => {
                 let (needle, items) = (&arguments[0], &arguments[1..]);
                 return self.combine(false, items, |splitter, item| {
-                    splitter.test(&equal(needle, item), span, false)
+                    splitter.test(&equal(needle.clone(), item.clone()), span, false)
                 });
             }
             Expr::Call(Function::InJson, arguments) => {
-                equal(&arguments[0], &element_of(self.sources, &arguments[1]))
+                equal(arguments[0].clone(), element_of(self.sources, &arguments[1]))
             }
             Expr::Call(Function::Overlaps, arrays) => {
-                equal(&element_of(self.sources, &arrays[0]), &element_of(self.sources, &arrays[1]))
+                equal(element_of(self.sources, &arrays[0]), element_of(self.sources, &arrays[1]))
             }
             _ => value.clone(),
         };

@@ -6,9 +6,9 @@ use bucketsync_model::Value;
 
 use super::branch::Branch;
 use super::config::LOWEST_PRIORITY;
-use super::cut::{Key, Part, equal};
+use super::cut::{Key, Part};
 use super::output::Output;
-use super::query::{Item, ItemKind, Query, Scalar, Term};
+use super::query::{Item, ItemKind, Query, Scalar, Term, equal};
 use super::report::{Checked, Problem, Report, suggest};
 use crate::expr::Expr;
 use crate::selection::Selection;

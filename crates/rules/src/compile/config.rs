@@ -109,7 +109,11 @@ impl Reader<'_, '_> {
     fn fields<'n, const N: usize>(&mut self, node: &'n Node, names: [&str; N]) -> [Field<'n>; N] {
         let entries = self.entries(node);
         for (key, _) in entries.iter().filter(|(key, _)| !names.contains(&key.name.as_str())) {
-            self.error(&key.span, format!("unknown key `{}`", key.name), suggest(&key.name, names));
+            self.error(
+                &key.span,
+                format!("unknown key `{}`", key.name.escape_debug()),
+                suggest(&key.name, names),
+            );
         }
         names.map(|name| entries.iter().find(|(key, _)| key.name == name))
     }

@@ -7,7 +7,7 @@
 use indexmap::IndexSet;
 
 use super::branch::Branch;
-use super::query::{Owner, Owners, Scalar, SourceId, Sources, Term, Test};
+use super::query::{Owner, Owners, Scalar, SourceId, Sources, Term, Test, equal};
 use super::report::{Checked, Problem};
 use crate::expr::{Expr, Function};
 use crate::plan::{Document, Input, Route, Slot, Step};
@@ -31,10 +31,6 @@ pub struct Part {
 pub struct Key {
     pub row: Scalar,
     pub other: Test,
-}
-
-pub fn equal(a: Scalar, b: Scalar) -> Scalar {
-    Expr::Call(Function::Equal, vec![a, b])
 }
 
 impl Part {

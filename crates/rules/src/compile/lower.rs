@@ -6,12 +6,12 @@
 use sqlparser::ast::{self, Spanned};
 
 use super::config::NamedQueries;
-use super::query::{Condition, Item, ItemKind, Query, Scalar, Source, SourceId, Sources, Table, Term, Test};
+use super::query::{Condition, Item, ItemKind, Query, Source, Sources, Table, Term};
 use super::report::{Checked, Problem, Report, Span};
+use super::scope::Relation;
 use super::sql::{self, NO_COLUMNS, Sql};
 use crate::TablePattern;
-use crate::expr::{Expr, Function};
-use crate::selection::Field;
+use crate::expr::Expr;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Language {
@@ -43,28 +43,14 @@ pub struct Lowerer<'a, 'r, 't> {
     pub report: &'r mut Report<'t>,
     pub sources: Sources,
     /// The `FROM` list of each enclosing `SELECT`, outermost first.
-    scopes: Vec<Vec<Relation>>,
+    pub scopes: Vec<Vec<Relation>>,
     /// Of the expression being lowered.
     pub depth: usize,
 }
 
-struct Relation {
-    name: String,
-    is_json_each: bool,
-    items: Vec<Item>,
-}
-
-impl Relation {
-    fn column(&self, wanted: &str) -> Option<&Item> {
-        let named = |item: &&Item| matches!(&item.kind, ItemKind::Value { name, .. } if name == wanted);
-        let all = |item: &&Item| matches!(item.kind, ItemKind::AllOf(_));
-        self.items.iter().rfind(named).or_else(|| self.items.iter().find(all))
-    }
-}
-
 const ONE_ROW_AT_A_TIME: &str = "remove it: each row is synced on its own, as it changes";
 
-impl<'a> Lowerer<'a, '_, '_> {
+impl Lowerer<'_, '_, '_> {
     pub fn problem(
         &self,
         node: &impl Spanned,
@@ -86,7 +72,7 @@ impl<'a> Lowerer<'a, '_, '_> {
         node.map(|node| self.sql.span(node))
     }
 
-    fn query(&mut self, query: &ast::Query) -> Checked<(Vec<Item>, Condition)> {
+    pub fn query(&mut self, query: &ast::Query) -> Checked<(Vec<Item>, Condition)> {
         let ast::Query {
             with,
             body,
@@ -211,10 +197,6 @@ impl<'a> Lowerer<'a, '_, '_> {
         Ok(())
     }
 
-    fn scope(&self) -> &[Relation] {
-        self.scopes.last().map_or(&[], |scope| scope)
-    }
-
     fn relation(&mut self, factor: &ast::TableFactor, is_join: bool) -> Checked<(Relation, Condition)> {
         let span = self.sql.span(factor);
         self.report.spend(16, &span)?;
@@ -295,28 +277,6 @@ impl<'a> Lowerer<'a, '_, '_> {
         parts.ok_or_else(|| self.problem(name, "this is not a name", "write `name` or `schema.name`"))
     }
 
-    /// The `with` entry of this name. Inside an entry, its own name is the table that it shadows.
-    pub fn named_query(&self, name: &str, span: &Span) -> Checked<Option<&'a Sql>> {
-        let entries = || self.context.with.iter().filter_map(|entries| entries.get(name));
-        match entries().next() {
-            Some(_) if entries().any(|entry| std::ptr::eq(entry, self.sql)) => Ok(None),
-            Some(_) if self.context.is_named => Err(Problem::new(
-                span.clone(),
-                format!("one `with` entry cannot use another, and `{name}` is one"),
-                format!("repeat its query here, or write `public.{name}` if you mean the table"),
-            )),
-            found => Ok(found),
-        }
-    }
-
-    fn inline(&mut self, named: &'a Sql) -> Checked<(Vec<Item>, Condition)> {
-        let outer = (self.sql, self.context, std::mem::take(&mut self.scopes));
-        (self.sql, self.context.is_named) = (named, true);
-        let lowered = self.query(&named.query);
-        (self.sql, self.context, self.scopes) = outer;
-        lowered
-    }
-
     fn item(&mut self, item: &ast::SelectItem) -> Checked<Vec<Item>> {
         let span = self.sql.span(item);
         let plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
@@ -348,164 +308,6 @@ impl<'a> Lowerer<'a, '_, '_> {
         let (is_named, name) = (name.is_some(), name.unwrap_or_else(|| expr.to_string()));
         Ok(vec![Item { kind: ItemKind::Value { name, is_named, value }, span }])
     }
-
-    fn wildcard(&mut self, qualifier: Option<&str>, span: Span) -> Checked<Vec<Item>> {
-        let chosen =
-            self.scope().iter().filter(|relation| qualifier.is_none_or(|name| relation.name == name));
-        let items: Vec<_> = chosen.flat_map(|relation| &relation.items).cloned().collect();
-        if items.is_empty() {
-            return Err(Problem::new(
-                span,
-                "this `*` matches no table",
-                "name a table of the FROM clause, or its alias",
-            ));
-        }
-        self.report.spend(items.iter().map(Item::weight).sum(), &span)?;
-        Ok(items.into_iter().map(|item| Item { span: span.clone(), ..item }).collect())
-    }
-
-    /// The table that has this name or alias.
-    pub fn table_named(&self, name: &str) -> Option<SourceId> {
-        match self.relation_named(name)?.items[..] {
-            [Item { kind: ItemKind::AllOf(id), .. }] => Some(id),
-            _ => None,
-        }
-    }
-
-    pub fn has_relation(&self, name: &str) -> bool {
-        self.relation_named(name).is_some()
-    }
-
-    fn relation_named(&self, name: &str) -> Option<&Relation> {
-        self.scopes.iter().rev().flatten().find(|relation| relation.name == name)
-    }
-
-    /// The schema is not known here, so a table is taken to have every column.
-    pub fn column(&mut self, qualifier: Option<&str>, name: &str, span: Span) -> Checked<Scalar> {
-        let mut candidates: Vec<_> = match qualifier {
-            Some(qualifier) => self.relation_named(qualifier).into_iter().collect(),
-            None => {
-                let having = |relation: &&Relation| relation.column(name).is_some();
-                let scope = self.scopes.iter().rfind(|scope| scope.iter().any(|relation| having(&relation)));
-                scope.into_iter().flatten().filter(having).collect()
-            }
-        };
-        if candidates.iter().any(|relation| relation.is_json_each) {
-            candidates.retain(|relation| relation.is_json_each);
-        }
-        if let [first, _, ..] = candidates[..] {
-            let fix = format!("say which, as in `{}.{name}`", first.name);
-            return Err(Problem::new(
-                span,
-                format!("`{name}` could be a column of more than one table"),
-                fix,
-            ));
-        }
-        match candidates.first().and_then(|relation| relation.column(name)).map(|item| item.kind.clone()) {
-            Some(ItemKind::Value { value, .. }) => self.copied(value, &span),
-            Some(ItemKind::AllOf(id)) => {
-                let Source::Table(table) = &mut self.sources.0[id] else { unreachable!("`*` is of tables") };
-                if name == "_table_suffix" && table.pattern.is_wildcard() {
-                    return Ok(Expr::Leaf(Term::Field(id, Field::TableSuffix)));
-                }
-                table.mentions.entry(name.to_owned()).or_insert_with(|| self.report.place(&span));
-                Ok(Expr::Leaf(Term::Field(id, Field::Column(name.to_owned()))))
-            }
-            None => {
-                let fix = "name a column of the FROM clause; `json_each` has only `value`, and text takes single quotes";
-                Err(Problem::new(span, format!("there is no column `{name}` here"), fix))
-            }
-        }
-    }
-
-    fn condition(&mut self, expr: &ast::Expr) -> Checked<Condition> {
-        use ast::BinaryOperator::{And, Eq, Or, PGOverlap};
-        let condition = match expr {
-            ast::Expr::Nested(inner) => return self.condition(inner),
-            ast::Expr::BinaryOp { op: op @ (And | Or), .. } => {
-                let parts: Checked<_> =
-                    chain(expr, op).into_iter().map(|part| self.condition(part)).collect();
-                return parts.map(if *op == And { Condition::All } else { Condition::Any });
-            }
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => Some((self.condition(expr)?, true)),
-            ast::Expr::Exists { subquery, negated } => Some((self.query(subquery)?.1, *negated)),
-            ast::Expr::In { expr: left, target, negated, global: false } => {
-                let subquery = match target {
-                    ast::InTarget::Subquery(subquery) => Some(self.query(subquery)?),
-                    ast::InTarget::Unnest(right) => self.subquery(right)?,
-                    ast::InTarget::List(items) if let [right] = &items[..] => self.subquery(right)?,
-                    _ => None,
-                };
-                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, *negated))
-            }
-            ast::Expr::AnyOp { left, compare_op: Eq, right, .. } => {
-                let subquery = self.subquery(right)?;
-                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, false))
-            }
-            ast::Expr::BinaryOp { left, op: PGOverlap, right } => {
-                let (array, subquery) = match self.subquery(right)? {
-                    None => (right, self.subquery(left)?),
-                    subquery => (left, subquery),
-                };
-                self.membership(expr, Function::InJson, array, subquery)?.map(|found| (found, false))
-            }
-            _ => None,
-        };
-        Ok(match condition {
-            Some((condition, true)) => Condition::Not(Box::new(condition)),
-            Some((condition, false)) => condition,
-            None => Condition::Test(Test { value: self.scalar(expr)?, span: self.sql.span(expr) }),
-        })
-    }
-
-    /// Lowers `expr` if it is a subquery or the name of a `with` entry.
-    fn subquery(&mut self, expr: &ast::Expr) -> Checked<Option<(Vec<Item>, Condition)>> {
-        match expr {
-            ast::Expr::Nested(inner) => self.subquery(inner),
-            ast::Expr::Subquery(subquery) => self.query(subquery).map(Some),
-            ast::Expr::Identifier(name) => {
-                let named = self.named_query(&sql::name(name), &self.sql.span(expr))?;
-                named.map(|named| self.inline(named)).transpose()
-            }
-            _ => Ok(None),
-        }
-    }
-
-    /// Some row of `subquery` has a value that stands in the relation `test` to `other`.
-    fn membership(
-        &mut self,
-        whole: &ast::Expr,
-        test: Function,
-        other: &ast::Expr,
-        subquery: Option<(Vec<Item>, Condition)>,
-    ) -> Checked<Option<Condition>> {
-        let Some((items, condition)) = subquery else { return Ok(None) };
-        let span = self.sql.span(whole);
-        let Ok([Item { kind: ItemKind::Value { value, .. }, .. }]) = <[Item; 1]>::try_from(items) else {
-            return Err(Problem::new(
-                span,
-                "this subquery must have exactly one column",
-                "select the one to compare",
-            ));
-        };
-        let other = self.scalar(other)?;
-        let value = self.call(test, vec![value, other], &span)?;
-        Ok(Some(Condition::All(vec![condition, Condition::Test(Test { value, span })])))
-    }
-}
-
-/// The operands of `a op b op c …`, found without recursing down its long left side.
-pub fn chain<'q>(mut expr: &'q ast::Expr, operator: &ast::BinaryOperator) -> Vec<&'q ast::Expr> {
-    let mut operands = Vec::new();
-    while let ast::Expr::BinaryOp { left, op, right } = expr
-        && op == operator
-    {
-        operands.push(&**right);
-        expr = left;
-    }
-    operands.push(expr);
-    operands.reverse();
-    operands
 }
 
 fn implied_name(expr: &ast::Expr) -> Option<&ast::Ident> {

@@ -1,8 +1,11 @@
 //! From a config's text to a [`Plan`].
 //!
 //! ```text
-//! yaml ─▶ config ─▶ sql ─▶ lower, scalar ─▶ branch ─▶ cut ─▶ assemble
-//!  tree    entries   AST    one flat query   ORs       row and request halves   definitions and streams
+//! yaml, config, sql                        entries, with their queries parsed
+//! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
+//! branch                                   its ORs multiplied out
+//! cut, output, buckets                     each branch in two halves, for rows and for requests
+//! assemble                                 definitions and streams
 //! ```
 //!
 //! Each stage takes apart everything that it is given, and refuses what it has no case for. Nothing is skipped,
@@ -11,6 +14,8 @@
 mod assemble;
 mod branch;
 mod buckets;
+mod calls;
+mod condition;
 mod config;
 mod cut;
 mod lower;
@@ -18,6 +23,7 @@ mod output;
 mod query;
 mod report;
 mod scalar;
+mod scope;
 mod sql;
 mod yaml;
 

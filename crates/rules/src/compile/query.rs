@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use indexmap::IndexMap;
 
 use super::report::Span;
-use crate::expr::Expr;
+use crate::expr::{Expr, Function};
 use crate::plan::Document;
 use crate::selection::Field;
 use crate::{Place, TablePattern};
@@ -23,6 +23,10 @@ pub enum Term {
     Document(Document),
     /// `bucket.name` in a bucket definition's data query.
     Parameter(String),
+}
+
+pub fn equal(a: Scalar, b: Scalar) -> Scalar {
+    Expr::Call(Function::Equal, vec![a, b])
 }
 
 pub struct Query {

@@ -15,6 +15,12 @@ const MAX_QUERY_BYTES: usize = 64 << 10;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_NESTING: usize = 64;
 
+/// Names that Postgres allows for columns and tables, and that the parser would take for other dialects' syntax.
+const PLAIN_NAMES: [Keyword; 8] = {
+    use Keyword::*;
+    [CONNECT, FORMAT, INTERVAL, OPEN, OUTPUT, PARTITION, SETTINGS, TOP]
+};
+
 /// Stands in for the columns of `SELECT WHERE …`, which the parser cannot do without.
 pub const NO_COLUMNS: &str = "";
 
@@ -67,6 +73,16 @@ pub fn parse(text: &str, config: &str, written: Span) -> Checked<Sql> {
         .tokenize_with_location()
         .map_err(|error| syntax_error(error.location, &error.message))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let mut precedes_text = false;
+    for TokenWithSpan { token, .. } in tokens.iter_mut().rev() {
+        if let Token::Word(word) = token
+            && PLAIN_NAMES.contains(&word.keyword)
+            && !precedes_text
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+        precedes_text = matches!(token, Token::SingleQuotedString(_));
+    }
     let is_long = |token: &&TokenWithSpan| matches!(&token.token, Token::Word(word) if word.value.len() > MAX_NAME_BYTES);
     if let Some(token) = tokens.iter().find(is_long) {
         return Err(syntax_error(token.span.start, "the name is over 255 bytes"));
@@ -166,9 +182,6 @@ impl Dialect for RulesDialect {
     as_in_postgres! {
         dialect() -> TypeId;
         is_delimited_identifier_start(character: char) -> bool;
-        is_identifier_start(character: char) -> bool;
-        is_identifier_part(character: char) -> bool;
-        is_reserved_for_identifier(keyword: Keyword) -> bool;
         is_table_alias(keyword: &Keyword, parser: &mut Parser) -> bool;
         get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
         prec_value(precedence: Precedence) -> u8;
@@ -181,6 +194,20 @@ impl Dialect for RulesDialect {
         supports_string_escape_constant() -> bool;
         supports_string_literal_column_alias(explicit: bool) -> bool;
         supports_string_literal_table_alias(explicit: bool) -> bool;
+    }
+
+    /// Postgres takes any non-ASCII character, which makes a column name of pasted ‘quotes’ or a no-break space.
+    fn is_identifier_start(&self, character: char) -> bool {
+        character.is_alphabetic() || character == '_'
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        character.is_alphanumeric() || character == '_' || character == '$'
+    }
+
+    /// Otherwise a mistake after one of these makes the parser retry it as a column, and blame the next word.
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        matches!(keyword, Keyword::NOT | Keyword::CASE | Keyword::CAST | Keyword::ARRAY | Keyword::EXISTS)
     }
 
     fn parse_infix(

@@ -64,7 +64,7 @@ fn call<'a, Leaf>(
         }
         _ => {
             let mut next = || values.next().transpose();
-            apply(function, next()?.unwrap_or_default(), next()?, next()?)
+            apply(function, next()?.unwrap_or_default(), next()?, next()?).and_then(text::within_limit)
         }
     }
 }
@@ -111,7 +111,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::CastReal => Value::Real(scalar::as_real(&a)),
         F::CastNumeric => scalar::as_numeric(a),
         F::CastBlob => Value::Blob(text::bytes(a)),
-        F::Concat => text::concat(a, second)?,
+        F::Concat => Value::Text(text::of(a) + text::of(b.unwrap_or_default())),
         F::Upper => Value::Text(text::of(a).to_uppercase().into()),
         F::Lower => Value::Text(text::of(a).to_lowercase().into()),
         F::Length => text::length(a),

@@ -9,11 +9,18 @@ use bucketsync_model::Value;
 use super::scalar::as_text;
 use super::{Failure, Outcome};
 
-/// Nested calls of `replace` would otherwise grow text exponentially.
+/// Nested calls of `replace` or `hex` would otherwise grow text exponentially.
 const MAX_RESULT_BYTES: usize = 16 << 20;
 const TOO_LONG: Failure = "the result is over 16 MiB";
 /// Matching takes up to the pattern's length times the text's.
 const MAX_PATTERN_BYTES: usize = 1000;
+
+pub fn within_limit(result: Value<'_>) -> Outcome<'_> {
+    match &result {
+        Value::Text(Cow::Owned(text)) if text.len() > MAX_RESULT_BYTES => Err(TOO_LONG),
+        _ => Ok(result),
+    }
+}
 
 /// The value as text. NULL is empty.
 pub fn of(value: Value<'_>) -> Cow<'_, str> {
@@ -48,11 +55,6 @@ pub fn base64(value: Value) -> Value<'static> {
 pub fn uuid_blob(value: Value) -> Outcome<'static> {
     let uuid = uuid::Uuid::try_parse(&of(value)).or(Err("the text is not a UUID"))?;
     Ok(Value::Blob(uuid.as_bytes().to_vec().into()))
-}
-
-pub fn concat(a: Value, b: &Value) -> Outcome<'static> {
-    let joined = of(a).into_owned() + &of(b.borrowed());
-    if joined.len() > MAX_RESULT_BYTES { Err(TOO_LONG) } else { Ok(Value::Text(joined.into())) }
 }
 
 pub fn length(value: Value) -> Value<'static> {

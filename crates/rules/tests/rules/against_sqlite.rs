@@ -131,7 +131,7 @@ impl Twins {
             Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?) };
         for table in TABLES {
             twins.database.execute_batch(&format!("CREATE TABLE {table} ({})", COLUMNS.join(", "))).unwrap();
-            for id in 0..generator.below(8) {
+            for id in 0..generator.below(14) {
                 let record = generator.record(id);
                 let row = COLUMNS.map(|column| to_value(&record[column]));
                 twins.world.insert(table, &COLUMNS, &row);

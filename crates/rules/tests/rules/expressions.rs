@@ -74,6 +74,7 @@ fn text_functions_know_unicode() {
                 r#""A0EEBC999C0B4EF8BB6D6BB9BD380A11""#,
             ),
             ("uuid_blob(word)", "error"),
+            (&format!("{}word{}", "hex(".repeat(25), ")".repeat(25)), "error"),
             ("-9223372036854775808", "-9223372036854775808"),
             ("-seven::text", "-7"),
             ("1e308 * seven", "1.7976931348623157e+308"),

@@ -61,6 +61,8 @@ fn sql_that_cannot_be_synced_is_refused() {
         ("SELECT lenght(a) FROM t", "lenght", "no function"),
         ("SELECT upper(a, b) FROM t", "upper", "number of arguments"),
         ("SELECT * FROM t WHERE a = $1", "$1", "kind of value"),
+        ("SELECT * FROM t WHERE at > start - interval '1 day'", "'1 day", "not supported"),
+        ("SELECT * FROM t WHERE NOT state = ‘hidden’", "‘", "cannot parse"),
         ("SELECT * FROM t WHERE a ~ 'x'", "a ~", "operator"),
         ("SELECT * FROM t WHERE a = 'open", "'open", "cannot parse"),
         ("SELECT * FROM t WHERE", "\"", "cannot parse"),

@@ -99,9 +99,9 @@ fn what_is_too_deep_or_too_large_is_refused() {
     let tables: Vec<_> = (0..40).map(|n| format!("u AS u{n}")).collect();
     for (config, message) in [
         (filtered(&nest("(", "a", ")", 20_000)), "nested"),
-        (filtered(&nest("NOT ", "a", "", 10_000)), "cannot parse"),
+        (filtered(&nest("NOT ", "a", "", 10_000)), "nested"),
         (filtered(&nest("upper(", "a", ")", 5_000)), "nested"),
-        (filtered(&nest("CASE WHEN ", "a", " THEN 1 END", 2_000)), "cannot parse"),
+        (filtered(&nest("CASE WHEN ", "a", " THEN 1 END", 2_000)), "nested"),
         (filtered(&nest("a IN (SELECT a FROM t WHERE ", "a", ")", 1_000)), "nested"),
         (filtered(&nest("CAST(", "a", " AS", 40)), "cannot parse"),
         (filtered(&nest("position(", "a", "", 40)), "cannot parse"),
@@ -111,7 +111,7 @@ fn what_is_too_deep_or_too_large_is_refused() {
         (filtered(&nest("", "a", "[1]", 20_000)), "not supported"),
         (filtered(&nest("(", "a", " BETWEEN 1 AND 2)", 40)), "too large"),
         (filtered(&nest("replace(", "'aa'", ", 'a', 'aaaaaaaa')", 20)), "16 MiB"),
-        (filtered(&nest("hex(", "'a'", ")", 50)), "too large"),
+        (filtered(&nest("hex(", "'a'", ")", 50)), "16 MiB"),
         (filtered(&nest("", "a", " AND (a = auth.user_id() OR b)", 30)), "256 branches"),
         (filtered(&nest("", "a", " OR a", 20_000)), "64 KiB"),
         (stream(&nest("", "SELECT 1", " UNION SELECT 1", 4_000)), "UNION"),

@@ -34,6 +34,7 @@ fn every_form_of_filter_gives_its_rows() {
     const ORGS: &str = "(SELECT org FROM members WHERE who = auth.user_id())";
     for (filter, expected) in [
         ("owner = auth.user_id()", "a"),
+        ("owner\u{a0}= auth.user_id()", "a"),
         ("owner IN (auth.user_id())", "a"),
         ("owner IN (auth.user_id(), 'cy')", "a c"),
         ("auth.user_id() IN (owner, id)", "a"),
@@ -89,6 +90,15 @@ fn joins_and_subqueries_in_from_give_their_rows() {
         let world = World::of(&stream(&format!("SELECT items.* FROM {from}")), tables());
         assert_eq!(world.ids(&request()), expected, "{from}");
     }
+}
+
+#[test]
+fn names_that_are_keywords_elsewhere_need_no_quotes() {
+    let query = "SELECT top, interval, t.id FROM t WHERE key IN (SELECT settings.value FROM u AS settings WHERE open)";
+    let tables =
+        json!({"t": [{"id": 1, "top": 2, "interval": 3, "key": 4}], "u": [{"value": 4, "open": true}]});
+    let row = World::of(&stream(query), tables).rows(&user("ada")).pop_first().unwrap();
+    assert_eq!(row.data, r#"{"top":2,"interval":3,"id":1}"#);
 }
 
 #[test]

@@ -1,0 +1,182 @@
+//! Function calls, and the names through which each language reads a request.
+
+use bucketsync_model::Value;
+use sqlparser::ast;
+
+use super::lower::{Language, Lowerer};
+use super::query::{Scalar, Term};
+use super::report::{Checked, Problem, Span, suggest};
+use super::scalar::{UNPLACED, refuse};
+use crate::expr::{Expr, Function};
+use crate::plan::Document;
+use crate::selection::Field;
+
+const AGGREGATES: [&str; 9] =
+    ["array_agg", "avg", "count", "group_concat", "json_agg", "max", "min", "string_agg", "sum"];
+const CLOCKS: [&str; 6] =
+    ["now", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
+const NO_CLOCK: &str = "rules run only when a row changes: keep a column up to date, and filter on that";
+
+fn document(document: Document) -> Scalar {
+    Expr::Leaf(Term::Document(document))
+}
+
+fn member(object: Scalar, key: &str) -> Scalar {
+    Expr::Call(Function::JsonValue, vec![object, Expr::text(key)])
+}
+
+pub fn user_id() -> Scalar {
+    member(document(Document::Claims), "sub")
+}
+
+impl Lowerer<'_, '_, '_> {
+    pub fn qualified(&mut self, qualifier: &str, name: &str, span: Span) -> Checked<Scalar> {
+        Ok(match (self.context.language, qualifier) {
+            _ if self.has_relation(qualifier) => return self.column(Some(qualifier), name, span),
+            (Language::Data, "bucket") => Expr::Leaf(Term::Parameter(name.to_owned())),
+            (Language::Parameters, "token_parameters") if name == "user_id" => user_id(),
+            (Language::Parameters, "token_parameters") => member(
+                Expr::Call(Function::JsonField, vec![document(Document::Claims), Expr::text("parameters")]),
+                name,
+            ),
+            (Language::Parameters, "user_parameters") => member(document(Document::Connection), name),
+            _ => return Err(self.unknown_qualifier(qualifier)),
+        })
+    }
+
+    fn unknown_qualifier(&self, qualifier: &str) -> Problem {
+        let inputs = match self.context.language {
+            Language::Parameters => "`request.user_id()`, `request.jwt()` or `request.parameters()`",
+            Language::Data => "`bucket.name`, for a column `name` of the parameter query",
+            Language::Stream => {
+                "`auth.user_id()`, or `parameter('key')` of `auth`, `connection` or `subscription`"
+            }
+        };
+        let fix = format!("name a table of the FROM clause (by its alias, if it has one), or use {inputs}");
+        Problem::new(UNPLACED, format!("this use of `{qualifier}` means nothing here"), fix)
+    }
+
+    pub fn arguments(&mut self, arguments: &[ast::FunctionArg], span: &Span) -> Checked<Vec<Scalar>> {
+        let lowered = arguments.iter().map(|argument| match argument {
+            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => self.scalar(expr),
+            _ => {
+                Err(Problem::new(span.clone(), "an argument is not a plain value", "pass values by position"))
+            }
+        });
+        lowered.collect()
+    }
+
+    pub fn arguments_of(&mut self, function: &ast::Function) -> Checked<Vec<Scalar>> {
+        match function {
+            ast::Function {
+                name: _,
+                uses_odbc_syntax: false,
+                parameters: ast::FunctionArguments::None,
+                within_group,
+                filter: None,
+                null_treatment: None,
+                over: None,
+                args:
+                    ast::FunctionArguments::List(ast::FunctionArgumentList {
+                        duplicate_treatment: None,
+                        args,
+                        clauses,
+                    }),
+            } if within_group.is_empty() && clauses.is_empty() => self.arguments(args, &UNPLACED),
+            _ => refuse("only plain calls are supported", "write `name(value, …)`"),
+        }
+    }
+
+    pub fn function(&mut self, call: &ast::Function) -> Checked<Scalar> {
+        let path = self.path(&call.name)?;
+        let name = match &path[..] {
+            [name] if CLOCKS.contains(&name.as_str()) => {
+                return refuse("rules cannot read the clock", NO_CLOCK);
+            }
+            [name] if AGGREGATES.contains(&name.as_str()) => {
+                return refuse("aggregates are not supported", "sync the rows and aggregate on the device");
+            }
+            [name] if call.args == ast::FunctionArguments::None => {
+                return refuse(
+                    format!("`{name}` is a keyword"),
+                    format!("for the column, write `\"{name}\"`"),
+                );
+            }
+            [name] => name.as_str(),
+            [qualifier, name] => {
+                let arguments = self.arguments_of(call)?;
+                return self.method(qualifier, name, arguments);
+            }
+            _ => return refuse("there is no such function", "write `name(…)` or `qualifier.name(…)`"),
+        };
+
+        let aliases = [
+            ("ifnull", Function::Coalesce, 2..=2),
+            ("iif", Function::Case, 2..=3),
+            ("json_extract", self.json_value(), 2..=2),
+            ("substr", Function::Substring, 2..=3),
+        ];
+        let known = || Function::named().chain(aliases.clone());
+        let Some((_, function, arity)) = known().find(|(known, ..)| *known == name) else {
+            return refuse(
+                format!("there is no function `{name}`"),
+                suggest(name, known().map(|(name, ..)| name)),
+            );
+        };
+        let arguments = self.arguments_of(call)?;
+        if !arity.contains(&arguments.len()) {
+            let (least, most) = arity.into_inner();
+            let count = if least == most { least.to_string() } else { format!("{least} to {most}") };
+            return refuse(format!("`{name}` has the wrong number of arguments"), format!("give it {count}"));
+        }
+        check_constants(name, &arguments)?;
+        self.build(function, arguments)
+    }
+
+    fn method(&mut self, qualifier: &str, name: &str, mut arguments: Vec<Scalar>) -> Checked<Scalar> {
+        let input = match (self.context.language, qualifier) {
+            (Language::Parameters, "request") if name == "parameters" => Some(Document::Connection),
+            (Language::Stream, "auth") => Some(Document::Claims),
+            (Language::Stream, "connection") => Some(Document::Connection),
+            (Language::Stream, "subscription") => Some(Document::Subscription),
+            _ => None,
+        };
+        let is_request = self.context.language == Language::Parameters && qualifier == "request";
+        let fact = |field| self.table_named(qualifier).map(|id| Expr::Leaf(Term::Field(id, field)));
+        let value = match (name, input, arguments.len()) {
+            ("user_id", _, 0) if is_request || input == Some(Document::Claims) => Some(user_id()),
+            ("jwt", _, 0) if is_request => Some(document(Document::Claims)),
+            ("parameters", Some(input), 0) => Some(document(input)),
+            ("parameter", Some(input), 1) => {
+                return self.build(self.json_value(), [document(input), arguments.remove(0)]);
+            }
+            ("schema", _, 0) => fact(Field::Schema),
+            ("table_name", _, 0) => fact(Field::TableName),
+            ("table_suffix", _, 0) => fact(Field::TableSuffix),
+            _ => None,
+        };
+        value.ok_or_else(|| self.unknown_qualifier(&format!("{qualifier}.{name}")))
+    }
+}
+
+/// Refuses constant arguments that would otherwise be misread.
+fn check_constants(function: &str, arguments: &[Scalar]) -> Checked<()> {
+    let is_one_of =
+        |argument: &Scalar, texts: &[&str]| texts.iter().any(|text| *argument == Expr::text(text));
+    match (function, arguments) {
+        ("datetime" | "unixepoch", [time, ..]) if is_one_of(time, &["now"]) => {
+            refuse("rules cannot read the clock", NO_CLOCK)
+        }
+        ("datetime" | "unixepoch", [_, modifiers @ ..])
+            if !modifiers
+                .iter()
+                .all(|modifier| is_one_of(modifier, &["unixepoch", "subsec", "subsecond"])) =>
+        {
+            refuse("this modifier is not supported", "use 'unixepoch' or 'subsec'")
+        }
+        ("json_extract", [_, path]) if matches!(path.as_literal(), Some(Value::Text(path)) if !path.starts_with('$')) => {
+            refuse("a JSON path starts with `$`", "write '$.key'")
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,100 @@
+//! Turns `WHERE` and `ON` into a [`Condition`]. This is the only place where a subquery may be tested.
+
+use sqlparser::ast;
+
+use super::lower::Lowerer;
+use super::query::{Condition, Item, ItemKind, Test};
+use super::report::{Checked, Problem};
+use super::sql;
+use crate::expr::Function;
+
+impl Lowerer<'_, '_, '_> {
+    pub fn condition(&mut self, expr: &ast::Expr) -> Checked<Condition> {
+        use ast::BinaryOperator::{And, Eq, Or, PGOverlap};
+        let condition = match expr {
+            ast::Expr::Nested(inner) => return self.condition(inner),
+            ast::Expr::BinaryOp { op: op @ (And | Or), .. } => {
+                let parts: Checked<_> =
+                    chain(expr, op).into_iter().map(|part| self.condition(part)).collect();
+                return parts.map(if *op == And { Condition::All } else { Condition::Any });
+            }
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => Some((self.condition(expr)?, true)),
+            ast::Expr::Exists { subquery, negated } => Some((self.query(subquery)?.1, *negated)),
+            ast::Expr::In { expr: left, target, negated, global: false } => {
+                let subquery = match target {
+                    ast::InTarget::Subquery(subquery) => Some(self.query(subquery)?),
+                    ast::InTarget::Unnest(right) => self.subquery(right)?,
+                    ast::InTarget::List(items) if let [right] = &items[..] => self.subquery(right)?,
+                    _ => None,
+                };
+                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, *negated))
+            }
+            ast::Expr::AnyOp { left, compare_op: Eq, right, .. } => {
+                let subquery = self.subquery(right)?;
+                self.membership(expr, Function::Equal, left, subquery)?.map(|found| (found, false))
+            }
+            ast::Expr::BinaryOp { left, op: PGOverlap, right } => {
+                let (array, subquery) = match self.subquery(right)? {
+                    None => (right, self.subquery(left)?),
+                    subquery => (left, subquery),
+                };
+                self.membership(expr, Function::InJson, array, subquery)?.map(|found| (found, false))
+            }
+            _ => None,
+        };
+        Ok(match condition {
+            Some((condition, true)) => Condition::Not(Box::new(condition)),
+            Some((condition, false)) => condition,
+            None => Condition::Test(Test { value: self.scalar(expr)?, span: self.sql.span(expr) }),
+        })
+    }
+
+    /// Lowers `expr` if it is a subquery or the name of a `with` entry.
+    fn subquery(&mut self, expr: &ast::Expr) -> Checked<Option<(Vec<Item>, Condition)>> {
+        match expr {
+            ast::Expr::Nested(inner) => self.subquery(inner),
+            ast::Expr::Subquery(subquery) => self.query(subquery).map(Some),
+            ast::Expr::Identifier(name) => {
+                let named = self.named_query(&sql::name(name), &self.sql.span(expr))?;
+                named.map(|named| self.inline(named)).transpose()
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Some row of `subquery` has a value that stands in the relation `test` to `other`.
+    fn membership(
+        &mut self,
+        whole: &ast::Expr,
+        test: Function,
+        other: &ast::Expr,
+        subquery: Option<(Vec<Item>, Condition)>,
+    ) -> Checked<Option<Condition>> {
+        let Some((items, condition)) = subquery else { return Ok(None) };
+        let span = self.sql.span(whole);
+        let Ok([Item { kind: ItemKind::Value { value, .. }, .. }]) = <[Item; 1]>::try_from(items) else {
+            return Err(Problem::new(
+                span,
+                "this subquery must have exactly one column",
+                "select the one to compare",
+            ));
+        };
+        let other = self.scalar(other)?;
+        let value = self.call(test, vec![value, other], &span)?;
+        Ok(Some(Condition::All(vec![condition, Condition::Test(Test { value, span })])))
+    }
+}
+
+/// The operands of `a op b op c …`, found without recursing down its long left side.
+pub fn chain<'q>(mut expr: &'q ast::Expr, operator: &ast::BinaryOperator) -> Vec<&'q ast::Expr> {
+    let mut operands = Vec::new();
+    while let ast::Expr::BinaryOp { left, op, right } = expr
+        && op == operator
+    {
+        operands.push(&**right);
+        expr = left;
+    }
+    operands.push(expr);
+    operands.reverse();
+    operands
+}
