@@ -5,9 +5,8 @@
 
 use std::cell::RefCell;
 
-use flate2::{Compress, Compression, FlushCompress};
-
 use crate::Encoding;
+use crate::deflate::Deflater;
 
 pub const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 /// An empty deflate block that is marked as the last.
@@ -15,11 +14,10 @@ pub const DEFLATE_END: [u8; 2] = [0x03, 0x00];
 
 /// Below this many bytes, starting a compressor costs more than sending what it would save.
 const WORTH_COMPRESSING: usize = 1024;
-const DEFLATE_LEVEL: u32 = 2;
 const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
-    static DEFLATE: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(DEFLATE_LEVEL), false));
+    static DEFLATE: RefCell<Deflater> = RefCell::new(Deflater::new());
     static ZSTD: RefCell<zstd::bulk::Compressor<'static>> =
         RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
 }
@@ -29,7 +27,7 @@ pub fn append(encoding: Encoding, plain: &[u8], out: &mut Vec<u8>) {
     match (encoding, plain.len() < WORTH_COMPRESSING) {
         (Encoding::Identity, _) => out.extend_from_slice(plain),
         (Encoding::Gzip, true) => stored_block(plain, out),
-        (Encoding::Gzip, false) => deflate(plain, out),
+        (Encoding::Gzip, false) => DEFLATE.with_borrow_mut(|deflater| deflater.compress(plain, out)),
         (Encoding::Zstd, true) => raw_frame(plain, out),
         (Encoding::Zstd, false) => zstd_frame(plain, out),
     }
@@ -43,21 +41,6 @@ fn stored_block(plain: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(&len.to_le_bytes());
     out.extend_from_slice(&(!len).to_le_bytes());
     out.extend_from_slice(plain);
-}
-
-fn deflate(plain: &[u8], out: &mut Vec<u8>) {
-    DEFLATE.with_borrow_mut(|deflate| {
-        deflate.reset();
-        // The flush is complete once a call leaves room unused.
-        loop {
-            let rest = &plain[deflate.total_in() as usize..];
-            out.reserve(rest.len() / 2 + 1024);
-            deflate.compress_vec(rest, out, FlushCompress::Sync).expect("deflate takes any input");
-            if out.len() < out.capacity() {
-                return;
-            }
-        }
-    });
 }
 
 /// RFC 8878, section 3.1.1: a frame with the least window, 1 kB, and one raw block.

@@ -83,50 +83,71 @@ impl Document for Json<'_> {
     }
 }
 
-/// Input bytes escaped at a time. Twice this must fit a `u8`, which indexes the output with no bounds check.
-const STRIDE: usize = 112;
+/// Input bytes escaped at a time: one for each bit of a mask.
+const STRIDE: usize = 64;
 
-/// For each byte: what it is written as (one or two bytes), and how long that is.
-const SPELLINGS: [([u8; 2], u16); 256] = {
-    let mut table = [([0; 2], 0); 256];
-    let mut byte = 0;
-    while byte < 256 {
-        table[byte] = match byte as u8 {
-            special @ (b'"' | b'\\') => ([b'\\', special], 2),
-            plain => ([plain, 0], 1),
-        };
-        byte += 1;
-    }
-    table
-};
+const fn is_special(byte: u8) -> bool {
+    (byte == b'"') | (byte == b'\\')
+}
 
-/// Row data is JSON inside a string, so about one byte in eight is a quote. Searching for the next one
-/// mispredicts a branch each time; this looks every byte up and never branches on it.
+#[inline(always)]
 fn escape(out: &mut Vec<u8>, text: &[u8]) {
-    let mut escaped = [0; 257];
-    for stride in text.chunks(STRIDE) {
+    if text.len() < 16 && !text.iter().any(|&byte| is_special(byte) || byte < b' ') {
+        out.extend_from_slice(text);
+    } else {
+        escape_by_strides(out, text);
+    }
+}
+
+/// Row data is JSON inside a string, so about one byte in ten is a quote, and searching for the next one
+/// mispredicts a branch each time. This finds all of a stride's at once. For each it writes a backslash, and
+/// then copies a fixed amount again one place further on.
+fn escape_by_strides(out: &mut Vec<u8>, text: &[u8]) {
+    let (mut padded, mut escaped) = ([b' '; 2 * STRIDE], [0; 4 * STRIDE]);
+    for start in (0..text.len()).step_by(STRIDE) {
+        let rest = &text[start..];
+        let len = rest.len().min(STRIDE);
+        let window = rest.first_chunk().unwrap_or_else(|| {
+            padded[..rest.len()].copy_from_slice(rest);
+            &padded
+        });
+        let stride = window.first_chunk::<STRIDE>().expect("a window is two strides");
         if stride.iter().fold(u8::MAX, |least, &byte| least.min(byte)) < b' ' {
-            escape_with_controls(out, stride);
+            escape_one_by_one(out, &rest[..len]);
             continue;
         }
-        let mut len = 0u8;
-        for &byte in stride {
-            let (spelling, width) = SPELLINGS[usize::from(byte)];
-            escaped[usize::from(len)..][..2].copy_from_slice(&spelling);
-            len = len.wrapping_add(width as u8);
+        let mut specials = special_bits(stride) & u64::MAX >> (STRIDE - len);
+        let mut added = 0;
+        escaped[..STRIDE].copy_from_slice(stride);
+        while specials != 0 {
+            let at = specials.trailing_zeros() as usize;
+            let place = &mut escaped[at + added % STRIDE..][..=STRIDE];
+            place[0] = b'\\';
+            place[1..].copy_from_slice(&window[at..][..STRIDE]);
+            specials &= specials - 1;
+            added += 1;
         }
-        out.extend_from_slice(&escaped[..usize::from(len)]);
+        out.extend_from_slice(&escaped[..len + added]);
     }
+}
+
+/// One bit for each byte. The comparisons become vector instructions, and a multiplication gathers eight results.
+#[inline(always)]
+fn special_bits(stride: &[u8; STRIDE]) -> u64 {
+    let mut flags = [0; STRIDE];
+    flags.iter_mut().zip(stride).for_each(|(flag, &byte)| *flag = u8::from(is_special(byte)));
+    let gather = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    flags.as_chunks().0.iter().rev().fold(0, |bits, eight| bits << 8 | gather(eight))
 }
 
 /// Row data is valid JSON and seldom holds a bare control character, but ids and names may.
 #[cold]
-fn escape_with_controls(out: &mut Vec<u8>, text: &[u8]) {
+fn escape_one_by_one(out: &mut Vec<u8>, text: &[u8]) {
     for &byte in text {
-        let (spelling, width) = SPELLINGS[usize::from(byte)];
         match byte {
             ..b' ' => out.extend_from_slice(format!("\\u{byte:04x}").as_bytes()),
-            _ => out.extend_from_slice(&spelling[..usize::from(width)]),
+            _ if is_special(byte) => out.extend_from_slice(&[b'\\', byte]),
+            _ => out.push(byte),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod body;
 mod bson;
 mod compress;
+mod deflate;
 mod document;
 mod json;
 mod line;

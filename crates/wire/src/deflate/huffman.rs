@@ -1,0 +1,74 @@
+//! Canonical Huffman codes of limited length.
+
+/// A symbol's code, with its bits in the order in which they are sent. An unused symbol has none.
+#[derive(Clone, Copy, Default)]
+pub struct Code {
+    pub value: u16,
+    pub bits: u8,
+}
+
+/// The code is complete, as decoders demand, so it has at least two symbols.
+pub fn codes<const N: usize>(counts: [u32; N], max_bits: u8) -> [Code; N] {
+    const SYMBOL_BITS: u32 = 9;
+    // The symbols in use, the rarest first. Each is its count and then its number.
+    let (mut leaves, mut used) = ([0; N], 0);
+    for (symbol, &count) in counts.iter().enumerate() {
+        leaves[used] = count << SYMBOL_BITS | symbol as u32;
+        used += usize::from(count > 0 || used + (N - symbol) <= 2);
+    }
+    let leaves = &mut leaves[..used];
+    leaves.sort_unstable();
+
+    // Raising the rarest counts flattens the tree. It is seldom needed, and costs next to nothing in size.
+    let mut least_count = 1;
+    let depths = loop {
+        let depths = leaf_depths::<N>(used, |leaf| (leaves[leaf] >> SYMBOL_BITS).max(least_count));
+        if depths.iter().all(|&depth| depth <= max_bits) {
+            break depths;
+        }
+        least_count *= 2;
+    };
+
+    let (mut codes, mut per_length) = ([Code::default(); N], [0u32; 16]);
+    for (leaf, depth) in leaves.iter().zip(depths) {
+        codes[(leaf % (1 << SYMBOL_BITS)) as usize].bits = depth;
+        per_length[usize::from(depth)] += 1;
+    }
+    let mut next = [0; 16];
+    for bits in 1..16 {
+        next[bits] = (next[bits - 1] + per_length[bits - 1]) << 1;
+    }
+    for code in codes.iter_mut().filter(|code| code.bits > 0) {
+        code.value = (next[usize::from(code.bits)] as u16).reverse_bits() >> (16 - code.bits);
+        next[usize::from(code.bits)] += 1;
+    }
+    codes
+}
+
+/// Huffman's algorithm for leaves in rising weight. Branches are made in rising weight too, so the lightest
+/// node is always at the front of one of the two lists.
+fn leaf_depths<const N: usize>(leaves: usize, weight: impl Fn(usize) -> u32) -> [u8; N] {
+    let (mut leaf_parents, mut branch_parents, mut branch_weights) = ([0u16; N], [0u16; N], [0; N]);
+    let (mut leaf, mut branch) = (0, 0);
+    let root = leaves - 2;
+    for parent in 0..=root {
+        for _ in 0..2 {
+            if leaf < leaves && (branch == parent || weight(leaf) <= branch_weights[branch]) {
+                branch_weights[parent] += weight(leaf);
+                leaf_parents[leaf] = parent as u16;
+                leaf += 1;
+            } else {
+                branch_weights[parent] += branch_weights[branch];
+                branch_parents[branch] = parent as u16;
+                branch += 1;
+            }
+        }
+    }
+    let mut branch_depths = [0; N];
+    for branch in (0..root).rev() {
+        branch_depths[branch] = branch_depths[usize::from(branch_parents[branch])] + 1;
+    }
+    std::array::from_fn(
+        |leaf| if leaf < leaves { branch_depths[usize::from(leaf_parents[leaf])] + 1 } else { 0 },
+    )
+}
