@@ -45,3 +45,9 @@ pub trait Machine: Send + Sync + 'static {
     /// cluster applies nothing until a later import has succeeded.
     fn import(&self, input: &mut dyn Read) -> io::Result<u64>;
 }
+
+/// The end of the log that a machine covers, given one of its indexes. Entry 0 is always the cluster's
+/// own, so 0 can stand for an empty machine.
+pub(crate) fn end_of(index: u64) -> u64 {
+    if index == 0 { 0 } else { index + 1 }
+}

@@ -35,3 +35,34 @@ pub struct Peering {
     /// authenticates each TLS session.
     pub tls: bool,
 }
+
+/// Sizes that suit every real node. Tests shrink them, to reach rare paths with little data.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// A log file is closed at this size, and the log is trimmed in steps of it.
+    pub segment_bytes: u64,
+    /// Applied entries are kept up to this size, so that a peer that was away needs no copy. Up to 16
+    /// times as much is kept for a peer that is known to be catching up.
+    pub retain_bytes: u64,
+    /// The machine is flushed when a restart would have to replay more of the log than this.
+    pub replay_bytes: u64,
+    /// The newest entries stay in memory up to this size.
+    pub cache_bytes: u64,
+    /// The size of one message of entries, or of one piece of a copy.
+    pub batch_bytes: usize,
+    /// Pieces of a copy that may wait in memory at each end.
+    pub copy_depth: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 32 << 20,
+            retain_bytes: 512 << 20,
+            replay_bytes: 128 << 20,
+            cache_bytes: 32 << 20,
+            batch_bytes: 2 << 20,
+            copy_depth: 8,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The log's files: runs of records, each file named for the index of its first entry.
+//!
+//! A file is synced before the next is begun. Opening keeps the longest sound prefix and removes the
+//! rest, so a torn tail and a flipped bit are handled alike: both look like a disk that was rolled back,
+//! which fencing makes safe.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use crate::host::{Disk, File};
+use crate::raft::LogEntry;
+use crate::record;
+
+/// Where an entry's record is.
+#[derive(Clone)]
+pub struct Place {
+    file: Arc<dyn File>,
+    offset: u64,
+    size: u32,
+}
+
+impl Place {
+    pub fn read(&self) -> io::Result<LogEntry> {
+        let mut bytes = vec![0; self.size as usize];
+        self.file.read_at(self.offset, &mut bytes)?;
+        Ok(record::decode(&bytes)?.0)
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.file, &other.file) && (self.offset, self.size) == (other.offset, other.size)
+    }
+}
+
+struct Segment {
+    first: u64,
+    file: Arc<dyn File>,
+    size: u64,
+}
+
+pub struct Segments {
+    disk: Arc<dyn Disk>,
+    segments: VecDeque<Segment>,
+    segment_bytes: u64,
+}
+
+fn name_of(first: u64) -> String {
+    format!("{first:020}.log")
+}
+
+/// The first index of each file, in order.
+fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let parse =
+        |name: &String| name.strip_suffix(".log")?.parse().ok().filter(|&first| name_of(first) == *name);
+    let mut firsts: Vec<u64> = disk.list()?.iter().filter_map(parse).collect();
+    firsts.sort_unstable();
+    Ok(firsts)
+}
+
+pub fn read_all(file: &dyn File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+impl Segments {
+    /// Removes every file, newest first.
+    pub fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+        list(disk)?.into_iter().rev().try_for_each(|first| disk.remove(&name_of(first)))?;
+        disk.sync()
+    }
+
+    /// Passes each sound entry from index `start` on to `found`, in order.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        start: u64,
+        mut found: impl FnMut(LogEntry, Place),
+    ) -> io::Result<Self> {
+        let firsts = list(&*disk)?;
+        let trimmed = firsts.partition_point(|&first| first <= start).saturating_sub(1);
+        let mut segments = VecDeque::new();
+        let mut next = firsts.get(trimmed).map_or(start, |&first| first.min(start));
+        for &first in &firsts[trimmed..] {
+            if first != next {
+                break;
+            }
+            let file = disk.open(&name_of(first))?;
+            let bytes = read_all(&*file)?;
+            let mut offset = 0;
+            while let Ok((entry, size)) = record::decode::<LogEntry>(&bytes[offset..])
+                && entry.log_id.index == next
+            {
+                if next >= start {
+                    found(entry, Place { file: file.clone(), offset: offset as u64, size: size as u32 });
+                }
+                (offset, next) = (offset + size, next + 1);
+            }
+            if offset < bytes.len() {
+                tracing::warn!(index = next, "the log is torn or damaged here; dropping the rest of it");
+                file.truncate(offset as u64)?;
+            }
+            // A crash of the process alone leaves writes that are readable but not yet durable.
+            file.sync()?;
+            if offset == 0 || next <= start {
+                break;
+            }
+            segments.push_back(Segment { first, file, size: offset as u64 });
+        }
+        for first in
+            firsts.into_iter().rev().filter(|&first| !segments.iter().any(|kept| kept.first == first))
+        {
+            disk.remove(&name_of(first))?;
+        }
+        disk.sync()?;
+        Ok(Self { disk, segments, segment_bytes })
+    }
+
+    /// Writes entries that follow the last one, with one sync for them all.
+    pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<Vec<Place>> {
+        let Some(entry) = entries.first() else { return Ok(Vec::new()) };
+        if self.segments.back().is_none_or(|last| last.size >= self.segment_bytes) {
+            let first = entry.log_id.index;
+            self.segments.push_back(Segment { first, file: self.disk.open(&name_of(first))?, size: 0 });
+            self.disk.sync()?;
+        }
+        let segment = self.segments.back_mut().expect("there is a segment");
+        let (mut bytes, mut places) = (Vec::new(), Vec::with_capacity(entries.len()));
+        for entry in entries {
+            let start = bytes.len();
+            record::encode(entry, &mut bytes)?;
+            let (offset, size) = (segment.size + start as u64, (bytes.len() - start) as u32);
+            places.push(Place { file: segment.file.clone(), offset, size });
+        }
+        segment.file.write_at(segment.size, &bytes)?;
+        segment.file.sync()?;
+        segment.size += bytes.len() as u64;
+        Ok(places)
+    }
+
+    /// Durably removes the entry `index`, which is at `place`, and all after it.
+    pub fn truncate(&mut self, index: u64, place: &Place) -> io::Result<()> {
+        while let Some(last) = self.segments.pop_back_if(|last| last.first >= index) {
+            self.disk.remove(&name_of(last.first))?;
+        }
+        self.disk.sync()?;
+        if let Some(last) = self.segments.back_mut().filter(|last| Arc::ptr_eq(&last.file, &place.file)) {
+            last.size = place.offset;
+            last.file.truncate(last.size)?;
+            last.file.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Removes files that hold nothing from index `first` on.
+    pub fn trim(&mut self, first: u64) -> io::Result<()> {
+        while self.segments.get(1).is_some_and(|second| second.first <= first) {
+            self.disk.remove(&name_of(self.segments[0].first))?;
+            self.segments.pop_front();
+        }
+        Ok(())
+    }
+
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.segments.clear();
+        Self::remove_all(&*self.disk)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.size).sum()
+    }
+}

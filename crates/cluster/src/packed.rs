@@ -1,0 +1,99 @@
+//! Entries as they are stored and sent: compressed once, by the leader.
+
+use std::{fmt, io};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, MAX_ENTRY_BYTES};
+
+const LEVEL: i32 = 1;
+
+/// One zstd frame, or nothing.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed(Bytes);
+
+impl Packed {
+    pub fn new(plain: &[u8]) -> io::Result<Self> {
+        if plain.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut frame = zstd::bulk::compress(plain, LEVEL)?;
+        frame.shrink_to_fit();
+        Ok(Self(frame.into()))
+    }
+
+    pub fn unpack(&self) -> io::Result<Bytes> {
+        if self.0.is_empty() {
+            return Ok(Bytes::new());
+        }
+        match zstd::zstd_safe::get_frame_content_size(&self.0) {
+            Ok(Some(size)) if size <= MAX_ENTRY_BYTES as u64 => {
+                Ok(zstd::bulk::decompress(&self.0, size as usize)?.into())
+            }
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a compressed entry is malformed")),
+        }
+    }
+}
+
+/// The body of a log entry that is meant for the machine. The parts are packed apart, so that a read
+/// replica can be sent one without the other.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Data {
+    Loaded {
+        shared: Packed,
+        voters_only: Packed,
+    },
+    /// Stands for a body that was left on disk. Trying to send or store it is an error.
+    #[serde(skip)]
+    OnDisk,
+}
+
+impl Data {
+    pub fn new(entry: &Entry) -> io::Result<Self> {
+        Ok(Self::Loaded {
+            shared: Packed::new(&entry.shared)?,
+            voters_only: Packed::new(&entry.voters_only)?,
+        })
+    }
+
+    pub fn unpack(&self, with_voter_part: bool) -> io::Result<Entry> {
+        let Self::Loaded { shared, voters_only } = self else {
+            return Err(io::Error::other("the entry was not loaded"));
+        };
+        let voters_only = if with_voter_part { voters_only.unpack()? } else { Bytes::new() };
+        Ok(Entry { shared: shared.unpack()?, voters_only })
+    }
+
+    pub fn drop_voter_part(&mut self) {
+        if let Self::Loaded { voters_only, .. } = self {
+            *voters_only = Packed::default();
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Loaded { shared, voters_only } => shared.0.len() + voters_only.0.len(),
+            Self::OnDisk => 0,
+        }
+    }
+}
+
+// Raft traces entries, and they hold rows: print only sizes.
+impl fmt::Display for Data {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} bytes", self.size())
+    }
+}
+
+impl fmt::Debug for Data {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, out)
+    }
+}
+
+impl fmt::Debug for Packed {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} bytes", self.0.len())
+    }
+}

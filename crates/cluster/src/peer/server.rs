@@ -1,0 +1,72 @@
+//! The answering side. Nothing that a caller sends is parsed until it has proved that it knows the secret.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use super::{Credentials, Reply, Request, link};
+use crate::Error;
+use crate::host::Network;
+use crate::tasks::Tasks;
+
+const MAX_HANDSHAKES: usize = 256;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+/// Calls in progress on one connection.
+const MAX_CALLS: usize = 1 << 16;
+
+/// Answers the calls of one connection, concurrently.
+pub trait Service: Send + Sync + 'static {
+    fn answer(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
+}
+
+pub async fn serve<S: Service>(
+    network: Arc<dyn Network>,
+    credentials: Arc<Credentials>,
+    tasks: Tasks,
+    service_for: impl Fn(IpAddr) -> S,
+) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    loop {
+        let (socket, from) = match network.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer");
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let Ok(handshake) = handshakes.clone().try_acquire_owned() else { continue };
+        let (credentials, service, call_tasks) =
+            (credentials.clone(), Arc::new(service_for(from)), tasks.clone());
+        tasks.spawn(async move {
+            let (socket, lane) = match timeout(HANDSHAKE_TIME, credentials.answer(socket)).await {
+                Ok(Ok(opened)) => opened,
+                Ok(Err(error)) => return tracing::debug!(%from, %error, "refused a peer"),
+                Err(_) => return,
+            };
+            drop(handshake);
+            let (replies, mut outgoing) = mpsc::unbounded_channel();
+            let calls = Arc::new(Semaphore::new(MAX_CALLS));
+            link::run(socket, lane, &mut outgoing, |call, request| {
+                let (service, replies) = (service.clone(), replies.clone());
+                let Ok(permit) = calls.clone().try_acquire_owned() else {
+                    return drop(
+                        replies.send((call, Err(Error::Unavailable("too many calls at once".into())))),
+                    );
+                };
+                call_tasks.spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = replies.closed() => {}
+                        outcome = service.answer(request) => drop(replies.send((call, outcome))),
+                    }
+                    drop(permit);
+                });
+            })
+            .await;
+        });
+    }
+}

@@ -1,0 +1,266 @@
+//! A list as the machine, and a set of nodes that tests stop and start.
+
+use std::io::{self, Read, Write};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_cluster::{Cluster, Entry, Leader, Machine, Options, Peering, Role, Tuning};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+type Items = Vec<(u64, Bytes, Bytes)>;
+
+/// Keeps every entry. Only those that were flushed survive `crash`.
+#[derive(Default)]
+pub struct List {
+    items: Mutex<Items>,
+    durable: Mutex<u64>,
+}
+
+impl List {
+    fn crash(&self) -> Arc<Self> {
+        let durable = self.durable();
+        let items = self.items.lock().iter().filter(|item| item.0 <= durable).cloned().collect();
+        Arc::new(Self { items: Mutex::new(items), durable: Mutex::new(durable) })
+    }
+
+    pub fn entries(&self) -> Vec<Entry> {
+        let entry =
+            |item: &(u64, Bytes, Bytes)| Entry { shared: item.1.clone(), voters_only: item.2.clone() };
+        self.items.lock().iter().map(entry).collect()
+    }
+}
+
+impl Machine for List {
+    fn apply(&self, index: u64, entry: &Entry) -> io::Result<()> {
+        if index > self.applied() {
+            self.items.lock().push((index, entry.shared.clone(), entry.voters_only.clone()));
+        }
+        Ok(())
+    }
+
+    fn applied(&self) -> u64 {
+        self.items.lock().last().map_or(0, |item| item.0)
+    }
+
+    fn durable(&self) -> u64 {
+        *self.durable.lock()
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        *self.durable.lock() = self.applied();
+        Ok(())
+    }
+
+    fn export(&self, with_voter_part: bool, out: &mut dyn Write) -> io::Result<u64> {
+        let mut items = self.items.lock().clone();
+        items.iter_mut().filter(|_| !with_voter_part).for_each(|item| item.2.clear());
+        out.write_all(&postcard::to_stdvec(&items).map_err(io::Error::other)?)?;
+        Ok(items.last().map_or(0, |item| item.0))
+    }
+
+    fn import(&self, input: &mut dyn Read) -> io::Result<u64> {
+        let mut bytes = Vec::new();
+        input.read_to_end(&mut bytes)?;
+        *self.items.lock() = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        self.flush().map(|()| self.applied())
+    }
+}
+
+/// Small enough that a few hundred entries are trimmed, read back from disk and copied in many pieces.
+pub const SMALL: Tuning = Tuning {
+    segment_bytes: 8 << 10,
+    retain_bytes: 32 << 10,
+    replay_bytes: 16 << 10,
+    cache_bytes: 4 << 10,
+    batch_bytes: 4 << 10,
+    copy_depth: 2,
+};
+
+pub fn entry(number: usize) -> Entry {
+    Entry {
+        shared: format!("shared {number}").repeat(20).into(),
+        voters_only: format!("voters {number}").into(),
+    }
+}
+
+pub async fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(40);
+    loop {
+        match check() {
+            Some(found) => return found,
+            None => assert!(Instant::now() < deadline, "gave up waiting for {what}"),
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+pub struct Node {
+    pub name: String,
+    pub options: Options,
+    pub list: Arc<List>,
+    cluster: Option<Cluster>,
+}
+
+/// A stopped node's log and machine.
+pub struct Backup(Vec<(PathBuf, Vec<u8>)>, Arc<List>);
+
+pub struct Nodes {
+    pub nodes: Vec<Node>,
+    /// What every node should hold.
+    pub written: Vec<Entry>,
+    _dir: TempDir,
+}
+
+/// A free address. Each has a loopback IP of its own, so that no other test can take the port while
+/// its node is down.
+fn free_address() -> std::net::SocketAddr {
+    let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(2..255)];
+    let listener =
+        TcpListener::bind((std::net::Ipv4Addr::from(ip), 0)).or_else(|_| TcpListener::bind("127.0.0.1:0"));
+    listener.unwrap().local_addr().unwrap()
+}
+
+impl Nodes {
+    /// Nothing is running yet. The first `voters` nodes are listed in `--peers`.
+    pub fn new(voters: usize, replicas: usize) -> Self {
+        let dir = TempDir::new().unwrap();
+        let addresses: Vec<_> = (0..voters + replicas).map(|_| free_address()).collect();
+        let peers: Vec<String> = addresses[..voters].iter().map(ToString::to_string).collect();
+        let node = |listen: std::net::SocketAddr| {
+            let peering = Peering { listen, peers: peers.clone(), secret: "a secret".into(), tls: false };
+            let options =
+                Options { peering: Some(peering), ..Options::new(dir.path().join(listen.to_string())) };
+            Node { name: listen.to_string(), options, list: Arc::default(), cluster: None }
+        };
+        Self { nodes: addresses.into_iter().map(node).collect(), written: Vec::new(), _dir: dir }
+    }
+
+    pub async fn started(voters: usize, replicas: usize) -> Self {
+        let mut nodes = Self::new(voters, replicas);
+        (0..voters + replicas).for_each(|at| nodes.start(at));
+        nodes.agree().await;
+        nodes
+    }
+
+    pub fn peering(&mut self, at: usize) -> &mut Peering {
+        self.nodes[at].options.peering.as_mut().unwrap()
+    }
+
+    pub fn start(&mut self, at: usize) {
+        let node = &mut self.nodes[at];
+        node.cluster = Some(Cluster::start_tuned(node.options.clone(), SMALL, node.list.clone()).unwrap());
+    }
+
+    /// Stops a node, and takes from its machine what a crash would.
+    pub async fn kill(&mut self, at: usize) {
+        let node = &mut self.nodes[at];
+        let cluster = node.cluster.take().unwrap();
+        let list = std::mem::take(&mut node.list);
+        drop(cluster);
+        eventually("the port to close", || TcpListener::bind(&node.name).ok()).await;
+        node.list = list.crash();
+    }
+
+    pub async fn shut_down(&mut self, at: usize) {
+        self.nodes[at].cluster.take().unwrap().shutdown().await;
+    }
+
+    pub fn wipe(&mut self, at: usize) {
+        std::fs::remove_dir_all(&self.nodes[at].options.dir).unwrap();
+        self.nodes[at].list = Arc::default();
+    }
+
+    pub fn back_up(&self, at: usize) -> Backup {
+        let files = std::fs::read_dir(&self.nodes[at].options.dir).unwrap().map(|file| file.unwrap().path());
+        Backup(
+            files.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect(),
+            self.nodes[at].list.crash(),
+        )
+    }
+
+    pub fn restore(&mut self, at: usize, backup: &Backup) {
+        self.wipe(at);
+        std::fs::create_dir(&self.nodes[at].options.dir).unwrap();
+        for (path, bytes) in &backup.0 {
+            std::fs::write(self.nodes[at].options.dir.join(path.file_name().unwrap()), bytes).unwrap();
+        }
+        self.nodes[at].list = backup.1.crash();
+    }
+
+    pub fn at(&self, at: usize) -> &Cluster {
+        self.nodes[at].cluster.as_ref().unwrap()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|&at| self.nodes[at].cluster.is_some())
+    }
+
+    pub fn leading(&self) -> Option<(usize, Leader)> {
+        let handles = self.running().filter_map(|at| Some((at, self.at(at).leadership().borrow().clone()?)));
+        handles.max_by_key(|(_, leader)| leader.term())
+    }
+
+    pub async fn leader(&self) -> (usize, Leader) {
+        eventually("a leader", || self.leading()).await
+    }
+
+    /// The leader of three voters, and then the other two.
+    pub async fn by_role(&self) -> [usize; 3] {
+        let (leader, _) = self.leader().await;
+        [leader, (leader + 1) % 3, (leader + 2) % 3]
+    }
+
+    /// Appends `count` entries at once.
+    pub async fn write(&mut self, count: usize) {
+        let entries: Vec<_> = (0..count).map(|_| entry(rand::random::<u32>() as usize)).collect();
+        let (_, leader) = self.leader().await;
+        let appends: Vec<_> = entries.iter().map(|entry| leader.append(entry.clone())).collect();
+        assert!(futures::future::try_join_all(appends).await.unwrap().is_sorted());
+        self.written.extend(entries);
+    }
+
+    /// Writes until every running node has trimmed all that it holds now.
+    pub async fn write_past_the_log(&mut self) {
+        // A peer that has just gone is waited for a little.
+        sleep(Duration::from_millis(3200)).await;
+        self.write(600).await;
+        for at in self.running() {
+            let is_trimmed = || self.at(at).status().log_bytes < SMALL.retain_bytes;
+            eventually("the log to be trimmed", || is_trimmed().then_some(())).await;
+        }
+    }
+
+    pub async fn waiting_for(&self, at: usize, words: &str) {
+        eventually(words, || self.at(at).status().waiting_for.filter(|reason| reason.contains(words))).await;
+    }
+
+    /// Checks that every running node, after a barrier, holds exactly what was written.
+    pub async fn agree(&self) {
+        for at in self.running() {
+            let (cluster, deadline) = (self.at(at), Instant::now() + Duration::from_secs(40));
+            while cluster.barrier().await.is_err() || !*cluster.in_touch().borrow() {
+                let all: Vec<_> = self.running().map(|at| self.at(at).status()).collect();
+                assert!(Instant::now() < deadline, "node {at} never came into touch: {all:#?}");
+            }
+            let held = self.nodes[at].list.entries();
+            let is_voter = cluster.status().voters.contains(&cluster.status().name);
+            assert_eq!(held.len(), self.written.len(), "node {at}");
+            for (held, written) in held.iter().zip(&self.written) {
+                assert_eq!(held.shared, written.shared, "node {at}");
+                assert!(!is_voter || held.voters_only == written.voters_only, "node {at}");
+            }
+        }
+    }
+
+    pub async fn becomes(&self, at: usize, role: Role) {
+        eventually(&format!("node {at} to be {role:?}"), || {
+            (self.at(at).status().role == role).then_some(())
+        })
+        .await;
+    }
+}

@@ -1,0 +1,47 @@
+//! Read replicas.
+
+use bucketsync_cluster::Role;
+
+use crate::harness::{Nodes, eventually};
+
+#[tokio::test]
+async fn a_late_replica_is_filled_by_a_copy_without_the_voters_part() {
+    let mut nodes = Nodes::new(3, 1);
+    (0..3).for_each(|at| nodes.start(at));
+    nodes.write_past_the_log().await;
+    nodes.start(3);
+    nodes.write(20).await;
+    nodes.agree().await;
+    assert_eq!((nodes.at(3).status().role, nodes.at(3).status().snapshots_received), (Role::Replica, 1));
+    assert!(nodes.nodes[3].list.entries().iter().all(|entry| entry.voters_only.is_empty()));
+
+    nodes.shut_down(3).await;
+    nodes.write(5).await;
+    nodes.start(3);
+    nodes.agree().await;
+    assert_eq!(nodes.at(3).status().snapshots_received, 0);
+}
+
+#[tokio::test]
+async fn replicas_spread_away_from_the_leader_and_outlive_their_feeder() {
+    let mut nodes = Nodes::new(3, 10);
+    (0..3).for_each(|at| nodes.start(at));
+    nodes.agree().await;
+    for at in 3..13 {
+        nodes.start(at);
+        nodes.becomes(at, Role::Replica).await;
+    }
+    nodes.write(20).await;
+    nodes.agree().await;
+    let fed_by = |nodes: &Nodes, feeder: usize| {
+        let name = Some(nodes.nodes[feeder].name.clone());
+        nodes.running().filter(|&at| nodes.at(at).status().upstream == name).count()
+    };
+    let [leader, follower, _] = nodes.by_role().await;
+    assert_eq!((fed_by(&nodes, leader), fed_by(&nodes, follower)), (0, 4));
+
+    nodes.kill(follower).await;
+    eventually("the replicas to move", || (fed_by(&nodes, follower) == 0).then_some(())).await;
+    nodes.write(20).await;
+    nodes.agree().await;
+}
