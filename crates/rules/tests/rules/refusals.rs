@@ -219,3 +219,13 @@ fn risky_queries_get_a_warning() {
     );
     assert_eq!(warnings("bucket_definitions: {}\nevent_definitions: {e: {payloads: []}}").len(), 2);
 }
+
+#[test]
+fn the_manuals_examples_compile_without_warnings() {
+    let manual = include_str!("../../../../docs/sync-config.md");
+    let examples: Vec<_> = manual.split("```").filter_map(|block| block.strip_prefix("yaml")).collect();
+    assert!(!examples.is_empty());
+    for example in examples {
+        assert_eq!(compile(example).warnings(), []);
+    }
+}
