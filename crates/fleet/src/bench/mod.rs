@@ -21,6 +21,8 @@ use crate::{Arrival, Database, Device, Fleet, Habits, Pace, Service, Writer, Wri
 
 /// How many tablets of a process sync at once when their waits are not what is measured.
 const VISITORS: usize = 64;
+/// Changes that the wave held up still count as its own.
+const WAVE_TAIL: Duration = Duration::from_secs(1);
 /// Files that a process needs besides one for each tablet.
 const SPARE_FILES: u64 = 200;
 
@@ -95,6 +97,7 @@ impl Bench {
         let reading = self.meter.read().await;
         clock::sleep_until(clock::micros(start + over)).await;
         let arrived = fleet.wait_arrived(self.patience).await;
+        sleep(WAVE_TAIL).await;
         self.record(Phase::Wave, &fleet, &reading).await;
         arrived.map(|()| fleet)
     }

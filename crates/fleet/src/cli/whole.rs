@@ -15,8 +15,8 @@ use super::launch::{Launch, Launched};
 use super::phases::stretch;
 use super::step;
 
-/// Lets the wave's last changes arrive before steady ones are measured.
-const SETTLE: Duration = Duration::from_secs(1);
+/// The writer has reached its pace by the time that the wave starts.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Part {
@@ -173,13 +173,11 @@ impl Whole {
         let rate = self.rate.unwrap_or_else(|| usual_rate(database.layout()));
         let writer = Writer::start(&database, Pace::steady(rate), self.connections).await?;
         let what = format!("a wave of {} tablets under {rate:.0} changes/s", devices.len());
-        let fleet = match step(what, bench.wave(devices, SystemTime::now() + SETTLE, self.wave_seconds)).await
-        {
-            Ok(fleet) => fleet,
-            Err(error) => return writer.stop().await.and(Err(error)),
-        };
-        sleep(SETTLE).await;
-        bench.report.section(Phase::Wave).tally.merge(&fleet.take_tally());
+        let fleet =
+            match step(what, bench.wave(devices, SystemTime::now() + HEAD_START, self.wave_seconds)).await {
+                Ok(fleet) => fleet,
+                Err(error) => return writer.stop().await.and(Err(error)),
+            };
 
         let steady = async {
             sleep(self.steady_seconds).await;

@@ -1,0 +1,86 @@
+//! The main job under fire: a fleet of unreliable tablets, constant writes and compaction, and a dead leader.
+
+use std::time::Duration;
+
+use bucketsync_client::{Encoding, Format, Transport};
+use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+const TABLETS: u64 = 1000;
+const CHANGES_PER_SECOND: f64 = 5000.0;
+/// The run has three stages: all nodes up, the leader dead, and the leader back.
+const STAGE: Duration = Duration::from_secs(6);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Each node keeps its own time, and only the first folds, so tablets move between differently compacted nodes.
+async fn compact_for_ever(node: &Node) {
+    let command: &[&str] = if node.index() == 0 { &["compact", "--fold-all"] } else { &["compact"] };
+    loop {
+        // This fails while the node is dead. The test checks afterwards that compaction did its work.
+        let _ = node.admin(command).await;
+        sleep(Duration::from_millis(100 + 200 * node.index() as u64)).await;
+    }
+}
+
+/// Lasts one stage, and then until the fleet has verified changes that were written since.
+async fn stage(fleet: &Fleet) {
+    sleep(STAGE).await;
+    let live_ops = fleet.tally().live_ops;
+    let flowing = async || (fleet.tally().live_ops > live_ops + TABLETS).then_some(());
+    wait_for("changes to reach tablets", flowing).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compaction_and_a_killed_leader() {
+    let postgres = Postgres::start().unwrap();
+    let database = Database::load(&postgres.url(), Layout::fieldline(TABLETS)).await.unwrap();
+    let rules = database.layout().rules(Rules::Buckets);
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_bucketsync"), &postgres, rules).start().await.unwrap();
+
+    let mut service = Service::new(&cluster.urls(), cluster.signer().clone()).unwrap();
+    service.transports = vec![
+        Transport::Http(Format::Ndjson, Encoding::Identity),
+        Transport::Http(Format::Ndjson, Encoding::Gzip),
+        Transport::Http(Format::Bson, Encoding::Gzip),
+        Transport::Http(Format::Bson, Encoding::Zstd),
+        Transport::WebSocket,
+    ];
+    let writer = Writer::start(&database, Pace::steady(CHANGES_PER_SECOND), 8).await.unwrap();
+    let fleet =
+        Fleet::start(Device::all(database.layout()), &service, Habits::flaky(), Arrival::now(STAGE / 3));
+
+    let story = async {
+        stage(&fleet).await;
+        let leader = cluster.leader().await.unwrap();
+        leader.kill();
+        assert_ne!(cluster.leader().await.unwrap().index(), leader.index());
+        stage(&fleet).await;
+        leader.start().unwrap();
+        leader.wait_ready().await.unwrap();
+        stage(&fleet).await;
+
+        let written = writer.stop().await.unwrap();
+        fleet.judge(&database, PATIENCE).await.unwrap();
+        written
+    };
+    let written = tokio::select! {
+        written = story => written,
+        _ = join_all(cluster.nodes().iter().map(compact_for_ever)) => unreachable!(),
+    };
+
+    let tally = fleet.tally();
+    println!("{} changes; {} connections; {:?}", written.changes, tally.connections, tally.counters);
+    assert!(tally.wrong.is_empty(), "{:#?}", tally.wrong);
+    assert_eq!((tally.judged_tablets, tally.counters.mismatches), (TABLETS, 0));
+
+    // The run was as hard as it claims to be.
+    assert!(written.changes as f64 >= CHANGES_PER_SECOND * 3.0 * STAGE.as_secs_f64(), "{}", written.changes);
+    assert!(tally.connections > 2 * TABLETS && tally.failures > 0, "{tally:?}");
+    for node in cluster.nodes() {
+        assert!(node.metric("bucketsync_compaction_stripped_ops_total").await.unwrap() > 0.0);
+        assert_eq!(node.metric("bucketsync_compaction_failed_proofs_total").await.unwrap(), 0.0);
+    }
+    assert!(cluster.node(0).metric("bucketsync_compaction_folded_ops_total").await.unwrap() > 0.0);
+}
