@@ -44,5 +44,5 @@ afterwards.
 
 ## Rows that compress as they should
 
-Text from a vocabulary of 149 words, with a number for one word in six, gave 288-byte rows that gzip shrank 3.62 to 1,
+Text from a vocabulary of 128 words, with a number for one word in six, gave 288-byte rows that gzip shrank 3.62 to 1,
 which would flatter a server that compresses. With serial numbers mixed in, rows are 299 bytes and shrink 3.18 to 1.
