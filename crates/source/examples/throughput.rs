@@ -53,9 +53,9 @@ async fn main() -> Result<()> {
         println!("copy on {connections}: {:.0} rows/s", ROWS as f64 / began.elapsed().as_secs_f64());
     }
 
-    for pace in [0, 1, 2, 4].map(Duration::from_millis) {
+    for catch_up_pace in [1, 10, 20, 40].map(Duration::from_millis) {
         source.fence(&slot, 2).await?;
-        let paced = StreamOptions { pace, ..StreamOptions::default() };
+        let paced = StreamOptions { catch_up_pace, ..StreamOptions::default() };
         let mut stream = connect().await?.stream(&slot, PUBLICATION, start, paced).await?;
         let (began, mut rows, mut batches) = (Instant::now(), 0, 0);
         while rows < ROWS {
@@ -79,7 +79,7 @@ async fn main() -> Result<()> {
         }
         delays.sort();
         println!(
-            "stream paced at {pace:?}: {rate:.0} rows/s, {} to a batch; marker p50 {:.1?}, p99 {:.1?}",
+            "stream with pauses up to {catch_up_pace:?}: {rate:.0} rows/s, {} to a batch; marker p50 {:.1?}, p99 {:.1?}",
             ROWS / batches,
             delays[250],
             delays[495]

@@ -101,8 +101,7 @@ impl Message {
         Ok(Some(match bytes.try_get_u8()? {
             b'B' => {
                 let commit_lsn = Lsn(bytes.try_get_u64()?);
-                let micros = Duration::from_micros(bytes.try_get_i64()?.max(0) as u64);
-                let committed_at = SystemTime::UNIX_EPOCH + POSTGRES_EPOCH + micros;
+                let committed_at = time(&mut bytes)?;
                 Self::Begin { commit_lsn, committed_at, xid: bytes.try_get_u32()? }
             }
             b'C' => {
@@ -127,6 +126,10 @@ impl Message {
             tag => return Err(Error::protocol(format!("unknown pgoutput message {tag:#04x}"))),
         }))
     }
+}
+
+pub(crate) fn time(bytes: &mut Bytes) -> Result<SystemTime> {
+    Ok(SystemTime::UNIX_EPOCH + POSTGRES_EPOCH + Duration::from_micros(bytes.try_get_i64()?.max(0) as u64))
 }
 
 fn new_tuple(mut bytes: Bytes) -> Result<Tuple> {

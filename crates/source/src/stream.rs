@@ -1,7 +1,8 @@
-//! The replication stream: a task that owns the connection, reads it in paced batches and keeps it alive.
+//! The replication stream: a thread that owns the connection, reads it in paced batches and keeps it alive.
 //!
-//! - Memory is bounded. When the caller stops taking batches the task stops reading, and TCP holds Postgres back.
-//! - Status updates go out on a timer even then, so a slow caller is never taken for a dead one.
+//! - Memory is bounded. When the caller stops taking batches the thread stops reading, and TCP holds Postgres back.
+//! - Status updates go out on a timer even then, and however busy the caller's runtime is, so a slow caller
+//!   is never taken for a dead one.
 //! - Postgres is told that a position is flushed only once the caller has acknowledged it.
 
 use std::sync::Arc;
@@ -12,10 +13,9 @@ use bytes::{Buf, BufMut, Bytes};
 use postgres_protocol::message::frontend::CopyData;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::net::{self, Connection, Frame, Row};
-use crate::pgoutput::POSTGRES_EPOCH;
+use crate::pgoutput::{self, POSTGRES_EPOCH};
 use crate::{ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -25,9 +25,11 @@ const TICK: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct StreamOptions {
-    /// The least time between two reads that empty the socket. Postgres sends each row on its own, and a reader that
-    /// wakes for each one slows it down. A quiet stream is read at once.
+    /// The pause after a read that empties the socket. Postgres sends each row on its own, and most of its time goes
+    /// on that unless rows pile up in the kernel. A quiet stream is read at once.
     pub pace: Duration,
+    /// The pause grows up to this when Postgres is behind, since speed then matters and a few milliseconds do not.
+    pub catch_up_pace: Duration,
     pub status_interval: Duration,
     /// How long the server may be silent before the link is suspected. Postgres gives up on us after as long,
     /// whatever its own `wal_sender_timeout`.
@@ -38,6 +40,7 @@ impl Default for StreamOptions {
     fn default() -> Self {
         Self {
             pace: Duration::from_millis(1),
+            catch_up_pace: Duration::from_millis(20),
             status_interval: Duration::from_secs(1),
             silence_limit: Duration::from_secs(15),
         }
@@ -48,7 +51,6 @@ impl Default for StreamOptions {
 pub struct Stream {
     batches: mpsc::Receiver<Result<Vec<Message>>>,
     acknowledger: Acknowledger,
-    _reader: AbortOnDropHandle<()>,
 }
 
 impl Stream {
@@ -73,7 +75,8 @@ impl Stream {
             acknowledger: acknowledger.clone(),
             start,
             delivered: start,
-            in_transaction: false,
+            transaction: None,
+            lag: Duration::ZERO,
             reply_due: true,
             reported: Lsn(0),
             reported_at: Instant::now(),
@@ -81,13 +84,12 @@ impl Stream {
         };
         net::within(reader.connect_options.query_timeout, reader.begin(command)).await?;
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
-        let task = tokio::spawn(async move {
-            if let Err(error) = reader.run(&sender).await {
-                drop(reader);
-                let _ = sender.send(Err(error)).await;
+        std::thread::Builder::new().name("postgres-stream".into()).spawn(move || {
+            if let Err(error) = reader.run_on_this_thread(&sender) {
+                let _ = sender.blocking_send(Err(error));
             }
-        });
-        Ok(Self { batches, acknowledger, _reader: AbortOnDropHandle::new(task) })
+        })?;
+        Ok(Self { batches, acknowledger })
     }
 
     /// What has arrived: never empty, about 1 MB at most, and cut anywhere in a transaction. Cancel-safe.
@@ -124,7 +126,10 @@ struct Reader {
     start: Lsn,
     /// Every transaction that committed before this has been put in a batch.
     delivered: Lsn,
-    in_transaction: bool,
+    /// When the transaction that is being received committed.
+    transaction: Option<SystemTime>,
+    /// How long after its commit the latest change was sent, both by the server's clock.
+    lag: Duration,
     /// Postgres has asked for a status update.
     reply_due: bool,
     reported: Lsn,
@@ -146,6 +151,20 @@ impl Reader {
         }
     }
 
+    /// Returns when the stream is dropped or fails, and closes the connection.
+    ///
+    /// A pause between reads helps only if nothing watches the socket meanwhile: a shared runtime is woken by each
+    /// packet whether or not a task wants it, and Postgres pays for the waking.
+    fn run_on_this_thread(mut self, out: &mpsc::Sender<Result<Vec<Message>>>) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            self.connection.adopt()?;
+            tokio::select! {
+                () = out.closed() => Ok(()),
+                ended = self.run(out) => ended,
+            }
+        })
+    }
+
     async fn run(&mut self, out: &mpsc::Sender<Result<Vec<Message>>>) -> Result<()> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -154,6 +173,9 @@ impl Reader {
         let mut batch = Vec::new();
         self.parse_received(&mut batch)?;
         loop {
+            if batch.is_empty() {
+                std::thread::sleep(read_at.saturating_duration_since(Instant::now()));
+            }
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -169,13 +191,18 @@ impl Reader {
                     let next = Vec::with_capacity(batch.len());
                     permit.send(Ok(std::mem::replace(&mut batch, next)));
                 }
-                received = receive_at(&mut self.connection, read_at), if batch.is_empty() => {
+                received = self.connection.receive(), if batch.is_empty() => {
                     self.heard_at = Instant::now();
                     let emptied = self.fill(received?, &mut batch)?;
-                    read_at = self.heard_at + if emptied { self.options.pace } else { Duration::ZERO };
+                    read_at = self.heard_at + if emptied { self.pause() } else { Duration::ZERO };
                 }
             }
         }
+    }
+
+    /// At most a quarter of the delay that changes have already suffered, so it cannot feed on itself.
+    fn pause(&self) -> Duration {
+        (self.lag / 4).min(self.options.catch_up_pace).max(self.options.pace)
     }
 
     /// Adds what the socket holds to the `bytes` just received. Returns whether that emptied it.
@@ -213,14 +240,17 @@ impl Reader {
         let (kind, position) = (body.try_get_u8()?, Lsn(body.try_get_u64()?));
         match kind {
             b'w' => {
-                let (_wal_end, _sent_at) = (body.try_get_u64()?, body.try_get_u64()?);
+                let (_wal_end, sent_at) = (body.try_get_u64()?, pgoutput::time(&mut body)?);
                 let message = Message::parse(body)?;
                 match message {
-                    Some(Message::Begin { .. }) => self.in_transaction = true,
+                    Some(Message::Begin { committed_at, .. }) => self.transaction = Some(committed_at),
                     Some(Message::Commit { end_lsn, .. }) => {
-                        (self.in_transaction, self.delivered) = (false, end_lsn)
+                        (self.transaction, self.delivered) = (None, end_lsn)
                     }
                     _ => {}
+                }
+                if let Some(committed_at) = self.transaction {
+                    self.lag = sent_at.duration_since(committed_at).unwrap_or_default();
                 }
                 Ok(message)
             }
@@ -228,10 +258,10 @@ impl Reader {
                 let _sent_at = body.try_get_u64()?;
                 self.reply_due |= body.try_get_u8()? != 0;
                 // Postgres decodes from before `start`, and its first keepalives say so.
-                if self.in_transaction || position <= self.delivered {
+                if self.transaction.is_some() || position <= self.delivered {
                     return Ok(None);
                 }
-                self.delivered = position;
+                (self.delivered, self.lag) = (position, Duration::ZERO);
                 Ok(Some(Message::Idle { position }))
             }
             _ => Err(Error::protocol(format!("unknown replication message {kind:#04x}"))),
@@ -296,11 +326,4 @@ impl Reader {
             other => other,
         }
     }
-}
-
-async fn receive_at(connection: &mut Connection, time: Instant) -> Result<usize> {
-    if time > Instant::now() {
-        tokio::time::sleep_until(time).await;
-    }
-    connection.receive().await
 }

@@ -105,7 +105,7 @@ proptest! {
     fn a_structured_value_is_valid_json_or_left_as_it_was(ty in any_type(), text in r#"[{(\[]{0,2}([",\\ .é{}()\]=]|1|t|NULL|NaN|inf|2024-01-01){0,6}[})\]]{0,2}"#) {
         let is_structured = matches!(ty, Type::Array { .. } | Type::Composite(_) | Type::Range(_) | Type::Multirange(_));
         if let Value::Text(decoded) = ty.decode(&text, EDITION_3) && is_structured && decoded != text {
-            prop_assert!(serde_json::from_str::<serde_json::Value>(&decoded).is_ok(), "{}", decoded);
+            prop_assert!(serde_json::from_str::<serde::de::IgnoredAny>(&decoded).is_ok(), "{}", decoded);
         }
     }
 }
@@ -127,4 +127,11 @@ fn precision_truncates_and_pads() {
         let options = ValueOptions { timestamp_max_precision, ..EDITION_3 };
         assert_eq!(Type::TimestampTz.decode(text, options), Value::Text(wanted.into()));
     }
+}
+
+#[test]
+fn floats_that_json_lacks_are_written_as_sqlite_writes_them() {
+    let ty = Type::Array { element: Box::new(Type::Float), delimiter: b',', built_in: true };
+    let decoded = ty.decode("{Infinity,-Infinity,NaN,-0,1e+21}", EDITION_3);
+    assert_eq!(decoded, Value::Text("[9e999,-9e999,null,0.0,1e+21]".into()));
 }

@@ -55,9 +55,15 @@ pub(crate) fn check_session(rows: &[Row]) -> Result<u32> {
     Ok(version)
 }
 
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {
+    fn tcp(&mut self) -> &mut TcpStream;
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+impl Socket for TcpStream {
+    fn tcp(&mut self) -> &mut TcpStream {
+        self
+    }
+}
 
 /// Bounds a whole attempt to connect, and names the server in its errors.
 pub(crate) async fn attempt<T>(

@@ -20,7 +20,15 @@ use crate::{ConnectOptions, Error, Result, SslMode};
 /// rustls asks its socket for 4 kB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-pub(super) async fn handshake(tcp: TcpStream, options: &ConnectOptions) -> Result<impl Socket + use<>> {
+type Encrypted = tokio_rustls::client::TlsStream<BufReader<TcpStream>>;
+
+impl Socket for Encrypted {
+    fn tcp(&mut self) -> &mut TcpStream {
+        self.get_mut().0.get_mut()
+    }
+}
+
+pub(super) async fn handshake(tcp: TcpStream, options: &ConnectOptions) -> Result<Encrypted> {
     let name = options.tls_server_name.as_ref().unwrap_or(&options.host);
     let name = ServerName::try_from(name.clone()).map_err(invalid("TLS server name"))?;
     let connector = TlsConnector::from(Arc::new(client_config(options)?));

@@ -8,7 +8,9 @@ use futures::FutureExt;
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::{SESSION_CHECK, SESSION_OPTIONS, Socket};
 use crate::{ConnectOptions, Error, Field, Result, Tuple};
@@ -116,6 +118,13 @@ impl Connection {
             Frame::ERROR => Err(server_error(&body)),
             _ => Err(Error::protocol("no authentication request")),
         }
+    }
+
+    /// Hands the socket from the runtime that opened it to the current one.
+    pub fn adopt(&mut self) -> Result<()> {
+        let tcp = self.socket.tcp();
+        *tcp = TcpStream::from_std(SockRef::from(&*tcp).try_clone()?.into())?;
+        Ok(())
     }
 
     pub async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {

@@ -67,7 +67,8 @@ impl Json {
             Value::Null | Value::Blob(_) => self.raw("null"),
             Value::Integer(integer) => serde_json::to_writer(&mut self.out, &integer).ok(),
             Value::Text(text) => serde_json::to_writer(&mut self.out, &text).ok(),
-            Value::Real(real) if !real.is_finite() => self.raw("null"),
+            // JSON has no infinity. SQLite writes and reads it as a number that overflows.
+            Value::Real(real) if real.is_infinite() => self.raw(if real > 0.0 { "9e999" } else { "-9e999" }),
             Value::Real(real) => {
                 let mut buffer = ryu_js::Buffer::new();
                 let digits = buffer.format_finite(real);
