@@ -4,7 +4,7 @@
 //! it was at some entry no earlier than [`RowIndex::durable`], and the log replays the rest.
 
 use std::io::{self, BufWriter, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,6 +14,8 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 use parking_lot::Mutex;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::key::{Key, TableId};
 
 const FORMAT: u8 = 1;
 /// Holds [`FORMAT`] and the last index applied. No entry may name it.
@@ -63,6 +65,7 @@ pub struct IndexStats {
 
 /// Blocking and thread-safe.
 pub struct RowIndex {
+    directory: PathBuf,
     database: Database,
     rows: Keyspace,
     /// Held while the map or the watermarks change.
@@ -98,7 +101,14 @@ impl RowIndex {
         // What a killed process left in the page cache is not durable yet.
         database.persist(PersistMode::SyncData)?;
         let (applied, durable) = (applied.into(), applied.into());
-        Ok(Arc::new(Self { database, rows, writing: Mutex::new(()), applied, durable }))
+        Ok(Arc::new(Self {
+            directory: directory.into(),
+            database,
+            rows,
+            writing: Mutex::new(()),
+            applied,
+            durable,
+        }))
     }
 
     /// Applies the `voters_only` part of a log entry, which may be empty. Skips an index already applied.
@@ -198,6 +208,28 @@ impl RowIndex {
         write_block(&mut empty_snapshot, &applied_value(index))?;
         write_block(&mut empty_snapshot, &[])?;
         self.import(&mut empty_snapshot.as_slice()).map(drop)
+    }
+
+    /// Also where a copy keeps its scratch files.
+    pub(crate) fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Empty if there is no value.
+    pub(crate) fn get(&self, key: Key) -> Result<Slice, IndexError> {
+        Ok(self.rows.get(key.to_bytes())?.unwrap_or_default())
+    }
+
+    /// A table's records in key order, as they were at the call.
+    pub(crate) fn records(
+        &self,
+        table: TableId,
+    ) -> impl Iterator<Item = Result<(Key, Slice), IndexError>> + use<> {
+        let keys = table.records();
+        self.rows.range(keys.start().to_bytes()..=keys.end().to_bytes()).map(|entry| {
+            let (key, value) = entry.into_inner()?;
+            Ok((Key::from_bytes(&key)?, value))
+        })
     }
 
     pub fn stats(&self) -> IndexStats {

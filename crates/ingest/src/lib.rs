@@ -1,55 +1,51 @@
 //! The leader's job: turning Postgres changes into entries of the replicated log.
-#![allow(unused, clippy::todo)]
+//!
+//! ```text
+//! stream ──▶ workers: decode, evaluate, ──▶ ordered stage: compare with ──▶ Log ──▶ bucket store
+//! copy   ──▶ digest, read the row index     the row's record, number ops        └─▶ RowIndex
+//! ```
+//!
+//! - Every checkpoint holds a prefix of the source's commits.
+//! - The log only rolls forward. It may end at any entry, and the next leader carries on from there.
+//! - Postgres is acknowledged only for what the log has committed.
+//! - Wherever the stream cannot be relied on, tables are compared with a snapshot and only the differences
+//!   are appended. That one mechanism, in `reconcile`, is also the first copy, a deploy and `verify`.
 
+mod appender;
+mod board;
+mod configs;
+mod connect;
+mod deploy;
+mod engine;
+mod era;
+mod explain;
+mod handle;
 mod index;
+mod key;
+mod layout;
+mod ledger;
 mod log;
+mod markers;
 mod options;
+mod outputs;
+mod overlay;
+mod prepare;
+mod reconcile;
+mod record;
 mod request;
+mod rules;
+mod session;
+mod state;
 mod status;
+mod stop;
+mod validate;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use tokio_util::sync::CancellationToken;
-
+pub use handle::{Handle, run};
 pub use index::{IndexError, IndexStats, RowIndex};
 pub use log::{Deposed, Log};
 pub use options::Options;
-pub use request::*;
+pub use request::{
+    DefinitionTotal, DeployReply, Difference, DifferenceKind, Refusal, Reply, Request, RowInBucket,
+    RowReport, VerifyReport, config_hash,
+};
 pub use status::{CopyStatus, Counters, DeployStatus, Phase, Status};
-
-/// Checks the source, and the tables and columns that `plan` reads from it.
-pub async fn validate(
-    options: &Options,
-    plan: &bucketsync_rules::Plan,
-) -> bucketsync_source::Result<Vec<bucketsync_source::Finding>> {
-    todo!()
-}
-
-/// Ingests for one term of leadership, on threads of its own.
-///
-/// The future resolves when `cancel` fires, the log refuses an entry, or the row index fails. Faults of
-/// the source are retried for ever, and shown in [`Handle::status`].
-pub fn run(
-    options: Options,
-    log: Arc<dyn Log>,
-    index: Arc<RowIndex>,
-    cancel: CancellationToken,
-) -> (Handle, impl Future<Output = Result<(), IndexError>> + Send + 'static) {
-    (Handle {}, async { todo!() })
-}
-
-/// Cheap to clone. Once the term is over, it refuses every request.
-#[derive(Clone)]
-pub struct Handle {}
-
-impl Handle {
-    /// The caller sets the time limit: dropping the future abandons the request.
-    pub async fn request(&self, request: Request) -> Result<Reply, Refusal> {
-        todo!()
-    }
-
-    pub fn status(&self) -> Status {
-        todo!()
-    }
-}

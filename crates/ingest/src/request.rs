@@ -16,7 +16,8 @@ pub enum Request {
         /// The client's own number, in a checkpoint request. Without one, the next number is taken.
         requested: Option<u64>,
     },
-    /// Publishes a checkpoint in a later era. Answered with [`Reply::Era`].
+    /// Publishes a checkpoint in a later era, unless that has been asked for too often. Answered with
+    /// [`Reply::Era`].
     OpenEra,
     /// Starts to deploy a sync config, in place of any unfinished deploy. Answered with [`Reply::Deploy`]
     /// once it is recorded. [`Status::deploy`] then shows progress until [`Status::config_version`]
@@ -75,6 +76,12 @@ pub enum Refusal {
     /// Ask the next leader.
     #[error("this node no longer leads the cluster")]
     NotLeader,
+}
+
+impl Refusal {
+    pub(crate) fn busy() -> Self {
+        Self::Unavailable("too many requests are waiting for the leader".into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,125 @@
+//! The active sync config, the one being deployed, and the name prefixes of their definitions.
+//!
+//! A definition keeps its prefix for as long as either config has it. Once neither does, the prefix is
+//! retired for good, and the same definition would come back under a new one.
+
+use std::collections::BTreeMap;
+
+use bucketsync_model::{Catalog, Fingerprint};
+use bucketsync_rules::Plan;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::record::DefinitionId;
+
+const FILES_REMEMBERED: usize = 256;
+/// A restored disk forgets the prefixes given out since its backup, so they are random: 36^6 is 2 billion.
+const SUFFIX_CHARS: usize = 6;
+const SUFFIX_ALPHABET: &[u8] = b"abcdefghijklmnopqrstuvwxyz0123456789";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Configs {
+    pub active: Option<Catalog>,
+    pub pending: Option<Catalog>,
+    /// The prefix of every definition of either.
+    pub definitions: BTreeMap<DefinitionId, String>,
+    /// Prefixes whose buckets have yet to be dropped.
+    pub retired: Vec<String>,
+    last_definition: DefinitionId,
+    last_version: u64,
+    /// The hashes of the config files that nodes have started with and we acted on, oldest first.
+    files: Vec<u64>,
+}
+
+impl Configs {
+    /// The config that is active or will be.
+    pub fn newest(&self) -> Option<&Catalog> {
+        self.pending.as_ref().or(self.active.as_ref())
+    }
+
+    /// Whether a node's file is news to the cluster, as opposed to an edit that another node has brought
+    /// already, and that may since have been overtaken.
+    pub fn is_news(&self, file: u64, previous: Option<u64>) -> bool {
+        let Some(previous) = previous.filter(|&previous| previous != file) else {
+            return self.newest().is_none();
+        };
+        // An edit of the latest file is news even if it goes back to an earlier one.
+        !self.files.contains(&file) || self.files.last() == Some(&previous)
+    }
+
+    pub fn note_file(&mut self, file: u64) {
+        self.files.push(file);
+        self.files.drain(..self.files.len().saturating_sub(FILES_REMEMBERED));
+    }
+
+    /// Makes this the pending config, in place of any other. Returns its version, and the indexes of the
+    /// plan's definitions that neither config had.
+    pub fn propose(&mut self, config: &str, plan: &Plan) -> (u64, Vec<usize>) {
+        self.last_version += 1;
+        let mut catalog =
+            Catalog { version: self.last_version, config: config.to_owned(), prefixes: BTreeMap::new() };
+        let mut new = Vec::new();
+        for (index, definition) in plan.definitions().iter().enumerate() {
+            let prefix = self.prefix_of(definition.fingerprint).unwrap_or_else(|| {
+                new.push(index);
+                self.add_definition(&definition.name)
+            });
+            catalog.prefixes.insert(definition.fingerprint, prefix);
+        }
+        self.pending = Some(catalog);
+        self.retire_unused();
+        (self.last_version, new)
+    }
+
+    /// Makes the pending config the active one, and returns it.
+    pub fn activate(&mut self) -> Option<Catalog> {
+        self.active = Some(self.pending.take()?);
+        self.retire_unused();
+        self.active.clone()
+    }
+
+    fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
+        self.active.iter().chain(&self.pending)
+    }
+
+    fn prefix_of(&self, fingerprint: Fingerprint) -> Option<String> {
+        self.catalogs().find_map(|catalog| catalog.prefixes.get(&fingerprint)).cloned()
+    }
+
+    fn add_definition(&mut self, name: &str) -> String {
+        let letter = || char::from(SUFFIX_ALPHABET[rand::rng().random_range(..SUFFIX_ALPHABET.len())]);
+        let prefix =
+            format!("{name}#{}", std::iter::repeat_with(letter).take(SUFFIX_CHARS).collect::<String>());
+        self.last_definition += 1;
+        self.definitions.insert(self.last_definition, prefix.clone());
+        prefix
+    }
+
+    fn retire_unused(&mut self) {
+        let used: Vec<_> = self.catalogs().flat_map(|catalog| catalog.prefixes.values().cloned()).collect();
+        let unused = self.definitions.extract_if(.., |_, prefix| !used.contains(prefix));
+        self.retired.extend(unused.map(|(_, prefix)| prefix));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_news_once_however_many_nodes_bring_it() {
+        let mut configs = Configs::default();
+        assert!(configs.is_news(1, None), "the first file of all");
+        configs.active = Some(Catalog::default());
+        configs.note_file(1);
+        assert!(!configs.is_news(9, None), "a new node with some other file");
+        assert!(!configs.is_news(1, Some(1)), "a plain restart");
+
+        assert!(configs.is_news(2, Some(1)), "an edit");
+        configs.note_file(2);
+        assert!(!configs.is_news(2, Some(1)), "the same edit on the next node");
+        configs.note_file(3);
+        assert!(!configs.is_news(2, Some(1)), "and on a late node, after a further edit");
+        assert!(configs.is_news(2, Some(3)), "but undoing that further edit is news");
+    }
+}

@@ -1,0 +1,130 @@
+//! Deploys. A config is first recorded as pending. The stream then feeds its new definitions along with the
+//! active ones, while their tables are copied, and one checkpoint switches to it when no table is left.
+
+use std::sync::Arc;
+
+use bucketsync_model::Event;
+use bucketsync_rules::Plan;
+use bucketsync_source::Severity;
+use itertools::Itertools;
+
+use crate::engine::Engine;
+use crate::handle::Responder;
+use crate::rules::{Rules, reads};
+use crate::state::Urgency;
+use crate::validate::check_plan;
+use crate::{DeployReply, DeployStatus, Refusal, Reply, config_hash};
+
+/// The state holds two configs, and has to fit in an entry along with much else.
+const MAX_CONFIG_BYTES: usize = 1 << 20;
+
+impl Engine {
+    pub fn deploy(&mut self, config: &str, responder: Responder) {
+        let outcome = self.start_deploy(config);
+        if outcome.is_ok() {
+            self.ledger.state_mut().torn_down = None;
+        }
+        self.answer(outcome, responder);
+    }
+
+    pub fn offer(&mut self, config: &str, previous: Option<u64>, responder: Responder) {
+        let (configs, file) = (&self.ledger.state().configs, config_hash(config));
+        if !configs.is_news(file, previous) {
+            let version = configs.newest().map_or(0, |newest| newest.version);
+            return self.answer(Ok(DeployReply { version, started: false, warnings: Vec::new() }), responder);
+        }
+        let outcome = self.start_deploy(config);
+        if outcome.is_ok() {
+            self.ledger.state_mut().configs.note_file(file);
+        }
+        self.answer(outcome, responder);
+    }
+
+    fn answer(&mut self, outcome: Result<DeployReply, Refusal>, responder: Responder) {
+        self.ledger.when_committed(|_| _ = responder.send(outcome.map(Reply::Deploy)));
+    }
+
+    fn start_deploy(&mut self, config: &str) -> Result<DeployReply, Refusal> {
+        if config.len() > MAX_CONFIG_BYTES {
+            return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
+        }
+        let plan = Plan::compile(config).map_err(|errors| Refusal::Invalid(errors.to_string()))?;
+        let findings = self.publication.iter().flat_map(|publication| check_plan(&plan, publication));
+        let (errors, warnings): (Vec<_>, Vec<_>) =
+            findings.partition(|found| found.severity == Severity::Error);
+        if !errors.is_empty() {
+            return Err(Refusal::Invalid(errors.iter().join("\n")));
+        }
+        let warnings = plan
+            .warnings()
+            .iter()
+            .map(ToString::to_string)
+            .chain(warnings.iter().map(ToString::to_string))
+            .collect();
+        if let Some(newest) = self.ledger.state().configs.newest()
+            && newest.config == config
+            && self.rules.active_error().or(self.rules.pending_error()).is_none()
+        {
+            return Ok(DeployReply { version: newest.version, started: false, warnings });
+        }
+
+        let state = self.ledger.state_mut();
+        let (version, new) = state.configs.propose(config, &plan);
+        for table in state.tables.values_mut() {
+            if new.iter().any(|&index| reads(&plan.definitions()[index], table.names())) {
+                table.require(Urgency::Extend, &format!("sync config {version} is being deployed"));
+            }
+        }
+        tracing::info!(version, new_definitions = new.len(), "deploying a sync config");
+        self.recompile();
+        self.show_deploy(None);
+        Ok(DeployReply { version, started: true, warnings })
+    }
+
+    /// Switches to the pending config. Every table must be complete.
+    pub fn activate(&mut self) {
+        let Some(catalog) = self.ledger.state_mut().configs.activate() else { return };
+        let (version, board) = (catalog.version, self.board.clone());
+        self.ledger.event(Event::Activate(catalog));
+        self.ledger.when_published(move |_| {
+            tracing::info!(version, "a sync config is active");
+            board.update(|status| {
+                status.config_version = version;
+                status.deploy.take_if(|deploy| deploy.version == version);
+            });
+        });
+        self.recompile();
+    }
+
+    /// Why the pending config cannot become active even once its tables are copied.
+    pub fn deploy_obstacle(&self) -> Option<String> {
+        self.rules.pending_error().map(str::to_owned).or_else(|| {
+            let mut findings = check_plan(self.rules.pending_plan()?, self.publication.as_ref()?).into_iter();
+            findings.find(|finding| finding.severity == Severity::Error).map(|finding| finding.to_string())
+        })
+    }
+
+    pub fn show_deploy(&self, error: Option<String>) {
+        let Some(pending) = &self.ledger.state().configs.pending else { return };
+        let new_definitions = self.rules.targets().filter(|target| !target.is_active).count();
+        let kept_definitions = pending.prefixes.len() - new_definitions;
+        let deploy = DeployStatus { version: pending.version, new_definitions, kept_definitions, error };
+        self.board.update(|status| status.deploy = Some(deploy));
+    }
+
+    /// Follows a change of configs. Tables that have lost a reader are left to be tidied, and those that have
+    /// none left are forgotten, since the stream no longer keeps them up.
+    fn recompile(&mut self) {
+        let state = self.ledger.state_mut();
+        let earlier = std::mem::replace(&mut self.rules, Arc::new(Rules::compile(&state.configs)));
+        state.tables.retain(|&id, table| {
+            let is_read =
+                self.rules.readers(table.names()).next().is_some() || self.rules.active_error().is_some();
+            if !is_read || earlier.readers(table.names()).any(|reader| self.rules.target(reader.id).is_none())
+            {
+                state.untidy.insert(id);
+            }
+            is_read
+        });
+    }
+}

@@ -1,0 +1,92 @@
+//! Starting a term of ingest, and talking to it.
+
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use crate::board::Board;
+use crate::engine::Engine;
+use crate::stop::Stop;
+use crate::{IndexError, Log, Options, Refusal, Reply, Request, RowIndex, Status, explain};
+
+/// A wave of 300,000 tablets in a minute may ask 5,000 times a second, and the engine may be busy for seconds.
+const QUEUED_REQUESTS: usize = 50_000;
+/// For sockets, and for the log's compression.
+const IO_THREADS: usize = 4;
+
+/// Dropping it answers [`Refusal::NotLeader`].
+pub type Responder = oneshot::Sender<Result<Reply, Refusal>>;
+
+/// Ingests for one term of leadership, on threads of its own.
+///
+/// The future resolves when `cancel` fires, the log refuses an entry, or the row index fails. Faults of
+/// the source are retried for ever, and shown in [`Handle::status`].
+///
+/// # Panics
+/// If threads cannot be started. The future passes on any panic of theirs.
+pub fn run(
+    options: Options,
+    log: Arc<dyn Log>,
+    index: Arc<RowIndex>,
+    cancel: CancellationToken,
+) -> (Handle, impl Future<Output = Result<(), IndexError>> + Send + 'static) {
+    let board = Arc::new(Board::new(log.term()));
+    let (requests, inbox) = mpsc::channel(QUEUED_REQUESTS);
+    let handle = Handle { requests, board: board.clone(), index: index.clone() };
+    let term = async move || match cancel
+        .run_until_cancelled(Engine::run(options, log, index, board, inbox))
+        .await
+    {
+        Some(Err(Stop::Index(error))) => Err(error),
+        _ => Ok(()),
+    };
+    let (running, ended) = oneshot::channel::<()>();
+    let thread = std::thread::Builder::new().name("ingest".into()).spawn(move || {
+        let _running = running;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(IO_THREADS).thread_name("ingest-worker").enable_all().build();
+        runtime.expect("ingest's runtime starts").block_on(term())
+    });
+    let thread = thread.expect("ingest's thread starts");
+    (handle, async {
+        _ = ended.await;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+/// Cheap to clone. Once the term is over, it refuses every request.
+#[derive(Clone)]
+pub struct Handle {
+    requests: mpsc::Sender<(Request, Responder)>,
+    board: Arc<Board>,
+    index: Arc<RowIndex>,
+}
+
+impl Handle {
+    /// The caller sets the time limit. A request that is given up on may still be carried out.
+    pub async fn request(&self, request: Request) -> Result<Reply, Refusal> {
+        match request {
+            _ if self.requests.is_closed() => Err(Refusal::NotLeader),
+            // These two only read, and are answered however busy the engine is.
+            Request::Status => Ok(Reply::Status(Box::new(self.status()))),
+            Request::ExplainRow { table, key } => {
+                let index = self.index.clone();
+                let report = tokio::task::spawn_blocking(move || explain::row(&index, &table, &key)).await;
+                report.map_err(|error| Refusal::Unavailable(error.to_string()))?.map(Reply::Row)
+            }
+            request => {
+                let (responder, reply) = oneshot::channel();
+                self.requests.try_send((request, responder)).map_err(|error| match error {
+                    mpsc::error::TrySendError::Full(_) => Refusal::busy(),
+                    mpsc::error::TrySendError::Closed(_) => Refusal::NotLeader,
+                })?;
+                reply.await.unwrap_or(Err(Refusal::NotLeader))
+            }
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.board.status()
+    }
+}

@@ -1,0 +1,142 @@
+//! Keys of the row index, and the subkeys that tablets see.
+//!
+//! A key is `kind (8 bits) | table (24) | row (96)`. A row whose identity is one integer is keyed by that
+//! integer, so that neighbours share blocks and subkeys are short. Any other is keyed by a seeded hash.
+
+use std::ops::RangeInclusive;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bucketsync_model::codec::{Malformed, put_bytes, put_varint};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+const ROW_BITS: u32 = 96;
+const ROW_MASK: u128 = (1 << ROW_BITS) - 1;
+const HASHED: u128 = 1 << (ROW_BITS - 1);
+const RECORD: u128 = 1 << 120;
+const KEPT: u128 = 2 << 120;
+/// A subkey only has to tell apart rows with the same bucket, type and id.
+const SUBKEY_HASH_BYTES: usize = 7;
+
+/// Stands for a source table's name. Numbers are never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+impl TableId {
+    /// Holds write checkpoints, as if they were a table's rows.
+    pub const WRITE_CHECKPOINTS: Self = Self(0);
+
+    pub fn next(self) -> Option<Self> {
+        Some(Self(self.0 + 1)).filter(|next| next.0 < 1 << 24)
+    }
+
+    pub fn records(self) -> RangeInclusive<Key> {
+        let first = RECORD | u128::from(self.0) << ROW_BITS;
+        Key(first)..=Key(first | ROW_MASK)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(u128);
+
+impl Key {
+    pub const CURSOR: Self = Self(0);
+    pub const STATE: Self = Self(1);
+
+    /// The key of the record of the row with this identity, given as Postgres prints it.
+    pub fn record(table: TableId, seed: u64, identity: &[Option<&str>]) -> Self {
+        let integer = match identity {
+            [Some(text)] => canonical_integer(text),
+            _ => None,
+        };
+        let row = integer.map(u128::from).unwrap_or_else(|| {
+            let mut bytes = Vec::with_capacity(64);
+            for value in identity {
+                bytes.push(value.is_some().into());
+                put_bytes(&mut bytes, value.unwrap_or_default().as_bytes());
+            }
+            xxh3_128_with_seed(&bytes, seed) & ROW_MASK | HASHED
+        });
+        Self(table.records().start().0 | row)
+    }
+
+    /// Where the large values of this record's row are.
+    pub fn kept(self) -> Self {
+        Self(self.0 & !RECORD | KEPT)
+    }
+
+    pub fn table(self) -> TableId {
+        TableId((self.0 >> ROW_BITS) as u32 & 0xff_ffff)
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_be_bytes()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        Ok(Self(u128::from_be_bytes(bytes.try_into().map_err(|_| Malformed("a key has the wrong length"))?)))
+    }
+
+    /// Appends the subkey of one of the row's outputs: up to 11 characters in all but extreme cases.
+    pub fn write_subkey(self, discriminator: u32, scratch: &mut Vec<u8>, out: &mut String) {
+        let is_hashed = self.0 & HASHED != 0;
+        scratch.clear();
+        put_varint(scratch, u64::from(self.table().0) << 1 | u64::from(is_hashed));
+        if is_hashed {
+            scratch.extend_from_slice(&self.0.to_le_bytes()[..SUBKEY_HASH_BYTES]);
+        } else {
+            put_varint(scratch, self.0 as u64);
+        }
+        if discriminator != 0 {
+            put_varint(scratch, discriminator.into());
+        }
+        let mut text = [0; 32];
+        let len = URL_SAFE_NO_PAD.encode_slice(scratch, &mut text).expect("19 bytes fit in 32 characters");
+        out.extend(text[..len].iter().map(|&byte| char::from(byte)));
+    }
+}
+
+/// Only one spelling of a number may map to it, since the column may be text.
+fn canonical_integer(text: &str) -> Option<u64> {
+    (text == "0" || !text.starts_with(['0', '+'])).then(|| text.parse().ok()).flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    fn subkey(key: Key, discriminator: u32) -> String {
+        let mut text = String::new();
+        key.write_subkey(discriminator, &mut Vec::new(), &mut text);
+        text
+    }
+
+    #[test]
+    fn identities_that_look_alike_get_different_keys_and_subkeys() {
+        let identities: [&[Option<&str>]; 9] = [
+            &[Some("7")],
+            &[Some("07")],
+            &[Some("+7")],
+            &[Some("-7")],
+            &[Some("")],
+            &[None],
+            &[Some("a"), Some("bc")],
+            &[Some("ab"), Some("c")],
+            &[Some("18446744073709551615")],
+        ];
+        let keys = [1, 2].map(|table| identities.map(|identity| Key::record(TableId(table), 5, identity)));
+        assert!(keys.as_flattened().iter().all_unique());
+        assert!(keys.as_flattened().iter().flat_map(|&key| [subkey(key, 0), subkey(key, 1)]).all_unique());
+        assert!(keys[0].iter().all(|key| TableId(1).records().contains(key)));
+        assert!(keys[0].iter().all(|key| !TableId(1).records().contains(&key.kept())));
+    }
+
+    #[test]
+    fn subkeys_are_short() {
+        assert_eq!(subkey(Key::record(TableId(3), 5, &[Some("10000000")]), 0).len(), 7);
+        assert_eq!(subkey(Key::record(TableId(3), 5, &[Some("some text")]), 0).len(), 11);
+    }
+}
