@@ -1,7 +1,5 @@
 //! Empties a segment by copying its live pages, byte for byte, to the end of another.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 
 use crate::Store;
@@ -22,24 +20,32 @@ pub(super) fn evacuate(store: &Store, writer: &mut SegmentWriter, number: u32) -
         usage.map(|usage| usage.segment.clone())
     };
     let Some(segment) = find(&store.state.read()) else { return Ok(()) };
-    // A flush that closed this segment may not have listed its last pages yet.
-    drop(store.flusher.lock());
-
-    let mut offset = 0;
-    loop {
-        let pages = read_pages(&segment, offset)?;
-        let Some((last_offset, _, last)) = pages.last() else { break };
-        offset = u64::from(*last_offset) + last.len() as u64;
-        pages.chunks(SLOTS_PER_LOCK).try_for_each(|pages| move_pages(store, writer, number, pages))?;
+    move_all(store, writer, &segment)?;
+    if find(&store.state.read()).is_none() {
+        return Ok(());
     }
+    // The flush that closed this segment had not listed its last pages yet. Waiting for it takes long, and
+    // is seldom needed.
+    drop(store.flusher.lock());
+    move_all(store, writer, &segment)?;
     match find(&store.state.read()) {
         Some(_) => Err(Error::Damaged(format!("{} has pages that cannot be found", segment.path.display()))),
         None => Ok(()),
     }
 }
 
+fn move_all(store: &Store, writer: &mut SegmentWriter, segment: &Segment) -> Result<()> {
+    let mut offset = 0;
+    loop {
+        let pages = read_pages(segment, offset)?;
+        let Some((last_offset, _, last)) = pages.last() else { return Ok(()) };
+        offset = u64::from(*last_offset) + last.len() as u64;
+        pages.chunks(SLOTS_PER_LOCK).try_for_each(|pages| move_pages(store, writer, segment.number, pages))?;
+    }
+}
+
 /// The whole pages in the next few megabytes, each with its offset. A crash can leave part of one at the end.
-fn read_pages(segment: &Arc<Segment>, start: u64) -> Result<Vec<(u32, Header, Bytes)>> {
+fn read_pages(segment: &Segment, start: u64) -> Result<Vec<(u32, Header, Bytes)>> {
     let left = segment.len() - start;
     let mut bytes = segment.read(start, left.min(READ_BYTES) as usize)?;
     let (mut pages, mut offset) = (Vec::new(), start as u32);
