@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use bucketsync_source::*;
 use bucketsync_testkit::{Certificates, Postgres, Proxy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::*;
 
@@ -146,4 +147,22 @@ fn uris_are_decoded_and_never_echoed() {
     for bad in ["mysql://u:hunter2@db", "postgres://u:hunter2@db:port", "hunter2", "postgres:///hunter2"] {
         assert!(!ConnectOptions::from_uri(bad).unwrap_err().to_string().contains("hunter2"));
     }
+}
+
+#[tokio::test]
+async fn a_pooler_that_rejects_the_session_is_named_as_one() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        let fields = b"SFATAL\0C08P01\0Munsupported startup parameter: options\0\0";
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut startup = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+            socket.read_exact(&mut startup).await.unwrap();
+            let length = (4 + fields.len() as u32).to_be_bytes();
+            socket.write_all(&[b"E", &length[..], fields].concat()).await.unwrap();
+        }
+    });
+    let options =
+        ConnectOptions { host: "127.0.0.1".into(), port, ssl_mode: SslMode::Disable, ..Default::default() };
+    assert_refused(&options, "direct host and port").await;
 }

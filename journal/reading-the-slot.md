@@ -1,0 +1,61 @@
+# Reading the slot
+
+## The problem
+
+One walsender decodes everything, and it makes one `send` for each row. Bursts reach 100,000 changes/s. The starting
+design had measured about 80,000 rows/s when reading eagerly and about 200,000 when reading in paced batches, so the
+aim was 200,000 with a few milliseconds of delay.
+
+All figures here are from Postgres 15 on loopback, with rows of about 300 bytes, five to a transaction. The 32-core
+machine was shared, at a load average of 18 to 40, and runs of one setting differ by up to 2.4 times.
+
+## What was tried
+
+| Reader | Rows/s, each run |
+| --- | --- |
+| pgwire-replication 0.5, a message at a time | 76,000; 69,000; 81,000; 66,000 |
+| Our own, no pause | 70,000; 80,000; 66,000; 76,000 |
+| An async pause of 1, 2 or 4 ms on the shared runtime | 65,000 to 79,000 in six runs |
+| Its own thread, sleeping 1 ms | 104,000; 137,000; 74,000; 104,000; 84,000 |
+| Its own thread, sleeping 2 or 4 ms | 73,000 to 84,000 in four runs |
+| Its own thread, up to 10 ms when behind | 123,000; 85,000; 83,000 |
+| **Its own thread, up to 20 ms when behind** | 89,000; 217,000; 154,000 |
+| Its own thread, up to 40 ms when behind | 143,000; 142,000; 145,000 |
+
+The first guess, that any pause would do, was wrong: the async pause made batches of hundreds of rows and gained nothing.
+The socket stays in the runtime's epoll set, so each packet can still wake a thread. The second guess, that this waking
+was the whole cost, was wrong too. A script that only counted bytes, and read the walsender's CPU time for 100 MB, showed
+where the rest goes:
+
+| Pause | Receive buffer | Rows/s | Walsender user, system (s) |
+| --- | --- | --- | --- |
+| none | automatic | 65,000 | 0.97, 3.15 |
+| 1 ms | automatic | 96,000 | 0.86, 1.95 |
+| 4 ms | automatic | 85,000 | 0.83, 2.36 |
+| 4 ms, `TCP_QUICKACK` off | automatic | 66,000 | 1.07, 2.95 |
+| 20 ms | automatic | 156,000; 154,000; 138,000 | 0.92, 0.81 in the first |
+| 30 ms | automatic | 156,000; 185,000 | 0.86, 0.83 in the first |
+| 4 ms | 64 kB | 168,000 | 0.73, 0.88 |
+
+Decoding costs the same throughout. What varies is system time, and it falls when the pause is long or the buffer small.
+Our reading is that TCP then holds the sender's rows back, so that a `send` only appends to a queue. With no socket at
+all, `pg_logical_slot_peek_binary_changes` gave 415,000 rows/s.
+
+## The choice
+
+The reader has its own thread, and sleeps for a quarter of the time that the latest change had already waited, between
+1 and 20 ms. Both ends of that wait come from the server's clock. When Postgres keeps up, a marker comes back in 1.1 ms
+at the median and 1.2 to 4.2 ms at p99, sent back to back, which is the worst case for a pause. With no pause the median
+is 0.2 to 0.3 ms. The thread also keeps status updates going when the node's runtime is saturated.
+
+A small receive buffer does as well with a shorter pause, but it would cap a distant database at one buffer for each
+round trip.
+
+pgwire-replication reads its socket in its own task, so its caller cannot pause it without filling its channel. It also
+takes certificates only as paths, and the config holds them as text. We use `postgres-protocol` for the messages and
+SCRAM, and one socket and TLS path for all three kinds of connection.
+
+## Still open
+
+200,000 rows/s was reached in one run of three. One run over TLS gave 69,000, while the load average rose to 130. Neither a
+quiet machine nor a real network has been measured: `cargo run --release -p bucketsync-source --example throughput`.
