@@ -48,6 +48,8 @@ pub struct Stats {
     pub live_bytes: u64,
     /// Segments and the manifest.
     pub disk_bytes: u64,
+    /// The part of that which is pages that buckets list.
+    pub page_bytes: u64,
     pub unflushed_bytes: u64,
     pub compaction_paused: bool,
     pub compaction_queue: u64,
@@ -105,6 +107,7 @@ impl Store {
             live_rows: state.live.rows,
             live_bytes: state.live.bytes,
             disk_bytes: state.segments.total_bytes() + self.manifest_bytes.load(SeqCst),
+            page_bytes: state.segments.iter().map(|usage| usage.live_bytes).sum(),
             unflushed_bytes: state.unflushed_bytes as u64,
             compaction_paused: self.compaction_paused.load(SeqCst),
             compaction_queue: state.compaction_queue.len() as u64,

@@ -30,8 +30,6 @@ use crate::{Safeguard, Store};
 
 /// Small buckets share one write and one turn at the lock.
 const BUCKETS_PER_STEP: usize = 64;
-/// Rewrites empty segments for free, so cleaning waits for the queue, but not for ever.
-const STEPS_PER_CLEANING: u64 = 256;
 
 /// What one [`Store::compact`] did.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -50,7 +48,6 @@ pub struct Report {
 pub(crate) struct Compactor {
     builder: PageBuilder,
     writer: SegmentWriter,
-    steps: u64,
     /// Buckets that readers held back, and the flush after which they are tried again.
     deferred: Vec<Slot>,
     deferred_at: u64,
@@ -127,10 +124,10 @@ impl Compactor {
         let mut report = Report::default();
         self.compact_buckets(store, &slots, &policy, &mut report)?;
         let mut worked = report.buckets > 0 || !store.state.read().compaction_queue.is_empty();
-        self.steps += 1;
-        let may_clean = slots.len() < BUCKETS_PER_STEP || self.steps.is_multiple_of(STEPS_PER_CLEANING);
-        let emptiest = may_clean.then(|| policy::segment_to_clean(&store.state.read(), &store.options));
-        if let Some(number) = emptiest.flatten() {
+        // Cleaning goes ahead of the queue. A bucket that waits only makes its rewrite pay better, while dead
+        // space would grow for as long as the queue is never empty.
+        let emptiest = policy::segment_to_clean(&store.state.read(), &store.options);
+        if let Some(number) = emptiest {
             worked = true;
             clean::evacuate(store, &mut self.writer, number)?;
         }
