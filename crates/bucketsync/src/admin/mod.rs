@@ -12,6 +12,8 @@ mod verify;
 
 pub use explain::{ExplainRequest, Explanation};
 pub use history::{History, record_history};
-pub use routes::{ChecksumReply, CompactRequest, DeployRequest, Problem, Switch, VotersChange, routes};
+pub use routes::{
+    ChecksumQuery, ChecksumReply, CompactRequest, DeployRequest, Problem, Switch, VotersChange, routes,
+};
 pub use status::{Biggest, Report, Status};
 pub use verify::{Verdict, VerifyRequest, audit};

@@ -156,11 +156,11 @@ async fn switch_compaction(State(node): Shared, Json(switch): Json<Switch>) -> J
     Json(switch)
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ChecksumQuery {
-    bucket: String,
-    checkpoint: Option<OpId>,
+pub struct ChecksumQuery {
+    pub bucket: String,
+    pub checkpoint: Option<OpId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use clap::Args;
 
 use super::client::Remote;
 use super::output::{bytes, count, known, seconds, table};
-use crate::admin::{ChecksumReply, Status};
+use crate::admin::{ChecksumQuery, ChecksumReply, Status};
 
 pub async fn show(remote: Remote) -> Result<()> {
     let status = remote.connect()?.status().await?;
@@ -98,7 +98,7 @@ fn checkpoint(text: &str) -> Result<OpId, &'static str> {
 
 impl Checksum {
     pub async fn run(self) -> Result<()> {
-        let query = serde_json::json!({ "bucket": self.bucket, "checkpoint": self.at });
+        let query = ChecksumQuery { bucket: self.bucket, checkpoint: self.at };
         let reply: ChecksumReply = self.remote.connect()?.get("checksum", &query).await?;
         self.remote
             .print(&reply, |reply| reply.checksum.map_or("folded".into(), |checksum| checksum.0.to_string()))

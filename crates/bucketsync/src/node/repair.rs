@@ -1,9 +1,10 @@
 //! What a node does about damage to its own files: take a peer's copy, or stop and say so.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use bucketsync_config::Config;
 use bucketsync_ingest::{IndexError, RowIndex};
 use bucketsync_store::{Failure, Store};
@@ -47,30 +48,23 @@ pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(
 }
 
 /// Watches the store. Returns only when the node must stop.
-pub async fn watch(node: &Node) -> Error {
-    let copies = || node.cluster.status().snapshots_received;
-    // While a repair is under way: how many copies had arrived before it.
-    let mut repairing = node.data_dir.damage().map(|_| 0);
+pub async fn watch(node: &Node) -> Result<Infallible> {
+    let mut repairing = node.data_dir.damage().is_some();
     loop {
-        let outcome = match (node.machine.store.failure(), repairing) {
-            (Some(Failure::Io(why)), _) => return anyhow!("the bucket store cannot use its disk: {why}"),
-            (Some(Failure::Damaged(why)), None) => {
-                repairing = Some(copies());
-                if node.cluster.refill().is_err() {
-                    return no_peer(&why);
-                }
+        match node.machine.store.failure() {
+            Some(Failure::Io(why)) => bail!("the bucket store cannot use its disk: {why}"),
+            Some(Failure::Damaged(why)) if !repairing => {
+                node.cluster.refill().map_err(|_| no_peer(&why))?;
                 error!("this node's data is damaged, so it will copy a peer's: {why}");
-                node.data_dir.mark_damaged(&why)
+                node.data_dir.mark_damaged(&why).context("cannot write to the data directory")?;
+                repairing = true;
             }
-            (_, Some(before)) if copies() > before => {
+            None if repairing && *node.cluster.in_touch().borrow() => {
+                node.data_dir.mark_refilled().context("cannot write to the data directory")?;
                 info!("this node has been repaired from a peer");
-                repairing = None;
-                node.data_dir.mark_refilled()
+                repairing = false;
             }
-            _ => Ok(()),
-        };
-        if let Err(error) = outcome {
-            return Error::new(error).context("cannot write to the data directory");
+            _ => {}
         }
         sleep(POLL).await;
     }

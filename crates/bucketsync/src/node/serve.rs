@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
@@ -32,6 +32,8 @@ use crate::{admin, logging};
 const BACKLOG: u32 = 65_535;
 /// A drain lets at least 200 tablets go each second, so that a node with few does not linger.
 const DRAIN_PER_TABLET: Duration = Duration::from_millis(5);
+/// Lets the ends of streams, and the reply to `bucketsync drain`, reach their sockets.
+const LINGER: Duration = Duration::from_millis(100);
 const STEP_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct ServeOptions {
@@ -173,6 +175,7 @@ async fn run(node: &Arc<Node>) -> Result<()> {
             backend::track_readiness(node).map(Ok),
             freshness::track(node).map(Ok),
             admin::record_history(node).map(Ok),
+            repair::watch(node),
             repair::scrub(node).map(Ok),
         )
     };
@@ -186,7 +189,6 @@ async fn run(node: &Arc<Node>) -> Result<()> {
             outcome?;
             bail!(node.cluster.failed().await);
         }
-        error = repair::watch(node) => return Err(error),
         failure = node.cluster.failed() => return Err(failure.into()),
     }
     stop_ingest.cancel();
@@ -203,7 +205,7 @@ async fn drain(node: &Node) {
     info!(tablets, seconds = period.as_secs_f64(), "draining");
     tokio::join!(hand_over(node), timeout(period + STEP_LIMIT, node.server.drain(period)).map(drop));
     // The lead may have come back meanwhile.
-    hand_over(node).await;
+    tokio::join!(hand_over(node), sleep(LINGER));
 }
 
 async fn hand_over(node: &Node) {

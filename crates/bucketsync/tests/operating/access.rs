@@ -1,0 +1,107 @@
+//! Who may use the admin routes, and what a node gives away.
+
+use std::process::Command;
+
+use bucketsync_client::{Endpoint, get};
+use bucketsync_testkit::{Certificates, wait_for};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// The built program, sending `token`, which need not be the cluster's.
+fn command(url: &str, token: &str, args: &[&str]) -> std::process::Output {
+    Command::new(BINARY)
+        .args(args)
+        .args(["--url", url])
+        .env("BUCKETSYNC_ADMIN_TOKEN", token)
+        .output()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn every_admin_route_needs_the_whole_token() {
+    let (cluster, _postgres) = start(1).await;
+    let (url, token) = (cluster.node(0).url(), cluster.admin_token());
+    let rules = cluster.sync_config_path();
+    for args in [
+        &["status"][..],
+        &["deploy", rules.to_str().unwrap()],
+        &["explain", "--user", "ada"],
+        &["verify"],
+        &["compact"],
+        &["compact", "--pause"],
+        &["checksum", "a[]"],
+        &["voters", "recover"],
+        &["drain"],
+        &["teardown", "--yes"],
+    ] {
+        assert_has(&failure(command(&url, &token[1..], args)), "the admin token is missing or wrong");
+    }
+    let endpoint: Endpoint = url.parse().unwrap();
+    for wrong in ["", &token[..token.len() - 1], &format!("{token}x"), &cluster.token("ada")] {
+        assert_has(&get(&endpoint, "/metrics", wrong).await.unwrap_err().to_string(), "401");
+    }
+    get(&endpoint, "/metrics", token).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_admin_routes_are_closed_while_no_token_is_set() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).configure(|config| config["api"] = json!({})).start().await.unwrap();
+    assert_has(&refused(cluster.node(0), &["status"]).await, "the admin routes are closed");
+    let empty_token = get(&cluster.node(0).url().parse().unwrap(), "/metrics", "").await;
+    assert_has(&empty_token.unwrap_err().to_string(), "403");
+    Device::new(&cluster).sync(cluster.node(0), &postgres).await;
+}
+
+#[tokio::test]
+async fn commands_reach_a_tls_port_only_if_they_trust_it() {
+    let (postgres, certificates, dir) =
+        (postgres(), Certificates::generate().unwrap(), tempfile::tempdir().unwrap());
+    let save = |name: &str, pem: &str| {
+        std::fs::write(dir.path().join(name), pem).unwrap();
+        dir.path().join(name).display().to_string()
+    };
+    let tls = json!({
+        "certificate_file": save("node.pem", &certificates.certificate),
+        "private_key_file": save("node.key", &certificates.key),
+    });
+    let cluster = builder(&postgres, 1).configure(|config| config["tls"] = tls).build().unwrap();
+    cluster.node(0).start().unwrap();
+    let (url, authority) =
+        (format!("https://{}", cluster.node(0).address()), save("ca.pem", &certificates.authority));
+    let trusting = async || {
+        command(&url, cluster.admin_token(), &["status", "--ca-file", &authority])
+            .status
+            .success()
+            .then_some(())
+    };
+    wait_for("the node to be ready", trusting).await.unwrap();
+    assert_has(&failure(command(&url, cluster.admin_token(), &["status"])), "certificate");
+}
+
+#[tokio::test]
+async fn the_most_detailed_log_is_json_and_holds_no_secret_and_no_row() {
+    let postgres = bucketsync_testkit::Postgres::builder().scram("source-password").start().unwrap();
+    postgres.sql(SCHEMA).unwrap();
+    let logging = json!({ "logging": { "level": "trace", "format": "json" } });
+    let cluster = builder(&postgres, 3).configure(|config| config["system"] = logging).start().await.unwrap();
+    let (node, token) = (cluster.leader().await.unwrap(), cluster.token("ada"));
+    postgres.sql("UPDATE jobs SET title = title || '!'").unwrap();
+    Device::with_token(token.clone()).sync(node, &postgres).await;
+    assert!(Device::with_token(format!("{token}x")).connect(&node.url()).await.is_none());
+    node.admin(&["verify"]).await.unwrap();
+    node.stop().await.unwrap();
+
+    let log = node.log();
+    assert_has(&log, "ready for tablets");
+    for line in log.lines() {
+        assert!(serde_json::from_str::<Value>(line).is_ok_and(|entry| entry["level"].is_string()), "{line}");
+    }
+    let signature = token.rsplit('.').next().unwrap();
+    for secret in
+        [signature, cluster.admin_token(), cluster.signer().secret(), "source-password", "confidential"]
+    {
+        assert!(!log.contains(secret), "the log holds {secret}:\n{log}");
+    }
+}

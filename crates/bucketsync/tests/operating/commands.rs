@@ -1,0 +1,248 @@
+//! The admin commands, against a running cluster.
+
+use std::process::Command;
+
+use bucketsync_testkit::{Node, wait_for};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn status_and_metrics_show_the_cluster_and_then_what_is_wrong_with_it() {
+    let (cluster, mut postgres) = start(3).await;
+    let leader = cluster.leader().await.unwrap();
+    let [node, other] = [1, 2].map(|step| cluster.node((leader.index() + step) % 3));
+    let _stream = Device::new(&cluster).sync(node, &postgres).await;
+    wait_for("a healthy status", async || {
+        node.admin(&["status"]).await.ok().filter(|text| text.starts_with("Healthy"))
+    })
+    .await
+    .unwrap();
+
+    let status = json(node, &["status"]).await;
+    assert_eq!(status["cluster"]["leader"], leader.peer_address().to_string());
+    assert_eq!(status["nodes"].as_array().unwrap().len(), 3);
+    assert_eq!(node.metric("bucketsync_tablets").await.unwrap(), 1.0);
+    assert_eq!(node.metric("bucketsync_live_rows").await.unwrap(), 402.0, "400 jobs and 2 lookup rows");
+    assert_eq!(node.metric("bucketsync_catch_up_seconds_count").await.unwrap(), 1.0);
+    assert!(node.metric("process_resident_memory_bytes").await.unwrap() > 1e6);
+
+    // Every metric that an example alert names is one that the leader exports.
+    let alerts = include_str!("../../../../deploy/alerts.yaml");
+    for name in alerts
+        .split(|c: char| !c.is_alphanumeric() && c != '_')
+        .filter(|word| word.starts_with("bucketsync_"))
+    {
+        let declared = format!("# TYPE {} ", name.trim_end_matches("_total").trim_end_matches("_bucket"));
+        let exported = async || leader.get("/metrics").await.unwrap().contains(&declared).then_some(());
+        // The source has a limit only if `max_slot_wal_keep_size` is set.
+        if name != "bucketsync_source_safe_wal_bytes" {
+            wait_for(name, exported).await.unwrap();
+        }
+    }
+
+    other.kill();
+    postgres.stop().unwrap();
+    let stale = async || (node.metric("bucketsync_staleness_seconds").await.unwrap() > 3.0).then_some(());
+    wait_for("staleness to grow", stale).await.unwrap();
+    let text = node.admin(&["status"]).await.unwrap();
+    assert_has(&text, &format!("{}: does not answer", other.peer_address()));
+    assert_has(&text, "ingest has stopped");
+
+    leader.kill();
+    wait_for("the lone node to stop serving", async || (!node.is_ready().await).then_some(())).await.unwrap();
+    assert_has(&refused(node, &["status"]).await, "not in touch with its cluster");
+}
+
+#[tokio::test]
+async fn a_deploy_costs_tablets_only_the_new_rows_and_a_bad_one_changes_nothing() {
+    let (cluster, postgres) = start(3).await;
+    let follower = cluster.node((cluster.leader().await.unwrap().index() + 1) % 3);
+    let mut device = Device::new(&cluster);
+    device.sync(follower, &postgres).await;
+
+    let error = follower.deploy(&RULES.replace("bucket.crew", "bucket.crow")).await.unwrap_err().to_string();
+    assert_has(&error, "nothing was deployed");
+    assert_has(&error, ".yaml:4:");
+    assert_has(&follower.deploy(RULES).await.unwrap(), "Sync config 1 is active, and is the same");
+    assert_has(&follower.deploy(&rules_with_notices()).await.unwrap(), "Sync config 2 is active.");
+    device.sync(follower, &postgres).await;
+    assert_eq!((device.titles("notices").len(), device.tablet.counters().puts), (3, ADAS_JOBS + 3));
+}
+
+#[tokio::test]
+async fn explain_says_why_a_user_has_a_row_and_how_their_connections_ended() {
+    let (cluster, postgres) = start(3).await;
+    drop(Device::new(&cluster).sync(cluster.node(1), &postgres).await);
+    let _open = Device::new(&cluster).sync(cluster.node(2), &postgres).await;
+    let node = cluster.node(0);
+    let about = |key| ["explain", "--user", "ada", "--table", "jobs", "--key", key];
+
+    let one_has_ended = async || {
+        Some(json(node, &about("2")).await).filter(|found| found["connections"][1]["ended"].is_string())
+    };
+    let found = wait_for("the closed stream to be noticed", one_has_ended).await.unwrap();
+    let grant = &found["buckets"][0];
+    assert_eq!(grant["bucket"], found["row"]["buckets"][0]["bucket"]);
+    assert_eq!(
+        [&grant["live_rows"], &grant["line"], &grant["stream"]],
+        [&json!(ADAS_JOBS), &json!(3), &json!("by_crew")]
+    );
+    assert_eq!(grant["through"], json!([r#"["ada"] -> ["north"]"#]));
+    let connections =
+        [0, 1].map(|nth| [&found["connections"][nth]["node"], &found["connections"][nth]["ended"]]);
+    let name = |index| json!(cluster.node(index).peer_address().to_string());
+    assert_eq!(connections, [[&name(2), &Value::Null], [&name(1), &json!("client_left")]]);
+
+    assert_has(&node.admin(&about("2")).await.unwrap(), "was sent a checkpoint after its last change");
+    assert_has(&node.admin(&about("1")).await.unwrap(), "The user has none of the row's buckets");
+    assert_has(&node.admin(&about("999")).await.unwrap(), "The row is in no bucket");
+    assert_has(
+        &refused(node, &["explain", "--table", "jobs; DROP TABLE jobs", "--key", "1"]).await,
+        "DROP TABLE",
+    );
+    assert_eq!(postgres.sql("SELECT count(*) FROM jobs").unwrap().trim(), "400");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_on_every_node_while_writes_land_and_fails_if_one_cannot_be_checked() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    wait_for_members(cluster.node(0), 4).await;
+    let writer = Writer::start(&postgres).await;
+    for node in cluster.nodes() {
+        let verdict = json(node, &["verify"]).await;
+        assert_eq!(
+            (&verdict["source"]["rows_checked"], verdict["nodes"].as_array().unwrap().len()),
+            (&json!(402), 4)
+        );
+    }
+    assert!(writer.stop().await > 0);
+
+    let leader = cluster.leader().await.unwrap();
+    cluster.node((leader.index() + 1) % 3).kill();
+    assert_has(&refused(leader, &["verify"]).await, "not verified");
+}
+
+#[tokio::test]
+async fn verify_names_rows_that_changed_behind_the_streams_back_and_repairs_only_those() {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    device.sync(node, &postgres).await;
+    // Editing the catalog by hand hides changes from logical decoding, and leaves no trace in the table's shape.
+    postgres
+        .sql(
+            "BEGIN;
+             UPDATE pg_class SET relpersistence = 'u' WHERE relname = 'jobs';
+             UPDATE jobs SET title = 'edited' WHERE id = 2;
+             DELETE FROM jobs WHERE id = 4;
+             INSERT INTO jobs VALUES (1000, 'north', 'new');
+             UPDATE pg_class SET relpersistence = 'p' WHERE relname = 'jobs';
+             COMMIT;",
+        )
+        .unwrap();
+
+    let report = refused(node, &["verify"]).await;
+    for (id, difference) in [("2", "has other data"), ("4", "should not be in"), ("1000", "missing from")] {
+        let names_it = |line: &str| line.split_whitespace().nth(1) == Some(id) && line.contains(difference);
+        assert!(report.lines().any(names_it), "{report}");
+    }
+    assert_has(&node.admin(&["verify", "--repair"]).await.unwrap(), "3 differed, and were repaired");
+    assert_has(&node.admin(&["verify"]).await.unwrap(), "none differs");
+    device.sync(node, &postgres).await;
+    assert_eq!((device.tablet.counters().puts, device.tablet.counters().removes), (ADAS_JOBS + 2, 1));
+}
+
+#[tokio::test]
+async fn compaction_can_be_paused_and_run_and_keeps_a_past_checksum_until_it_is_folded() {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    node.admin(&["compact", "--pause"]).await.unwrap();
+    assert_eq!(node.metric("bucketsync_compaction_paused").await.unwrap(), 1.0);
+    device.sync(node, &postgres).await;
+    let bucket = device.tablet.buckets().next().unwrap().0.to_owned();
+    let then = device.tablet.checkpoint().unwrap().to_string();
+    let checksum = async |at: &[&str]| node.admin(&[&["checksum", &bucket], at].concat()).await.unwrap();
+    let original = checksum(&[]).await;
+
+    postgres.sql(&"UPDATE jobs SET title = md5(title);".repeat(10)).unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
+    let newest = checksum(&[]).await;
+    assert_ne!(newest, original);
+    let compacted = async || {
+        node.admin(&["compact"]).await.unwrap();
+        (node.metric("bucketsync_compaction_stripped_ops_total").await.unwrap() == 4000.0).then_some(())
+    };
+    wait_for("the tablets' streams to let compaction pass", compacted).await.unwrap();
+    assert_eq!(checksum(&["--at", &then]).await, original);
+
+    assert_eq!(json(node, &["compact", "--fold-all"]).await["ops_folded"], 4000);
+    assert_eq!((checksum(&["--at", &then]).await, checksum(&[]).await), ("folded\n".into(), newest));
+    device.sync(node, &postgres).await;
+    assert_eq!(node.metric("bucketsync_tablet_resets_total").await.unwrap(), 1.0);
+    assert_has(&refused(node, &["checksum", &bucket, "--at", "9999.1"]).await, "has not been published");
+    node.admin(&["compact", "--resume"]).await.unwrap();
+    assert_eq!(node.metric("bucketsync_compaction_paused").await.unwrap(), 0.0);
+}
+
+async fn wait_for_members(node: &Node, count: usize) {
+    let all_known = async || (node.status().await.ok()?["nodes"].as_array()?.len() == count).then_some(());
+    wait_for("every node to be listed", all_known).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_promoted_replica_can_carry_on_alone_after_the_other_voters_are_lost() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (promoted, mut device) = (cluster.node(3), Device::new(&cluster));
+    let name = |index| cluster.node(index).peer_address().to_string();
+    device.sync(promoted, &postgres).await;
+
+    assert_has(&cluster.node(0).admin(&["voters", "add", &name(3)]).await.unwrap(), &name(3));
+    let voters = json(cluster.node(1), &["voters", "remove", &name(0)]).await;
+    assert!(
+        voters.as_array().is_some_and(|voters| voters.len() == 3 && !voters.contains(&json!(name(0)))),
+        "{voters}"
+    );
+    let can_vote = async || {
+        ["follower", "leader"]
+            .contains(&promoted.status().await.ok()?["cluster"]["role"].as_str()?)
+            .then_some(())
+    };
+    wait_for("the new voter to catch up", can_vote).await.unwrap();
+    assert_has(&refused(promoted, &["voters", "recover"]).await, "nothing to recover from");
+
+    cluster.nodes()[..3].iter().for_each(Node::kill);
+    postgres.sql("UPDATE jobs SET title = 'after' WHERE id < 10; DELETE FROM jobs WHERE id = 10").unwrap();
+    wait_for("recovery to be allowed", async || promoted.admin(&["voters", "recover"]).await.ok())
+        .await
+        .unwrap();
+    promoted.wait_ready().await.unwrap();
+    device.sync(promoted, &postgres).await;
+    promoted.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn teardown_drops_our_slots_and_nobody_elses() {
+    let postgres = postgres();
+    postgres.sql("SELECT pg_create_logical_replication_slot('powersync_1_abcd', 'pgoutput')").unwrap();
+    let slots = || postgres.sql("SELECT slot_name FROM pg_replication_slots").unwrap();
+
+    let running = builder(&postgres, 1).start().await.unwrap();
+    assert_has(&refused(running.node(0), &["teardown"]).await, "add --yes");
+    assert_has(
+        &running.node(0).admin(&["teardown", "--yes"]).await.unwrap(),
+        "Dropped powersync_bucketsync_",
+    );
+    assert_eq!(slots().trim(), "powersync_1_abcd");
+    drop(running);
+
+    let cluster = builder(&postgres, 1).start().await.unwrap();
+    let offline = || {
+        Command::new(BINARY).args(["teardown", "--yes", "-c"]).arg(cluster.config_path()).output().unwrap()
+    };
+    assert_has(&failure(offline()), "a running cluster reads from");
+    cluster.node(0).stop().await.unwrap();
+    wait_for("the slot to be let go", async || offline().status.success().then_some(())).await.unwrap();
+    assert_eq!(slots().trim(), "powersync_1_abcd");
+}

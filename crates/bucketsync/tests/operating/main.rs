@@ -1,0 +1,7 @@
+//! What an operator does, done to real processes: every command, and a node's life from start to repair.
+
+mod access;
+mod commands;
+mod lifecycle;
+mod setup;
+mod support;

@@ -1,0 +1,99 @@
+//! The commands that need no running node.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use bucketsync_testkit::Postgres;
+use serde_json::Value;
+
+use crate::support::*;
+
+fn run(args: &[&str], config: &Path) -> Output {
+    Command::new(BINARY)
+        .args(args)
+        .arg("--config")
+        .arg(config)
+        .env_remove("BUCKETSYNC_CLUSTER_SECRET")
+        .output()
+        .unwrap()
+}
+
+fn printed(output: Output) -> String {
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn validate_points_at_the_line_and_gives_the_fix_for_what_the_source_lacks() {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(&SCHEMA.replace("FOR ALL TABLES", "FOR TABLE members, notices")).unwrap();
+    let cluster = builder(&postgres, 1).build().unwrap();
+    let config = cluster.config_path();
+    let rules = format!(
+        "{RULES}  more:\n    data:\n      - SELECT id, titel FROM notices\n      - SELECT * FROM ghosts\n"
+    );
+    fs::write(cluster.sync_config_path(), rules).unwrap();
+    assert_has(
+        &printed(run(&["validate", "--offline"], &config)),
+        "No errors in the service config, the sync config.",
+    );
+
+    let findings: Vec<Value> = serde_json::from_slice(&run(&["validate", "--json"], &config).stdout).unwrap();
+    let on_line = |line: u64| {
+        findings.iter().find(|found| found["line"] == line).unwrap_or_else(|| panic!("{findings:#?}"))
+    };
+    assert_has(on_line(4)["fix"].as_str().unwrap(), "ALTER PUBLICATION");
+    assert_has(on_line(7)["message"].as_str().unwrap(), "no published column `titel`");
+    assert_has(on_line(8)["message"].as_str().unwrap(), "no table public.ghosts");
+    assert_has(&failure(run(&["validate"], &config)), "found 2 errors");
+
+    fs::write(cluster.sync_config_path(), RULES).unwrap();
+    postgres.sql(on_line(4)["fix"].as_str().map(|fix| &fix[fix.find("ALTER").unwrap()..]).unwrap()).unwrap();
+    assert_has(
+        &printed(run(&["validate"], &config)),
+        "No errors in the service config, the sync config, the source.",
+    );
+    assert_eq!(postgres.sql("SELECT count(*) FROM pg_replication_slots").unwrap().trim(), "0");
+}
+
+#[tokio::test]
+async fn a_development_token_is_one_that_the_node_accepts() {
+    let (cluster, postgres) = start(1).await;
+    let token = printed(run(&["token", "ada"], &cluster.config_path()));
+    Device::with_token(token.trim().into()).sync(cluster.node(0), &postgres).await;
+    assert_has(
+        &failure(run(&["token", "ada", "--expires-in", "2d"], &cluster.config_path())),
+        "86400 s at most",
+    );
+}
+
+#[tokio::test]
+async fn serve_refuses_a_directory_in_use_and_peers_without_a_secret() {
+    let (cluster, _postgres) = start(1).await;
+    let dir = cluster.node(0).data_dir();
+    let serve = ["serve", "--data-dir", dir.to_str().unwrap(), "--listen", "127.0.0.1:0"];
+    assert_has(&failure(run(&serve, &cluster.config_path())), "another node is running in it");
+    let peer = cluster.node(0).peer_address().to_string();
+    let with_peers = [&serve[..], &["--peer-listen", &peer, "--peers", &peer]].concat();
+    assert_has(&failure(run(&with_peers, &cluster.config_path())), "--peers needs BUCKETSYNC_CLUSTER_SECRET");
+    assert!(cluster.node(0).is_ready().await);
+}
+
+#[test]
+fn the_example_config_is_valid() {
+    let mut validate = Command::new(BINARY);
+    validate.args(["validate", "--offline", "--json", "--config", "../../deploy/config/service.yaml"]);
+    let variables = ["PS_SOURCE_HOST", "PS_SOURCE_PASSWORD", "PS_JWT_KEY", "PS_ADMIN_TOKEN"];
+    assert_eq!(
+        printed(validate.envs(variables.map(|name| (name, "abcd".repeat(12)))).output().unwrap()),
+        "[]\n"
+    );
+}
+
+#[test]
+fn bash_completes_a_command() {
+    let script = r#"source <("$0" completions bash); COMP_WORDS=(bucketsync tea); COMP_CWORD=1
+                    _bucketsync bucketsync tea bucketsync; echo "${COMPREPLY[@]}""#;
+    assert_eq!(printed(Command::new("bash").args(["-c", script, BINARY]).output().unwrap()), "teardown\n");
+}
