@@ -119,11 +119,17 @@ impl Seat {
 
     /// How long ago this node heard from its leader or, as leader, from a majority.
     fn silence(&self) -> Duration {
-        let heard = self.metrics(|metrics| match metrics.state {
-            ServerState::Leader => metrics.last_quorum_acked,
-            _ => metrics.last_leader_contact,
-        });
-        heard.map_or(Duration::MAX, |heard| heard.into_inner().elapsed())
+        self.metrics(|metrics| {
+            let heard = match metrics.state {
+                // A sole voter is its own majority, and Raft records no acknowledgements for it.
+                ServerState::Leader if metrics.membership_config.voter_ids().eq([metrics.id]) => {
+                    return Duration::ZERO;
+                }
+                ServerState::Leader => metrics.last_quorum_acked,
+                _ => metrics.last_leader_contact,
+            };
+            heard.map_or(Duration::MAX, |heard| heard.into_inner().elapsed())
+        })
     }
 
     pub fn is_connected(&self) -> bool {
