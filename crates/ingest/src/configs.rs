@@ -78,6 +78,17 @@ impl Configs {
         self.active.clone()
     }
 
+    /// Gives up on both configs. Nodes go on serving the active one's last checkpoint.
+    pub fn abandon(&mut self) {
+        (self.active, self.pending) = (None, None);
+        self.retire_unused();
+    }
+
+    /// Whether nodes may be serving by a config that is no longer kept up.
+    pub fn is_abandoned(&self) -> bool {
+        self.active.is_none() && !self.retired.is_empty()
+    }
+
     fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
         self.active.iter().chain(&self.pending)
     }

@@ -63,12 +63,16 @@ impl Engine {
             .collect();
         if let Some(newest) = self.ledger.state().configs.newest()
             && newest.config == config
-            && self.rules.active_error().or(self.rules.pending_error()).is_none()
+            && self.broken_config.is_none()
         {
             return Ok(DeployReply { version: newest.version, started: false, warnings });
         }
 
         let state = self.ledger.state_mut();
+        if self.broken_config.take().is_some() {
+            state.configs.abandon();
+            state.untidy.extend(std::mem::take(&mut state.tables).into_keys());
+        }
         let (version, new) = state.configs.propose(config, &plan);
         for table in state.tables.values_mut() {
             if new.iter().any(|&index| reads(&plan.definitions()[index], table.names())) {
@@ -98,10 +102,8 @@ impl Engine {
 
     /// Why the pending config cannot become active even once its tables are copied.
     pub fn deploy_obstacle(&self) -> Option<String> {
-        self.rules.pending_error().map(str::to_owned).or_else(|| {
-            let mut findings = check_plan(self.rules.pending_plan()?, self.publication.as_ref()?).into_iter();
-            findings.find(|finding| finding.severity == Severity::Error).map(|finding| finding.to_string())
-        })
+        let mut findings = check_plan(self.rules.pending_plan()?, self.publication.as_ref()?).into_iter();
+        findings.find(|finding| finding.severity == Severity::Error).map(|finding| finding.to_string())
     }
 
     pub fn show_deploy(&self, error: Option<String>) {
@@ -116,10 +118,12 @@ impl Engine {
     /// none left are forgotten, since the stream no longer keeps them up.
     fn recompile(&mut self) {
         let state = self.ledger.state_mut();
-        let earlier = std::mem::replace(&mut self.rules, Arc::new(Rules::compile(&state.configs)));
+        let rules = Rules::compile(&state.configs).expect("both configs have compiled in this process");
+        let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
         state.tables.retain(|&id, table| {
+            // One that may be wrong can have rows in buckets that its present names do not explain.
             let is_read =
-                self.rules.readers(table.names()).next().is_some() || self.rules.active_error().is_some();
+                self.rules.readers(table.names()).next().is_some() || table.urgency() >= Some(Urgency::Check);
             if !is_read || earlier.readers(table.names()).any(|reader| self.rules.target(reader.id).is_none())
             {
                 state.untidy.insert(id);

@@ -34,6 +34,8 @@ pub struct Engine {
     pub incarnation: u64,
     /// Replaced whenever the configs change.
     pub rules: Arc<Rules>,
+    /// Why the stored configs do not compile, which leaves `rules` empty.
+    pub broken_config: Option<String>,
     /// As last described, while there is a session.
     pub publication: Option<Publication>,
     pub inbox: mpsc::Receiver<(Request, Responder)>,
@@ -62,9 +64,11 @@ impl Engine {
         board.update(|status| {
             status.config_version = configs.active.as_ref().map_or(0, |active| active.version)
         });
+        let rules = Rules::compile(configs);
         let mut engine = Self {
             options: Arc::new(options),
-            rules: Arc::new(Rules::compile(configs)),
+            broken_config: rules.as_ref().err().cloned(),
+            rules: Arc::new(rules.unwrap_or_default()),
             ids_are_fresh: ledger.state().vouched == Some(incarnation),
             index,
             board,
@@ -101,6 +105,9 @@ impl Engine {
         self.ledger.drain().await?;
         if self.is_torn_down() {
             return Err(Stop::TornDown);
+        }
+        if let Some(why) = &self.broken_config {
+            return Err(Stop::Blocked(why.clone()));
         }
         while self.ledger.state().configs.newest().is_none() {
             self.board.update(|status| status.phase = Phase::AwaitingConfig);

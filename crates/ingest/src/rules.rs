@@ -39,16 +39,16 @@ pub struct Binding {
     pub is_active: bool,
 }
 
+#[derive(Default)]
 pub struct Rules {
-    active: Result<Option<Layer>, String>,
-    pending: Result<Option<Layer>, String>,
+    active: Option<Layer>,
+    pending: Option<Layer>,
     targets: BTreeMap<DefinitionId, Target>,
 }
 
 impl Rules {
-    /// A config that another version of this program stored may not compile. It then yields no outputs,
-    /// and [`Rules::active_error`] or [`Rules::pending_error`] says why.
-    pub fn compile(configs: &Configs) -> Self {
+    /// Fails only for configs that another version of this program stored.
+    pub fn compile(configs: &Configs) -> Result<Self, String> {
         let is_active =
             |prefix: &String| configs.active.iter().flat_map(|c| c.prefixes.values()).any(|p| p == prefix);
         let write_checkpoints =
@@ -61,19 +61,11 @@ impl Rules {
         let layer = |catalog: &Option<Catalog>, is_active| {
             catalog.as_ref().map(|catalog| Layer::compile(catalog, is_active, &targets)).transpose()
         };
-        Self { active: layer(&configs.active, true), pending: layer(&configs.pending, false), targets }
-    }
-
-    pub fn active_error(&self) -> Option<&str> {
-        self.active.as_ref().err().map(String::as_str)
-    }
-
-    pub fn pending_error(&self) -> Option<&str> {
-        self.pending.as_ref().err().map(String::as_str)
+        Ok(Self { active: layer(&configs.active, true)?, pending: layer(&configs.pending, false)?, targets })
     }
 
     pub fn pending_plan(&self) -> Option<&Plan> {
-        Some(&layer(&self.pending)?.plan)
+        Some(&self.pending.as_ref()?.plan)
     }
 
     /// The plan of the config that is active or will be.
@@ -139,12 +131,8 @@ impl Rules {
 
     fn layers(&self) -> impl Iterator<Item = (&Layer, bool)> {
         let layers = [(&self.active, true), (&self.pending, false)].into_iter();
-        layers.filter_map(|(compiled, is_active)| Some((layer(compiled)?, is_active)))
+        layers.filter_map(|(layer, is_active)| Some((layer.as_ref()?, is_active)))
     }
-}
-
-fn layer(compiled: &Result<Option<Layer>, String>) -> Option<&Layer> {
-    compiled.as_ref().ok()?.as_ref()
 }
 
 impl Layer {
@@ -155,7 +143,7 @@ impl Layer {
     ) -> Result<Self, String> {
         let error = |why: &dyn std::fmt::Display| {
             format!(
-                "sync config {} does not compile as it did when it was deployed; deploy it again: {why}",
+                "sync config {} does not compile as it did when it was deployed; deploy it again, which renames every bucket: {why}",
                 catalog.version
             )
         };

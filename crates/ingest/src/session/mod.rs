@@ -134,12 +134,14 @@ impl<'e> Session<'e> {
             self.engine.activate();
             self.follow_rules().await?;
         }
-        if !self.engine.ledger.state().configs.retired.is_empty() && self.reviewed.1.elapsed() >= RETIREMENT {
+        let configs = &self.engine.ledger.state().configs;
+        let is_abandoned = configs.is_abandoned();
+        if !is_abandoned && !configs.retired.is_empty() && self.reviewed.1.elapsed() >= RETIREMENT {
             for prefix in std::mem::take(&mut self.engine.ledger.state_mut().configs.retired) {
                 self.engine.ledger.event(Event::DropBuckets { prefix });
             }
         }
-        self.engine.ledger.may_publish = self.engine.rules.active_error().is_none();
+        self.engine.ledger.may_publish = !is_abandoned;
         self.tend_round().await?;
         self.tend_tidy().await?;
         self.show_status();
@@ -182,16 +184,15 @@ impl<'e> Session<'e> {
                 failure.map(|failure| format!("; the last attempt failed: {failure}")).unwrap_or_default();
             Some(format!("{} is being copied, because {}{suffix}", table.name, table.need.as_ref()?.reason))
         });
-        let (phase, stopped_because) = match (engine.rules.active_error(), repair) {
-            (Some(error), _) => (Phase::Stopped, Some(error.to_owned())),
-            (None, Some(repair)) => (Phase::Copying, Some(repair)),
-            (None, None) if state.configs.active.is_none() => (Phase::Copying, None),
-            (None, None) => (Phase::Streaming, None),
+        let phase = if repair.is_some() || state.configs.active.is_none() {
+            Phase::Copying
+        } else {
+            Phase::Streaming
         };
         let copy = self.round.as_ref().map(Round::status);
-        engine.board.update(|status| {
-            (status.phase, status.stopped_because, status.copy) = (phase, stopped_because, copy)
-        });
+        engine
+            .board
+            .update(|status| (status.phase, status.stopped_because, status.copy) = (phase, repair, copy));
         engine.show_deploy(self.deploy_obstacle.as_deref().or(failure).map(str::to_owned));
     }
 }

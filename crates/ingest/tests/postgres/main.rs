@@ -1,0 +1,9 @@
+//! Ingest against a real Postgres, with a log in memory and a plain model in place of the bucket store.
+
+mod deploys;
+mod positions;
+mod random;
+mod rows;
+mod schema;
+mod support;
+mod verify;

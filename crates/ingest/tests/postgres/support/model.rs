@@ -1,0 +1,117 @@
+//! The plainest possible bucket store. It panics at any entry that a real one would be misled by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_model::{Batch, Catalog, Change, Digest, Event, OpId, Replaced, Row, bucket_prefix};
+use bytes::Bytes;
+
+/// Bucket, object type, object id and subkey.
+pub type RowKey = [String; 4];
+
+#[derive(Default)]
+pub struct Published {
+    pub rows: BTreeMap<RowKey, String>,
+    pub catalog: Option<Catalog>,
+    pub vouched: Option<u64>,
+    pub checkpoint: OpId,
+}
+
+impl Published {
+    /// The prefix under which the active config serves a definition.
+    pub fn prefix(&self, definition: &str) -> Option<&str> {
+        let mut prefixes = self.catalog.iter().flat_map(|catalog| catalog.prefixes.values());
+        prefixes.find(|prefix| prefix.starts_with(&format!("{definition}#"))).map(String::as_str)
+    }
+
+    /// The bucket parameters and data of each row that a definition serves.
+    pub fn served(&self, definition: &str) -> impl Iterator<Item = (&str, serde_json::Value)> {
+        let prefix = self.prefix(definition);
+        let rows = self.rows.iter().filter(move |([bucket, ..], _)| Some(bucket_prefix(bucket)) == prefix);
+        rows.map(|([bucket, ..], data)| {
+            (&bucket[bucket_prefix(bucket).len()..], serde_json::from_str(data).unwrap())
+        })
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = (&str, Digest)> {
+        self.rows.iter().map(|([bucket, object_type, object_id, subkey], data)| {
+            (bucket.as_str(), Row { object_type, object_id, subkey, data }.digest())
+        })
+    }
+}
+
+pub type Invariant = Box<dyn FnMut(&Published) + Send>;
+
+#[derive(Default)]
+pub struct Model {
+    pub published: Published,
+    /// Not counting write checkpoints.
+    pub ops: u64,
+    pub last_id: OpId,
+    pub dropped: BTreeSet<String>,
+    /// Checked at every checkpoint.
+    pub invariants: Vec<Invariant>,
+    /// Each live PUT and the id at which its row was born, published or not.
+    live: BTreeMap<RowKey, (Replaced, OpId)>,
+    staged: Vec<(RowKey, Option<String>)>,
+    events: Vec<Event>,
+}
+
+impl Model {
+    pub fn unpublished_ops(&self) -> usize {
+        self.staged.len()
+    }
+
+    pub fn apply(&mut self, bytes: &Bytes) {
+        let batch = Batch::decode(bytes).unwrap();
+        let opens_era = batch.after > self.last_id && batch.after == batch.after.era().start();
+        assert!(batch.after == self.last_id || opens_era, "ids go from {} to {}", self.last_id, batch.after);
+        self.last_id = batch.last_id();
+        for op in batch.ops().map(Result::unwrap) {
+            let row = Row::decode(op.row).unwrap();
+            let key = [op.bucket, row.object_type, row.object_id, row.subkey].map(str::to_owned);
+            assert_eq!(op.digest, row.digest());
+            assert!(!self.dropped.contains(bucket_prefix(op.bucket)), "{key:?} is in a dropped bucket");
+            let earlier = self.live.remove(&key);
+            assert_eq!(op.change.replaces(), earlier.map(|(put, _)| put), "what {key:?} replaces");
+            if let Change::Remove { born, .. } = op.change {
+                assert_eq!(Some(born), earlier.map(|(_, born)| born));
+                self.staged.push((key, None));
+            } else {
+                assert_ne!(earlier.map(|(put, _)| put.digest), Some(op.digest), "{key:?} has not changed");
+                let put = Replaced { id: op.id, digest: op.digest, size: row.size() };
+                self.live.insert(key.clone(), (put, earlier.map_or(op.id, |(_, born)| born)));
+                self.staged.push((key, Some(row.data.to_owned())));
+            }
+            self.ops += u64::from(!op.bucket.starts_with('!'));
+        }
+        self.events.extend(batch.events);
+        if batch.publishes {
+            self.publish();
+        }
+    }
+
+    fn publish(&mut self) {
+        let published = &mut self.published;
+        published.checkpoint = self.last_id;
+        for (key, data) in self.staged.drain(..) {
+            match data {
+                Some(data) => published.rows.insert(key, data),
+                None => published.rows.remove(&key),
+            };
+        }
+        for event in self.events.drain(..) {
+            match event {
+                Event::Activate(catalog) => published.catalog = Some(catalog),
+                Event::Vouch { incarnation } => published.vouched = Some(incarnation),
+                Event::DropBuckets { prefix } => {
+                    assert!(
+                        published.catalog.iter().all(|it| !it.prefixes.values().any(|used| *used == prefix))
+                    );
+                    published.rows.retain(|[bucket, ..], _| bucket_prefix(bucket) != prefix);
+                    self.dropped.insert(prefix);
+                }
+            }
+        }
+        self.invariants.iter_mut().for_each(|check| check(published));
+    }
+}

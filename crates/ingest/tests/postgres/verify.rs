@@ -1,0 +1,75 @@
+//! Verifying against the source, and repairing.
+
+use bucketsync_ingest::{DefinitionTotal, DifferenceKind};
+use itertools::Itertools;
+
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+
+#[tokio::test]
+async fn changes_that_the_stream_never_showed_are_named_and_then_repaired() {
+    let schema = format!("{ITEMS} {} CREATE PUBLICATION powersync FOR TABLE items", insert_items(1, 1000));
+    let rig = Rig::start(&schema, BY_LIST).await;
+    assert_eq!(rig.verify(false).await.rows_differing, 0);
+
+    // Postgres does not stream the changes of a table that its catalog calls unlogged.
+    let persistence =
+        |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'items';");
+    rig.sql(&format!(
+        "BEGIN; {} UPDATE items SET body = 'unseen' WHERE id = 1; DELETE FROM items WHERE id = 2; {} {} COMMIT;",
+        persistence('u'),
+        insert_items(1001, 1001),
+        persistence('p')
+    ));
+    let report = rig.verify(false).await;
+    let found =
+        report.differences.iter().map(|it| (&*it.object_id, it.kind)).sorted_by_key(|it| it.0).collect_vec();
+    assert_eq!(
+        found,
+        [("1", DifferenceKind::Stale), ("1001", DifferenceKind::Missing), ("2", DifferenceKind::Extra)]
+    );
+    assert_eq!(
+        (report.rows_checked, report.rows_differing, report.repaired, rig.ops()),
+        (1000, 3, false, 1000)
+    );
+
+    let report = rig.verify(true).await;
+    assert_eq!((report.rows_differing, report.repaired, rig.ops()), (3, true, 1003));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn the_totals_are_those_of_the_reported_checkpoint_while_writes_land() {
+    let rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 2000)), BY_LIST).await;
+    let (sender, history) = std::sync::mpsc::channel();
+    rig.at_every_checkpoint(move |it| {
+        let mut total =
+            DefinitionTotal { prefix: it.prefix("by_list").unwrap().into(), ..Default::default() };
+        it.digests()
+            .filter(|(bucket, _)| !bucket.starts_with('!'))
+            .for_each(|(bucket, digest)| total.add(bucket, 1, digest));
+        _ = sender.send((it.checkpoint, total));
+    });
+    rig.catch_up().await;
+    let writer = rig.postgres.client().await.unwrap();
+    let write = async {
+        for n in 2001.. {
+            let change = format!(
+                "UPDATE items SET list = '{n}' WHERE id = {}; DELETE FROM items WHERE id = {};",
+                n - 1000,
+                n - 2000
+            );
+            writer.batch_execute(&(change + &insert_items(n, n))).await.unwrap();
+        }
+    };
+    let verify = async { [rig.verify(false).await, rig.verify(false).await, rig.verify(true).await] };
+    let reports = tokio::select! {
+        () = write => unreachable!(),
+        reports = verify => reports,
+    };
+    let history = history.try_iter().collect_vec();
+    assert!(reports.iter().map(|report| report.checkpoint).all_unique());
+    for mut report in reports {
+        assert_eq!((report.rows_checked, report.rows_differing), (2000, 0));
+        assert!(history.contains(&(report.checkpoint, report.totals.remove(0))));
+    }
+}
