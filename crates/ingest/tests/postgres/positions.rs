@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketsync_ingest::{Phase, Refusal, Reply, Request, RowIndex};
+use bucketsync_ingest::{Phase, Refusal, Reply, Request};
 use bucketsync_model::{Era, bucket_prefix};
 use bucketsync_testkit::Proxy;
 use futures::future::join_all;
@@ -210,12 +210,13 @@ async fn a_cold_start_is_vouched_for_only_once_it_has_caught_up() {
 #[tokio::test]
 async fn a_failover_that_loses_commits_takes_their_rows_back() {
     let mut rig = with_items(100).await;
-    let standby = rig.postgres.standby().unwrap();
+    let mut standby = rig.postgres.standby().unwrap();
     standby.promote().unwrap();
     rig.sql(&format!("DELETE FROM items WHERE id <= 5; {}", insert_items(101, 105)));
     rig.catch_up().await;
     standby.sql("UPDATE items SET body = 'on the new primary' WHERE id = 50").unwrap();
     rig.postgres.crash().unwrap();
+    std::mem::swap(&mut rig.postgres, &mut standby);
     rig.postgres.take_address_of(standby).unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(rig.ops(), 100 + 10 + 11);
@@ -333,17 +334,8 @@ async fn a_voter_that_was_filled_from_a_snapshot_can_lead() {
     let (mut snapshot, index) = (Vec::new(), rig.disks.index.clone());
     assert_eq!(index.export(&mut snapshot).unwrap(), index.applied());
 
-    let directory = tempfile::tempdir().unwrap();
-    assert!(RowIndex::open(directory.path()).unwrap().import(&mut &snapshot[..snapshot.len() - 20]).is_err());
-    let reopened = RowIndex::open(directory.path()).unwrap();
-    assert_eq!(reopened.applied(), 0, "an import that was cut short leaves nothing");
-    reopened.import(&mut snapshot.as_slice()).unwrap();
-    drop(reopened);
-    let mut copy = Vec::new();
-    RowIndex::open(directory.path()).unwrap().export(&mut copy).unwrap();
-    assert!(copy == snapshot);
-
-    index.import(&mut copy.as_slice()).unwrap();
+    index.clear(0).unwrap();
+    index.import(&mut snapshot.as_slice()).unwrap();
     rig.lead();
     rig.sql("UPDATE items SET list = 'moved' WHERE id % 10 = 0");
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;

@@ -3,29 +3,26 @@
 //! An entry's changes and its index are written atomically, without an fsync. After a crash the map is as
 //! it was at some entry no earlier than [`RowIndex::durable`], and the log replays the rest.
 
+mod format;
+mod generation;
+
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketsync_model::codec::{Malformed, Reader, put_bytes};
-use fjall::config::{CompressionPolicy, HashRatioPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Slice};
-use parking_lot::Mutex;
+use bucketsync_model::codec::Malformed;
+use fjall::{PersistMode, Readable, Slice};
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::format::Changes;
+use self::format::{APPLIED_KEY, applied_value, read_applied, read_block, read_changes, write_block};
+use self::generation::Generation;
 use crate::key::{Key, TableId};
 
-const FORMAT: u8 = 1;
-/// Holds [`FORMAT`] and the last index applied. No entry may name it.
-const APPLIED_KEY: &[u8] = b"\xff";
 const CACHE_BYTES: u64 = 128 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
-/// fjall's least. Reopening replays the journals, so this bounds the time that it takes.
-const JOURNAL_BYTES: u64 = 64 << 20;
 const EXPORT_BLOCK_BYTES: usize = 1 << 20;
-const MAX_EXPORT_BLOCK_BYTES: u32 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
@@ -33,7 +30,7 @@ pub enum IndexError {
     Storage(#[from] fjall::Error),
     #[error("the row index met {0}")]
     Malformed(#[from] Malformed),
-    #[error("copying the row index failed: {0}")]
+    #[error("the row index could not be read or written: {0}")]
     Transfer(#[from] io::Error),
 }
 
@@ -66,8 +63,8 @@ pub struct IndexStats {
 /// Blocking and thread-safe.
 pub struct RowIndex {
     directory: PathBuf,
-    database: Database,
-    rows: Keyspace,
+    cache_bytes: u64,
+    current: RwLock<Generation>,
     /// Held while the map or the watermarks change.
     writing: Mutex<()>,
     applied: AtomicU64,
@@ -81,33 +78,18 @@ impl RowIndex {
     }
 
     pub fn open_with_cache(directory: &Path, cache_bytes: Option<u64>) -> Result<Arc<Self>, IndexError> {
-        let database = Database::builder(directory)
-            .cache_size(cache_bytes.unwrap_or(CACHE_BYTES))
-            .max_journaling_size(JOURNAL_BYTES)
-            .manual_journal_persist(true)
-            .max_cached_files(Some(256))
-            .open()?;
-        let rows = database.keyspace("rows", || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .data_block_hash_ratio_policy(HashRatioPolicy::all(1.33))
-                .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
-                .filter_block_pinning_policy(PinningPolicy::all(true))
-                .index_block_pinning_policy(PinningPolicy::all(true))
-                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-                .index_block_partitioning_policy(PartitioningPolicy::all(false))
-        })?;
-        let applied = read_applied(rows.get(APPLIED_KEY)?)?;
+        let cache_bytes = cache_bytes.unwrap_or(CACHE_BYTES);
+        let current = Generation::open_current(directory, cache_bytes)?;
+        let applied = read_applied(current.rows.get(APPLIED_KEY)?)?;
         // What a killed process left in the page cache is not durable yet.
-        database.persist(PersistMode::SyncData)?;
-        let (applied, durable) = (applied.into(), applied.into());
+        current.database.persist(PersistMode::SyncData)?;
         Ok(Arc::new(Self {
             directory: directory.into(),
-            database,
-            rows,
+            cache_bytes,
+            current: RwLock::new(current),
             writing: Mutex::new(()),
-            applied,
-            durable,
+            applied: applied.into(),
+            durable: applied.into(),
         }))
     }
 
@@ -117,14 +99,15 @@ impl RowIndex {
         if index <= self.applied() {
             return Ok(());
         }
-        let mut batch = self.database.batch();
+        let Generation { database, rows, .. } = &*self.current.read();
+        let mut batch = database.batch();
         for change in read_changes(changes)? {
             match change? {
-                (key, []) => batch.remove(&self.rows, key),
-                (key, value) => batch.insert(&self.rows, key, value),
+                (key, []) => batch.remove(rows, key),
+                (key, value) => batch.insert(rows, key, value),
             }
         }
-        batch.insert(&self.rows, APPLIED_KEY, applied_value(index));
+        batch.insert(rows, APPLIED_KEY, applied_value(index));
         batch.commit()?;
         self.applied.store(index, Ordering::Release);
         Ok(())
@@ -142,7 +125,7 @@ impl RowIndex {
     pub fn flush(&self) -> Result<(), IndexError> {
         let _writing = self.writing.lock();
         if self.durable() != self.applied() {
-            self.database.persist(PersistMode::SyncData)?;
+            self.current.read().database.persist(PersistMode::SyncData)?;
             self.durable.store(self.applied(), Ordering::Release);
         }
         Ok(())
@@ -150,12 +133,13 @@ impl RowIndex {
 
     /// Writes a snapshot while entries go on being applied, and returns the index that it holds.
     pub fn export(&self, out: &mut dyn Write) -> Result<u64, IndexError> {
-        let snapshot = self.database.snapshot();
-        let index = read_applied(snapshot.get(&self.rows, APPLIED_KEY)?)?;
+        let Generation { database, rows, .. } = self.current.read().clone();
+        let snapshot = database.snapshot();
+        let index = read_applied(snapshot.get(&rows, APPLIED_KEY)?)?;
         let mut out = BufWriter::new(out);
         write_block(&mut out, &applied_value(index))?;
         let mut block = Changes::default();
-        for entry in snapshot.range(&self.rows, ..APPLIED_KEY) {
+        for entry in snapshot.range(&rows, ..APPLIED_KEY) {
             let (key, value) = entry.into_inner()?;
             block.put(&key, &value);
             if block.len() >= EXPORT_BLOCK_BYTES {
@@ -169,17 +153,13 @@ impl RowIndex {
     }
 
     /// Durably replaces everything with a snapshot, and returns its index. It reads nothing past the
-    /// snapshot's end. If it is interrupted, the index is left empty, at index 0.
+    /// snapshot's end. If it is interrupted, the index is left as it was.
     pub fn import(&self, input: &mut dyn Read) -> Result<u64, IndexError> {
         let _writing = self.writing.lock();
         let applied = read_block(input)?;
         let index = read_applied(Some(applied.as_slice().into()))?;
-        self.applied.store(0, Ordering::Release);
-        self.durable.store(0, Ordering::Release);
-        self.rows.clear()?;
-        self.database.persist(PersistMode::SyncData)?;
-
-        let mut tables = self.rows.start_ingestion()?;
+        let next = self.current.read().create_next(&self.directory, self.cache_bytes)?;
+        let mut tables = next.rows.start_ingestion()?;
         let mut last_key = Vec::new();
         loop {
             let block = read_block(input)?;
@@ -197,8 +177,11 @@ impl RowIndex {
         }
         tables.write(APPLIED_KEY, applied)?;
         tables.finish()?;
+        next.make_current(&self.directory)?;
+        *self.current.write() = next;
         self.applied.store(index, Ordering::Release);
         self.durable.store(index, Ordering::Release);
+        self.current.read().remove_others(&self.directory)?;
         Ok(index)
     }
 
@@ -217,7 +200,7 @@ impl RowIndex {
 
     /// Empty if there is no value.
     pub(crate) fn get(&self, key: Key) -> Result<Slice, IndexError> {
-        Ok(self.rows.get(key.to_bytes())?.unwrap_or_default())
+        Ok(self.current.read().rows.get(key.to_bytes())?.unwrap_or_default())
     }
 
     /// A table's records in key order, as they were at the call.
@@ -226,93 +209,68 @@ impl RowIndex {
         table: TableId,
     ) -> impl Iterator<Item = Result<(Key, Slice), IndexError>> + use<> {
         let keys = table.records();
-        self.rows.range(keys.start().to_bytes()..=keys.end().to_bytes()).map(|entry| {
+        self.current.read().rows.range(keys.start().to_bytes()..=keys.end().to_bytes()).map(|entry| {
             let (key, value) = entry.into_inner()?;
             Ok((Key::from_bytes(&key)?, value))
         })
     }
 
     pub fn stats(&self) -> IndexStats {
+        let Generation { database, rows, .. } = &*self.current.read();
         IndexStats {
             applied: self.applied(),
             durable: self.durable(),
-            approximate_rows: self.rows.approximate_len() as u64,
-            disk_bytes: self.database.disk_space().unwrap_or_else(|_| self.rows.disk_space()),
-            memory_bytes: self.database.write_buffer_size() + self.database.cache_size(),
+            approximate_rows: rows.approximate_len() as u64,
+            disk_bytes: database.disk_space().unwrap_or_else(|_| rows.disk_space()),
+            memory_bytes: database.write_buffer_size() + database.cache_size(),
         }
     }
 }
 
-/// Builds the `voters_only` part of an entry. It must name each key once at most.
-pub(crate) struct Changes(Vec<u8>);
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Default for Changes {
-    fn default() -> Self {
-        Self(vec![FORMAT])
-    }
-}
-
-impl Changes {
-    /// An empty value removes the key.
-    pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        put_bytes(&mut self.0, key);
-        put_bytes(&mut self.0, value);
+    fn key(id: u32) -> Key {
+        Key::record(TableId(1), 0, &[Some(&id.to_string())])
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
+    fn put(index: &RowIndex, ids: std::ops::Range<u32>, value: &[u8]) {
+        let mut changes = Changes::default();
+        ids.for_each(|id| changes.put(&key(id).to_bytes(), value));
+        index.apply(index.applied() + 1, &changes.finish()).unwrap();
     }
 
-    pub fn finish(self) -> Vec<u8> {
-        self.0
+    fn contents(index: &RowIndex) -> (u64, Vec<(Key, Slice)>) {
+        (index.applied(), index.records(TableId(1)).map(Result::unwrap).collect())
     }
-}
 
-type Change<'a> = Result<(&'a [u8], &'a [u8]), Malformed>;
+    #[test]
+    fn an_import_replaces_everything_or_nothing_and_survives_reopening() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [leader, follower] = directories.each_ref().map(|it| RowIndex::open(it.path()).unwrap());
+        put(&leader, 0..30_000, &[7; 60]);
+        put(&leader, 100..200, &[]);
+        put(&follower, 29_000..31_000, b"stale");
+        follower.flush().unwrap();
+        let (mut snapshot, before) = (Vec::new(), contents(&follower));
+        assert_eq!(leader.export(&mut snapshot).unwrap(), 2);
 
-fn read_changes(bytes: &[u8]) -> Result<impl Iterator<Item = Change<'_>>, Malformed> {
-    let mut reader = Reader(bytes);
-    if !reader.is_empty() && reader.u8()? != FORMAT {
-        return Err(Malformed("its changes have an unknown format"));
+        let mut damaged = snapshot.clone();
+        damaged[1_500_000] ^= 1;
+        assert!(follower.import(&mut damaged.as_slice()).is_err());
+        assert!(follower.import(&mut &snapshot[..snapshot.len() - 20]).is_err());
+        drop(follower);
+        let follower = RowIndex::open(directories[1].path()).unwrap();
+        assert!(contents(&follower) == before);
+
+        assert_eq!(follower.import(&mut snapshot.as_slice()).unwrap(), 2);
+        for index in [&leader, &follower] {
+            put(index, 5..150, b"later");
+            index.apply(2, b"an entry that is replayed is not even read").unwrap();
+            index.flush().unwrap();
+        }
+        drop(follower);
+        assert!(contents(&RowIndex::open(directories[1].path()).unwrap()) == contents(&leader));
     }
-    Ok(std::iter::from_fn(move || {
-        (!reader.is_empty()).then(|| match reader.bytes()? {
-            key if (1..=usize::from(u16::MAX)).contains(&key.len()) && key < APPLIED_KEY => {
-                Ok((key, reader.bytes()?))
-            }
-            _ => Err(Malformed("a key is out of range")),
-        })
-    }))
-}
-
-fn applied_value(index: u64) -> Vec<u8> {
-    [&[FORMAT][..], &index.to_le_bytes()].concat()
-}
-
-fn read_applied(value: Option<Slice>) -> Result<u64, Malformed> {
-    let Some(value) = value else { return Ok(0) };
-    let mut reader = Reader(&value);
-    if reader.u8()? != FORMAT {
-        return Err(Malformed("it has an unknown format"));
-    }
-    reader.u64()
-}
-
-fn write_block(out: &mut impl Write, block: &[u8]) -> io::Result<()> {
-    out.write_all(&(block.len() as u32).to_le_bytes())?;
-    out.write_all(&xxh3_64(block).to_le_bytes())?;
-    out.write_all(block)
-}
-
-fn read_block(input: &mut dyn Read) -> Result<Vec<u8>, IndexError> {
-    let mut header = [0; 12];
-    input.read_exact(&mut header)?;
-    let mut header = Reader(&header);
-    let (len, hash) = (header.u32()?.min(MAX_EXPORT_BLOCK_BYTES), header.u64()?);
-    let mut block = Vec::new();
-    input.take(len.into()).read_to_end(&mut block)?;
-    if xxh3_64(&block) != hash {
-        return Err(Malformed("a snapshot is damaged or cut short").into());
-    }
-    Ok(block)
 }
