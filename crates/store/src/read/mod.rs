@@ -1,7 +1,4 @@
 //! Reads buckets for tablets.
-//!
-//! A reader leaves out every op that its checkpoint has made useless, whether or not compaction has got to
-//! it. What a tablet downloads is therefore the same on every node, and compaction only saves disk and time.
 
 mod cursor;
 mod kills;
@@ -11,7 +8,7 @@ mod query;
 mod view;
 
 pub use cursor::{Cursor, Step};
-pub(crate) use kills::{KillCache, Kills};
+pub(crate) use kills::Kills;
 pub use line::{Line, SentOp};
 pub use position::Position;
 pub use query::PastChecksum;
