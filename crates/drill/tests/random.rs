@@ -95,7 +95,7 @@ impl World {
         let (checkpoint, checksum) = self.checksums[self.rng.random_range(0..self.checksums.len())];
         match store.checksum_at(&bucket, checkpoint).unwrap() {
             PastChecksum::Known(known) => assert_eq!(known, checksum),
-            PastChecksum::Folded => assert!(checkpoint < store.published()),
+            PastChecksum::Folded => assert!(checkpoint.era() < store.published().era()),
             PastChecksum::Unpublished => assert!(checkpoint > store.published() || checkpoint == OpId::ZERO),
         }
     }
@@ -161,4 +161,18 @@ proptest! {
 
 fn cases() -> u32 {
     std::env::var("PROPTEST_CASES").ok().and_then(|cases| cases.parse().ok()).unwrap_or(24)
+}
+
+#[test]
+fn the_check_catches_a_tablet_that_resumes_without_a_forgotten_remove() {
+    let mut breaches =
+        (0..200).filter_map(|seed| World::new(seed, Era::FIRST, Some(Safeguard::KnownRemoves)).run().err());
+    assert!(breaches.next().is_some());
+}
+
+#[test]
+fn the_check_catches_a_tablet_that_resumes_at_an_unknown_checksum() {
+    let mut breaches =
+        (0..200).filter_map(|seed| World::new(seed, Era::FIRST, Some(Safeguard::KnownSum)).run().err());
+    assert!(breaches.next().is_some());
 }

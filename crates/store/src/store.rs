@@ -18,6 +18,7 @@ use crate::error::{At, Error, Failure, Result};
 use crate::flush::Flusher;
 use crate::follow::Followers;
 use crate::maintenance::Bell;
+use crate::read::KillCache;
 use crate::state::State;
 use crate::stats::Counters;
 use crate::table::Slot;
@@ -34,6 +35,7 @@ pub struct Store {
     pub(crate) flusher: Mutex<Flusher>,
     pub(crate) state: RwLock<State>,
     pub(crate) followers: Followers,
+    pub(crate) kill_cache: KillCache,
     pub(crate) durable: AtomicU64,
     pub(crate) manifest_bytes: AtomicU64,
     pub(crate) failure: Mutex<Option<Failure>>,
@@ -57,6 +59,7 @@ impl Store {
             manifest_bytes: manifest.len.into(),
             state: state.into(),
             followers: Followers::default(),
+            kill_cache: KillCache::default(),
             failure: Mutex::default(),
             compaction_paused: false.into(),
             flush_wanted: Bell::default(),

@@ -1,6 +1,7 @@
 //! Everything that the log has said which is not about one bucket.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Era, Event, OpId};
@@ -75,6 +76,13 @@ impl Timeline {
     pub fn contains(&self, id: OpId) -> bool {
         let span = self.eras.get(self.eras.partition_point(|span| span.last_id < id));
         id <= self.published && span.is_some_and(|span| span.last_id.era() == id.era())
+    }
+
+    /// The latest era that opened at least `age` before the last checkpoint.
+    pub fn era_aged(&self, age: Duration) -> Era {
+        // Eras are hours apart and the answer is near the end. A clock that jumped only moves the fold.
+        let is_aged = |span: &&Span| u128::from(span.opened_ms) + age.as_millis() <= self.published_ms.into();
+        self.eras.iter().rev().find(is_aged).map_or(Era(0), |span| span.last_id.era())
     }
 }
 

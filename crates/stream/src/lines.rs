@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use bucketsync_model::{Checksum, WireId};
 use bucketsync_store::{Line, SentOp, Store};
 use bucketsync_wire::{Block, Body, Encoding, Format, WireOp};
 use quick_cache::Weighter;
@@ -67,7 +68,7 @@ fn on_the_wire<T>(
     let mut ops = Vec::with_capacity(line.op_count());
     line.ops(store, |op| {
         ops.push(match op {
-            SentOp::Clear { id, checksum } => WireOp::Clear { id, checksum },
+            SentOp::Clear => WireOp::Clear { id: WireId(0), checksum: Checksum(0) },
             SentOp::Put { id, checksum, row } => WireOp::Put { id, checksum, row },
             SentOp::Remove { id, checksum, row } => WireOp::Remove { id, checksum, row },
             SentOp::Move { id, checksum } => WireOp::Move { id, checksum },

@@ -40,9 +40,7 @@ fn move_all(store: &Store, writer: &mut SegmentWriter, segment: &Segment) -> Res
         let pages = read_pages(segment, offset)?;
         let Some((last_offset, _, last)) = pages.last() else { return Ok(()) };
         offset = u64::from(*last_offset) + last.len() as u64;
-        pages
-            .chunks(SLOTS_PER_LOCK)
-            .try_for_each(|pages| move_pages(store, writer, segment.number, pages))?;
+        pages.chunks(SLOTS_PER_LOCK).try_for_each(|pages| move_pages(store, writer, segment.number, pages))?;
     }
 }
 

@@ -15,7 +15,7 @@ mod rewrite;
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use bucketsync_model::OpId;
+use bucketsync_model::{Era, OpId};
 use serde::{Deserialize, Serialize};
 
 use self::policy::Policy;
@@ -51,8 +51,8 @@ pub(crate) struct Compactor {
     /// Buckets that readers held back, and the flush after which they are tried again.
     deferred: Vec<Slot>,
     deferred_at: u64,
-    /// Whether the heads have been looked at since the store was opened.
-    surveyed: bool,
+    /// The fold eras of the last look at all heads. Only time makes a quiet bucket worth folding.
+    surveyed: Option<(Era, Era)>,
     /// What the periodic sweep has yet to do, while one is under way.
     sweep: Option<Sweep>,
 }
@@ -142,7 +142,7 @@ impl Compactor {
     fn refill_queue(&mut self, store: &Store, policy: &Policy) {
         let flushes = store.counters.flushes.get();
         let mut slots = Vec::new();
-        if !std::mem::replace(&mut self.surveyed, true) {
+        if self.surveyed.replace(policy.fold_eras()) != Some(policy.fold_eras()) {
             slots = store.select(|state, bucket| policy.at(state).wants(bucket));
         }
         let is_idle = store.state.read().compaction_queue.is_empty() && !store.has_unsaved();
@@ -232,6 +232,7 @@ fn plan(store: &Store, slot: Slot, policy: &Policy) -> Option<Job> {
         horizons: bucket.horizons,
         weight: bucket.weight,
         horizon,
+        fold_limit: horizon.min(pins.floor).era(),
         is_held_back: horizon < state.sealed.min(bucket.sealed_through()),
     })
 }
@@ -267,6 +268,7 @@ fn install(store: &Store, rewrites: &[(Job, Rewritten)], report: &mut Report) {
 
     for (job, new) in rewrites {
         let bytes = |pages: &[Stored]| pages.iter().map(|stored| stored.page.len as usize).sum::<usize>();
+        store.kill_cache.forget(&job.name);
         store.counters.buckets_compacted.add(1);
         store.counters.ops_stripped.add(new.stripped);
         store.counters.ops_folded.add(new.folded);

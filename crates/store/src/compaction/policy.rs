@@ -1,10 +1,12 @@
 //! What is worth compacting. Readers skip garbage by themselves, so these thresholds trade disk for
 //! rewriting, and only the fold changes what a tablet downloads.
 
-use bucketsync_model::OpId;
+use std::collections::BTreeMap;
+
+use bucketsync_model::{Era, OpId};
 
 use crate::Options;
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, Weight};
 use crate::state::State;
 
 /// Less garbage than this is not worth a rewrite: about one row.
@@ -16,6 +18,10 @@ const SPARE_PAGES: u64 = 4;
 pub(crate) struct Policy {
     /// Whether any garbage at all is worth a rewrite.
     pub is_thorough: bool,
+    /// History from before this era may be folded, where it has outgrown the live rows.
+    may_fold: Era,
+    /// History from before this era is folded wherever it is.
+    must_fold: Era,
     cut: OpId,
     sealed: OpId,
     page_bytes: u64,
@@ -23,21 +29,30 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub fn automatic(state: &State, options: &Options) -> Self {
+        let may_fold = state.timeline.era_aged(options.fold_after);
         Self {
             is_thorough: false,
+            may_fold,
+            must_fold: state.timeline.era_aged(options.keep_history).min(may_fold),
             cut: state.cut,
             sealed: state.sealed,
             page_bytes: options.page_bytes as u64,
         }
     }
 
-    pub fn thorough(state: &State, options: &Options, _fold_all: bool) -> Self {
-        Self { is_thorough: true, ..Self::automatic(state, options) }
+    pub fn thorough(state: &State, options: &Options, fold_all: bool) -> Self {
+        let policy = Self { is_thorough: true, ..Self::automatic(state, options) };
+        let now = state.sealed.era();
+        if fold_all { Self { may_fold: now, must_fold: now, ..policy } } else { policy }
     }
 
     /// The same policy, for the state as it is now.
     pub fn at(&self, state: &State) -> Self {
         Self { cut: state.cut, sealed: state.sealed, ..*self }
+    }
+
+    pub fn fold_eras(&self) -> (Era, Era) {
+        (self.may_fold, self.must_fold)
     }
 
     pub fn wants(&self, bucket: &Bucket) -> bool {
@@ -46,7 +61,30 @@ impl Policy {
         let can_strip = bucket.horizons.stripped < bucket.sealed_through().min(self.sealed);
         let tolerated = if self.is_thorough { 0 } else { live / 2 + SLACK_BYTES };
         let pages_needed = (weight.row_bytes + weight.history_bytes) * 8 / self.page_bytes + 1;
-        (can_strip && garbage > tolerated) || bucket.pages.len() as u64 > pages_needed + SPARE_PAGES
+        (can_strip && garbage > tolerated)
+            || bucket.pages.len() as u64 > pages_needed + SPARE_PAGES
+            || weight.has_history_before(self.must_fold)
+            || self.has_outgrown(weight, live)
+    }
+
+    /// A fold costs a long-absent tablet the bucket's live rows, and history costs disk. Keeping history
+    /// while it is the smaller bounds both.
+    pub fn has_outgrown(&self, weight: Weight, live_bytes: u64) -> bool {
+        weight.history_bytes > live_bytes && weight.has_history_before(self.may_fold)
+    }
+
+    pub fn must_fold(&self) -> Era {
+        self.must_fold
+    }
+
+    /// The era to fold up to, so that the newest history stays, at half the size of the live rows.
+    pub fn fold_to_fit(&self, history_by_era: &BTreeMap<Era, u64>, live_bytes: u64) -> Era {
+        let mut kept = 0;
+        let too_old = history_by_era.iter().rev().find(|(_, bytes)| {
+            kept += **bytes;
+            kept > live_bytes / 2
+        });
+        too_old.map_or(Era(0), |(era, _)| Era(era.0 + 1)).clamp(self.must_fold, self.may_fold)
     }
 }
 

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use bucketsync_model::{OpId, Row};
+use bucketsync_model::{Era, OpId, Row};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::Horizons;
@@ -34,7 +34,7 @@ pub(super) struct Proof {
     /// The horizons that the bucket must end with, as far as the pages so far show.
     horizons: Horizons,
     stripped_before: OpId,
-    has_kept_op: bool,
+    fold: Era,
     old_end: Point,
     new_end: Point,
     /// Old ops that no new page covers yet.
@@ -49,11 +49,11 @@ fn hash(id: OpId) -> u64 {
 }
 
 impl Proof {
-    pub fn new(before: Horizons, horizon: OpId) -> Self {
+    pub fn new(before: Horizons, horizon: OpId, fold: Era) -> Self {
         Self {
             horizons: Horizons { stripped: horizon, ..before },
             stripped_before: before.stripped,
-            has_kept_op: false,
+            fold,
             old_end: Point::default(),
             new_end: Point::default(),
             entries: VecDeque::new(),
@@ -102,11 +102,11 @@ impl Proof {
             }
             if let Some(old) = self.markers.pop_front_if(|_| marker_id < entry_id) {
                 if markers.next_if_eq(&old).is_none() {
+                    require(old.died < self.fold, "a marker after the fold is gone")?;
                     self.forgotten(old.point)?;
                 }
             } else if let Some(old) = self.entries.pop_front() {
                 if let Some((index, _)) = entries.next_if(|(_, new)| **new == old) {
-                    self.has_kept_op = true;
                     let row = Row::decode(page.row(index)?).map(|row| row.digest().checksum());
                     require(old.is_remove() || row == Ok(old.checksum), "a row does not fit its checksum")?;
                 } else if old.is_remove() {
@@ -126,16 +126,14 @@ impl Proof {
         if point.id > self.horizons.folded.id {
             self.horizons.folded = point;
         }
-        require(
-            !self.has_kept_op && point.id <= self.horizons.stripped,
-            "an op after the dead prefix is gone",
-        )
+        require(point.id.era() < self.fold, "an op after the fold is gone")
     }
 
     pub fn conclude(&self, claimed: &Horizons) -> Result<(), Disproof> {
         let is_covered = self.new_end == self.old_end && self.entries.is_empty() && self.markers.is_empty();
         require(is_covered, "the new pages do not end where the old ones do")?;
         require(self.balance == 0, "the stripped PUTs are not those superseded at the horizon")?;
+        require(self.fold.start() <= self.horizons.stripped, "the fold passes the horizon")?;
         require(*claimed == self.horizons, "the bucket's horizons hide a forgotten op")
     }
 }

@@ -1,13 +1,15 @@
 //! Rewrites one bucket's pages for a fixed horizon, in two passes over them: the first finds what is
 //! superseded, and the second copies what is not. Large pages with nothing to lose stay where they are.
 
-use bucketsync_model::OpId;
+use std::collections::BTreeMap;
+
+use bucketsync_model::{Era, OpId};
 use bytes::Bytes;
 
 use super::policy::Policy;
 use super::proof::{Disproof, Proof};
 use crate::bucket::{Horizons, Weight};
-use crate::disk::page::{Marker, Page, Point};
+use crate::disk::page::{Entry, Marker, Page, Point};
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::segment::{SegmentWriter, Stored};
 use crate::error::{Error, Result};
@@ -31,6 +33,8 @@ pub(super) struct Job {
     pub weight: Weight,
     /// Ops after it are neither changed nor grounds for a change.
     pub horizon: OpId,
+    /// A download in progress needs the history from this era on.
+    pub fold_limit: Era,
     /// Whether a reader keeps the horizon behind the bucket's pages.
     pub is_held_back: bool,
 }
@@ -77,6 +81,7 @@ impl Job {
         if self.is_held_back && !policy.is_thorough && kills.len() < u64::from(self.head.live_rows) / 4 {
             return Ok(Outcome::NotWorthIt);
         }
+        let fold = self.choose_fold(policy)?.min(self.fold_limit).min(horizon.era());
 
         let is_proved = store.options.keeps(Safeguard::Proof);
         let mut rewrite = Rewrite {
@@ -84,8 +89,8 @@ impl Job {
             builder,
             writer,
             kills,
-            in_dead_prefix: true,
-            proof: is_proved.then(|| Proof::new(self.horizons, horizon)),
+            fold,
+            proof: is_proved.then(|| Proof::new(self.horizons, horizon, fold)),
             ops_in_page: 0,
             new: Rewritten {
                 horizons: Horizons { stripped: horizon, ..self.horizons },
@@ -114,6 +119,21 @@ impl Job {
         }
         Ok((kills, self.horizon))
     }
+
+    fn choose_fold(&self, policy: &Policy) -> Result<Era> {
+        if !policy.has_outgrown(self.weight, self.head.live_bytes) {
+            return Ok(policy.must_fold());
+        }
+        let mut by_era = BTreeMap::new();
+        for stored in &self.pages {
+            let page = Page::load(stored)?;
+            let weights = page.entries.iter().map(Entry::weight);
+            for weight in weights.chain(page.markers()?.iter().map(Marker::weight)) {
+                *by_era.entry(weight.oldest_history).or_default() += weight.history_bytes;
+            }
+        }
+        Ok(policy.fold_to_fit(&by_era, self.head.live_bytes))
+    }
 }
 
 struct Rewrite<'a> {
@@ -121,8 +141,8 @@ struct Rewrite<'a> {
     builder: &'a mut PageBuilder,
     writer: &'a mut SegmentWriter,
     kills: Kills,
-    /// Whether no live PUT has been met yet. All before the first becomes one CLEAR.
-    in_dead_prefix: bool,
+    /// Whatever was dead before this era is forgotten.
+    fold: Era,
     proof: Option<Proof>,
     ops_in_page: usize,
     new: Rewritten,
@@ -150,7 +170,7 @@ impl Rewrite<'_> {
 
     fn can_keep(&self, page: &Page) -> bool {
         page.weight.row_bytes + page.weight.history_bytes >= self.store.options.page_bytes as u64 / 2
-            && !self.in_dead_prefix
+            && !page.weight.has_history_before(self.fold)
             && page.entries.iter().all(|entry| self.kills.era_of_death(entry.id).is_none())
     }
 
@@ -165,11 +185,10 @@ impl Rewrite<'_> {
             if let Some(died) = self.kills.era_of_death(entry.id) {
                 self.new.stripped += 1;
                 self.copy_marker(Marker { point: entry.point(), died })?;
-            } else if entry.is_remove() && self.in_dead_prefix && entry.id <= self.new.horizons.stripped {
+            } else if entry.is_remove() && entry.id.era() < self.fold {
                 self.new.horizons.lost_remove = self.new.horizons.lost_remove.max(entry.id);
                 self.forget(entry.point())?;
             } else {
-                self.in_dead_prefix = false;
                 self.builder.entry(entry, page.row(index)?);
                 self.count_op()?;
             }
@@ -180,7 +199,7 @@ impl Rewrite<'_> {
     }
 
     fn copy_marker(&mut self, marker: Marker) -> Result<(), Stop> {
-        if self.in_dead_prefix {
+        if marker.died < self.fold {
             return self.forget(marker.point);
         }
         self.builder.marker(marker);

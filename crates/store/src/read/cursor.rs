@@ -5,16 +5,15 @@
 
 use bucketsync_model::{Checksum, Era, OpId};
 
-use super::line::Pick;
+use super::kills::Dead;
 use super::position::Holds;
 use super::query::checksum_at;
 use super::view::{View, adjoin};
 use super::{Line, Position};
-use crate::disk::page::Point;
+use crate::bucket::Horizons;
+use crate::disk::page::{Entry, Page, Point};
 use crate::error::{Error, Result};
 use crate::{BucketKey, Head, Safeguard, Store};
-
-const LINE_OPS: usize = 1000;
 
 #[derive(Debug)]
 pub enum Step {
@@ -31,79 +30,196 @@ pub struct Cursor {
     checkpoint: OpId,
     head: Head,
     position: Position,
+    /// Where this cursor began. All that it sent after that is live at the checkpoint.
+    began: OpId,
+    /// How far it has looked. Nothing between the position and this needs sending.
+    scanned: Point,
+    dead: Option<Dead>,
+    /// A CLEAR is due, and this is the position that it gives up.
+    reset_from: Option<Position>,
 }
 
 impl Cursor {
     /// `head` is the bucket's head at `checkpoint`.
     pub fn new(position: Position, head: Head, checkpoint: OpId) -> Self {
-        Self { checkpoint, head, position }
+        let mut cursor = Self {
+            checkpoint,
+            head,
+            position,
+            began: position.id.op(),
+            scanned: Point { id: position.id.op(), sum: Checksum(0) },
+            dead: None,
+            reset_from: None,
+        };
+        match position.holds {
+            Holds::Sum(sum) => cursor.scanned.sum = sum,
+            Holds::Claim => {}
+            Holds::Foreign => cursor.reset(),
+        }
+        cursor
     }
 
     /// Where the tablet stands once it has received every line so far.
     pub fn position(&self) -> Position {
-        self.position
+        self.reset_from.unwrap_or(self.position)
     }
 
+    /// Does a bounded amount of work, once the first step has found out which ops are superseded.
     pub fn step(&mut self, store: &Store, key: &BucketKey) -> Result<Step> {
         store.note(self.try_step(store, key))
     }
 
-    fn clear(&mut self, point: Point) -> Step {
-        let line = Line { after: self.position.id, resets: true, cleared: point, ..Line::default() };
-        self.position = Position::sent(point, Era(0));
-        Step::Line(line)
-    }
-
     fn try_step(&mut self, store: &Store, key: &BucketKey) -> Result<Step> {
-        if self.position.holds == Holds::Foreign {
-            return Ok(self.clear(Point::default()));
-        }
         if self.position.has(&self.head) {
-            return Ok(Step::Done);
+            return Ok(match self.reset_from.take() {
+                Some(old) => Step::Line(Line { after: old.id, resets: true, ..Line::default() }),
+                None => Step::Done,
+            });
         }
-        let mut at = Point { id: self.position.id.op(), sum: Checksum(0) };
-        let Some(View { horizons, stored, tail, .. }) = store.view(key, at.id, self.head.last_op) else {
+        let Some(view) = store.view(key, self.scanned.id, self.head.last_op) else {
             return Ok(Step::Overtaken);
         };
+        let View { horizons, stored, tail, is_whole } = view;
         if horizons.stripped > self.checkpoint && store.options.keeps(Safeguard::Retarget) {
             return Ok(Step::Overtaken);
         }
-        if at.id < horizons.folded.id {
-            return Ok(self.clear(horizons.folded));
+        if horizons.lost_remove > self.floor() && store.options.keeps(Safeguard::KnownRemoves) {
+            self.reset();
+            return Ok(Step::Skipped);
         }
 
-        let mut line = Line { after: self.position.id, ..Line::default() };
-        for page in stored.iter().map(|stored| store.load_page(stored)).chain(tail.map(Ok)) {
+        let mut unread = stored.iter().map(|stored| store.load_page(stored)).chain(tail.map(Ok));
+        let mut read = Vec::new();
+        if self.position.holds == Holds::Claim {
+            read.extend(unread.next().transpose()?);
+            if !self.resume(store, read.first(), &horizons)? {
+                self.reset();
+                return Ok(Step::Skipped);
+            }
+        }
+        self.dead.take_if(|dead| dead.stripped > horizons.stripped);
+        if self.dead.is_none() && !is_whole {
+            self.dead = Some(store.dead_between(key, self.scanned.id, self.head.last_op)?);
+            return Ok(Step::Skipped);
+        }
+        if self.dead.is_none() {
+            unread.try_for_each(|page| page.map(|page| read.push(page)))?;
+            let entries = read.iter().flat_map(|page| &page.entries);
+            self.dead.insert(Dead::new(horizons.stripped)).own.add(
+                entries,
+                self.scanned.id,
+                self.head.last_op,
+            );
+        }
+        let line = self.pick(store, key, read.into_iter().map(Ok).chain(unread))?;
+        self.close(store, key, line)
+    }
+
+    /// The tablet needs no REMOVE at or before this id.
+    fn floor(&self) -> OpId {
+        if self.began == OpId::ZERO { self.checkpoint } else { self.position.floor() }
+    }
+
+    fn reset(&mut self) {
+        let old = self.position();
+        *self = Self { reset_from: Some(old), ..Self::new(Position::EMPTY, self.head, self.checkpoint) };
+    }
+
+    /// Works out the sum of a tablet that has only told us its position. Returns whether that is possible.
+    fn resume(&mut self, store: &Store, page: Option<&Page>, horizons: &Horizons) -> Result<bool> {
+        let Some(page) = page else { return Ok(false) };
+        let (point, is_certain) = checksum_at(page, horizons, self.began)?;
+        if !is_certain && store.options.keeps(Safeguard::KnownSum) {
+            return Ok(false);
+        }
+        self.position.holds = Holds::Sum(point.sum);
+        self.scanned.sum = point.sum;
+        Ok(true)
+    }
+
+    /// Chooses the ops of the next line. It ends with a page, so readers soon cut lines alike and share them.
+    fn pick(
+        &mut self,
+        store: &Store,
+        key: &BucketKey,
+        pages: impl Iterator<Item = Result<Page>>,
+    ) -> Result<Line> {
+        let mut line = Line::default();
+        let scanned_before = self.scanned.id;
+        for page in pages {
             let page = page?;
-            if line.pages.is_empty() {
-                at.sum = checksum_at(&page, &horizons, at.id)?.0.sum;
+            adjoin(key.name(), self.scanned, &page)?;
+            for (index, entry) in page.entries.iter().enumerate() {
+                if self.scanned.id < entry.id && entry.id <= self.head.last_op && self.needs(entry) {
+                    line.picks.push((line.pages.len(), index));
+                    line.row_bytes += entry.row_len as usize;
+                }
             }
-            adjoin(key.name(), at, &page)?;
-            let entries = page.entries.iter().enumerate().map(|(index, entry)| (entry.point(), Some(index)));
-            let mut ops: Vec<_> =
-                entries.chain(page.markers()?.iter().map(|each| (each.point, None))).collect();
-            ops.retain(|(point, _)| at.id < point.id && point.id <= self.head.last_op);
-            ops.sort_by_key(|(point, _)| point.id);
-            for (point, entry) in ops {
-                line.row_bytes += entry.map_or(64, |index| page.entries[index].row_len as usize);
-                line.picks.push(Pick {
-                    id: point.id,
-                    checksum: point.sum - at.sum,
-                    page: line.pages.len(),
-                    entry,
-                });
-                at = point;
-            }
+            self.scanned = if page.end.id <= self.head.last_op { page.end } else { self.end_within(&page)? };
             line.pages.push(page);
-            if line.row_bytes >= store.options.line_bytes || line.picks.len() >= LINE_OPS {
+            if line.row_bytes >= store.options.line_bytes {
                 break;
             }
         }
-        if line.picks.is_empty() {
-            return Err(Error::Damaged(format!("{} has no ops after {}", key.name(), at.id)));
+        if self.scanned.id == scanned_before {
+            return Err(Error::Damaged(format!("{} has no ops after {scanned_before}", key.name())));
         }
-        line.has_more = at.id < self.head.last_op;
-        self.position = Position::sent(at, Era(0));
+        Ok(line)
+    }
+
+    fn needs(&self, entry: &Entry) -> bool {
+        if entry.is_remove() {
+            // A row that was born after the cursor began is dead at the checkpoint, so it was never sent.
+            entry.born <= self.began && entry.id > self.position.floor()
+        } else {
+            !self.dead.as_ref().is_some_and(|dead| dead.contains(entry.id))
+        }
+    }
+
+    /// The stored point of the head's last op, in a page that goes on past it.
+    fn end_within(&self, page: &Page) -> Result<Point> {
+        let point = page.point_at(self.head.last_op)?;
+        // That op may be a REMOVE that was folded away. Then the head is the only record of its sum.
+        Ok(if point.id == self.head.last_op {
+            point
+        } else {
+            Point { id: self.head.last_op, sum: self.head.checksum }
+        })
+    }
+
+    /// Ends the line at an id whose checksum every node knows: the head, or an op that the line sends.
+    fn close(&mut self, store: &Store, key: &BucketKey, mut line: Line) -> Result<Step> {
+        line.has_more = self.scanned.id < self.head.last_op;
+        let last_sent = line.entries().next_back().map(Entry::point);
+        let (end, tag) = match last_sent {
+            _ if !line.has_more => (self.scanned, Era(0)),
+            Some(point) if store.options.keeps(Safeguard::Tags) => (point, self.tag(point.id)),
+            Some(point) => (point, Era(0)),
+            None => return Ok(Step::Skipped),
+        };
+        if !line.has_more && end.sum != self.head.checksum {
+            return Err(Error::Damaged(format!("the ops of {} do not add up to its checksum", key.name())));
+        }
+
+        let Holds::Sum(held) = self.position.holds else {
+            unreachable!("a claim is resolved before any line")
+        };
+        let left_out = line.entries().fold(end.sum - held, |sum, entry| sum - entry.checksum);
+        if left_out != Checksum(0) || tag != Era(0) || last_sent != Some(end) {
+            line.closing = Some((end.id.tagged(tag), left_out));
+        }
+        line.after = self.position().id;
+        if let Some(old) = self.reset_from.take() {
+            (line.resets, line.restarts) = (true, old.is_tagged());
+        }
+        self.position = Position::sent(end, tag);
         Ok(Step::Line(line))
+    }
+
+    /// The era before which a tablet at `id` needs no REMOVE, if that says more than `id` does.
+    fn tag(&self, id: OpId) -> Era {
+        let era = if self.began == OpId::ZERO { Era::LAST } else { self.position.id.tag() }
+            .min(self.checkpoint.era());
+        if era > id.era() { era } else { Era(0) }
     }
 }

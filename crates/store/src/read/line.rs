@@ -1,19 +1,16 @@
 //! One data line, chosen but not yet read: a line that is cached needs none of its rows.
 
-use bucketsync_model::{Checksum, OpId, Row, WireId};
+use bucketsync_model::{Checksum, Row, WireId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Store;
-use crate::disk::page::{Page, Point};
+use crate::disk::page::{Entry, Page};
 use crate::error::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SentOp<'a> {
-    /// Stands for a dead prefix of the bucket.
-    Clear {
-        id: WireId,
-        checksum: Checksum,
-    },
+    /// Forget the bucket. Its checksum starts again from zero.
+    Clear,
     Put {
         id: WireId,
         checksum: Checksum,
@@ -24,7 +21,7 @@ pub enum SentOp<'a> {
         checksum: Checksum,
         row: Row<'a>,
     },
-    /// Stands for one superseded PUT.
+    /// Carries the checksums of all that the line leaves out, and the tablet's next position.
     Move {
         id: WireId,
         checksum: Checksum,
@@ -42,52 +39,49 @@ pub struct Line {
     pub restarts: bool,
     pub row_bytes: usize,
     pub(super) pages: Vec<Page>,
-    pub(super) picks: Vec<Pick>,
-    /// What the CLEAR carries.
-    pub(super) cleared: Point,
-}
-
-/// An entry of a page, or else a marker.
-#[derive(Debug)]
-pub(super) struct Pick {
-    pub id: OpId,
-    pub checksum: Checksum,
-    pub page: usize,
-    pub entry: Option<usize>,
+    /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
+    pub(super) picks: Vec<(usize, usize)>,
+    pub(super) closing: Option<(WireId, Checksum)>,
 }
 
 impl Line {
     pub fn op_count(&self) -> usize {
-        usize::from(self.resets) + self.picks.len()
+        usize::from(self.resets) + self.picks.len() + usize::from(self.closing.is_some())
+    }
+
+    pub(super) fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.picks.iter().map(|&(page, entry)| &self.pages[page].entries[entry])
     }
 
     /// Equal for lines of one bucket that have the same contents.
     pub fn fingerprint(&self) -> u128 {
-        let ops = self.picks.iter().map(|pick| pick.id.0 << 1 | u64::from(pick.entry.is_some()));
+        let (end, left_out) = self.closing.unwrap_or_default();
+        let flags = u64::from(self.has_more) | u64::from(self.resets) << 1;
+        let words = [self.after.0, flags, end.0, left_out.0.into()].into_iter();
         let words: Vec<_> =
-            [self.after.0, self.has_more.into()].into_iter().chain(ops).map(u64::to_le_bytes).collect();
+            words.chain(self.entries().map(|entry| entry.id.0)).map(u64::to_le_bytes).collect();
         xxh3_128(words.as_flattened())
     }
 
     /// Reads the rows, and visits the ops in the order in which they are sent.
     pub fn ops<'a>(&'a self, store: &Store, mut visit: impl FnMut(SentOp<'a>)) -> Result<()> {
         if self.resets {
-            visit(SentOp::Clear { id: self.cleared.id.wire(), checksum: self.cleared.sum });
+            visit(SentOp::Clear);
         }
-        for pick in &self.picks {
-            let (id, checksum, page) = (pick.id.wire(), pick.checksum, &self.pages[pick.page]);
-            let Some(index) = pick.entry else {
-                visit(SentOp::Move { id, checksum });
-                continue;
-            };
-            let damaged = |reason| Error::Damaged(format!("op {}: {reason}", pick.id));
+        for &(page, index) in &self.picks {
+            let page = &self.pages[page];
+            let entry = &page.entries[index];
+            let damaged = |reason| Error::Damaged(format!("op {}: {reason}", entry.id));
             let row = store.note(page.row(index).and_then(|bytes| Row::decode(bytes).map_err(damaged)))?;
-            let is_remove = page.entries[index].is_remove();
-            visit(if is_remove {
+            let (id, checksum) = (entry.id.wire(), entry.checksum);
+            visit(if entry.is_remove() {
                 SentOp::Remove { id, checksum, row }
             } else {
                 SentOp::Put { id, checksum, row }
             });
+        }
+        if let Some((id, checksum)) = self.closing {
+            visit(SentOp::Move { id, checksum });
         }
         Ok(())
     }

@@ -1,4 +1,7 @@
 //! Reads buckets for tablets.
+//!
+//! A reader leaves out every op that its checkpoint has made useless, whether or not compaction has got to
+//! it. What a tablet downloads is therefore the same on every node, and compaction only saves disk and time.
 
 mod cursor;
 mod kills;
@@ -8,7 +11,7 @@ mod query;
 mod view;
 
 pub use cursor::{Cursor, Step};
-pub(crate) use kills::Kills;
+pub(crate) use kills::{KillCache, Kills};
 pub use line::{Line, SentOp};
 pub use position::Position;
 pub use query::PastChecksum;

@@ -53,4 +53,9 @@ impl Position {
     pub fn floor(&self) -> OpId {
         if *self == Self::EMPTY { OpId::MAX } else { self.id.op().max(self.id.tag().start()) }
     }
+
+    /// Whether it was cut off in a download that began from nothing.
+    pub(super) fn is_tagged(&self) -> bool {
+        self.id.tag() != Era(0)
+    }
 }

@@ -72,24 +72,17 @@ impl Store {
         mut visit: impl FnMut(Row),
     ) -> Result<bool> {
         let mut cursor = Cursor::new(Position::EMPTY, head, checkpoint);
-        let mut live = std::collections::BTreeMap::new();
-        let key_of = |row: Row| [row.object_type, row.object_id, row.subkey].map(str::to_owned);
         loop {
             match cursor.step(self, key)? {
-                Step::Line(line) => line.ops(self, |op| match op {
-                    SentOp::Put { row, .. } => _ = live.insert(key_of(row), row.data.to_owned()),
-                    SentOp::Remove { row, .. } => _ = live.remove(&key_of(row)),
-                    SentOp::Clear { .. } => live.clear(),
-                    SentOp::Move { .. } => {}
+                Step::Line(line) => line.ops(self, |op| {
+                    if let SentOp::Put { row, .. } = op {
+                        visit(row);
+                    }
                 })?,
                 Step::Skipped => {}
                 Step::Overtaken => return Ok(false),
-                Step::Done => break,
+                Step::Done => return Ok(true),
             }
         }
-        for ([object_type, object_id, subkey], data) in &live {
-            visit(Row { object_type, object_id, subkey, data });
-        }
-        Ok(true)
     }
 }

@@ -1,0 +1,227 @@
+//! What a tablet downloads, and what stays on the disk.
+
+use std::fs;
+
+use bucketsync_client::{Event, Format, Mode};
+use bucketsync_drill::{Key, Reader, Replica, Source};
+use bucketsync_model::{Era, WireId};
+use bucketsync_store::{Error, Failure, Options, Store};
+
+fn world(rows: u32, options: Options) -> (Source, Replica, Reader) {
+    let (mut source, replica, mut reader) =
+        (Source::new(100), Replica::new(options), Reader::new(0, Mode::Full));
+    source.enrol(0, [0]);
+    (0..rows).for_each(|id| source.put(Key::Item(id), 0));
+    source.publish();
+    replica.catch_up(&source);
+    reader.sync(&replica.hub, &source).unwrap();
+    reader.cut();
+    (source, replica, reader)
+}
+
+/// Ten rows are updated ten times each, one is deleted, and fifty come and go.
+fn a_nights_work(source: &mut Source) {
+    (0..100).for_each(|nth| source.put(Key::Item(10 + nth % 10), 0));
+    source.delete(Key::Item(5));
+    (1000..1050).for_each(|id| source.put(Key::Item(id), 0));
+    source.publish();
+    (1000..1050).for_each(|id| source.delete(Key::Item(id)));
+    source.publish();
+}
+
+#[test]
+fn a_tablet_gets_only_the_net_change_whatever_has_been_compacted() {
+    let steps: [fn(&Store); 3] =
+        [|_| {}, |store| store.flush().unwrap(), |store| _ = store.compact(false).unwrap()];
+    for step in steps {
+        let (mut source, replica, mut reader) = world(100, Replica::tiny_pages());
+        a_nights_work(&mut source);
+        replica.catch_up(&source);
+        step(&replica.store);
+        let night = reader.sync(&replica.hub, &source).unwrap();
+        assert_eq!((night.puts, night.removes, night.clears), (10, 1, 0));
+        let fresh = Reader::new(0, Mode::Full).sync(&replica.hub, &source).unwrap();
+        assert_eq!((fresh.puts, fresh.removes, fresh.clears), (99, 0, 0));
+    }
+}
+
+#[test]
+fn compaction_sends_a_connected_tablet_nothing() {
+    let (mut source, replica, mut reader) = world(100, Replica::tiny_pages());
+    a_nights_work(&mut source);
+    replica.catch_up(&source);
+    let before = reader.sync(&replica.hub, &source).unwrap();
+    source.next_era();
+    replica.catch_up(&source);
+    assert!(replica.store.compact(true).unwrap().ops_folded > 0);
+    assert_eq!(reader.read(usize::MAX, &source).unwrap(), None);
+    assert_eq!(reader.counters(), before);
+}
+
+#[test]
+fn a_tablet_from_before_the_fold_gets_one_clear_and_the_live_rows() {
+    let (mut source, replica, mut reader) = world(100, Replica::tiny_pages());
+    a_nights_work(&mut source);
+    source.next_era();
+    replica.catch_up(&source);
+    replica.store.compact(true).unwrap();
+    let counters = reader.sync(&replica.hub, &source).unwrap();
+    assert_eq!((counters.clears, counters.puts, counters.removes), (1, 99, 0));
+}
+
+#[test]
+fn an_emptied_bucket_keeps_its_head() {
+    let (mut source, replica, mut reader) = world(10, Replica::tiny_pages());
+    (0..10).for_each(|id| source.delete(Key::Item(id)));
+    source.next_era();
+    replica.catch_up(&source);
+    let head = replica.store.head(&source.list_bucket(0));
+    replica.store.compact(true).unwrap();
+    let replica = replica.crash();
+    assert_eq!(replica.store.head(&source.list_bucket(0)), head);
+    assert_eq!(reader.sync(&replica.hub, &source).unwrap().clears, 1);
+    assert_eq!(reader.tablet.rows().count(), 0);
+}
+
+#[test]
+fn a_position_that_this_history_never_sent_is_cleared() {
+    let (mut source, replica, _) = world(10, Replica::tiny_pages());
+    source.next_era();
+    replica.catch_up(&source);
+    for lost in [Era(1).start().plus(1000).wire(), Era(9).start().wire(), WireId(7)] {
+        let mut reader = Reader::new(0, Mode::Full);
+        let bucket = serde_json::to_string(&source.list_bucket(0)).unwrap();
+        let line = format!(
+            r#"{{"data":{{"bucket":{bucket},"data":[{{"op_id":"{}","op":"PUT","checksum":0,"object_type":"items","object_id":"ghost","data":"{{}}"}}]}}}}"#,
+            lost.0
+        );
+        assert!(matches!(reader.tablet.receive(Format::Ndjson, line.as_bytes()), Ok(Event::Data(_))));
+        assert_eq!(reader.sync(&replica.hub, &source).unwrap().clears, 1);
+    }
+}
+
+#[test]
+fn a_revocation_interrupts_a_long_download() {
+    let (mut source, replica, _) = world(5000, Options::default());
+    let mut reader = Reader::new(0, Mode::Full);
+    replica.store.flush().unwrap();
+    reader.connect(&replica.hub).unwrap();
+    reader.read(3, &source).unwrap();
+    source.delete(Key::Member { user: 0, id: 0 });
+    let revoked = source.publish();
+    replica.catch_up(&source);
+    assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(revoked));
+    assert!(reader.counters().puts < 5000);
+}
+
+#[test]
+fn the_store_stays_level_with_nobody_running_compact() {
+    let (mut source, replica, mut reader) = world(2000, Options { page_bytes: 4096, ..Options::default() });
+    let sizes = (0..100).map(|round| {
+        (0..2000).step_by(2).for_each(|id| source.put(Key::Item(id + round % 2), 0));
+        source.next_era();
+        replica.catch_up(&source);
+        replica.settle();
+        replica.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>()
+    });
+    let largest = sizes.max().unwrap();
+    reader.sync(&replica.hub, &source).unwrap();
+    let live_json = Reader::new(0, Mode::Light).sync(&replica.hub, &source).unwrap().bytes;
+    assert!(largest < 2 * live_json, "{largest} bytes on disk for {live_json} of live PUTs");
+}
+
+#[test]
+fn a_deleted_row_leaves_the_disk_within_a_day_however_little_garbage_there_is() {
+    let (mut source, replica, _) = world(1000, Options::default());
+    source.put(Key::Item(7777), 1);
+    let needle = br#""id":7777,"list":1"#;
+    let is_on_disk = || {
+        replica
+            .files()
+            .iter()
+            .any(|file| fs::read(file).unwrap().windows(needle.len()).any(|bytes| bytes == needle))
+    };
+    source.delete(Key::Item(7777));
+    for hour in 0..25 {
+        source.next_era();
+        replica.catch_up(&source);
+        replica.settle();
+        assert!(hour > 0 || is_on_disk());
+    }
+    replica.store.flush().unwrap();
+    assert!(!is_on_disk());
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_found_and_a_peers_copy_repairs_it() {
+    let (mut source, peer, _) = world(30, Replica::tiny_pages());
+    a_nights_work(&mut source);
+    peer.catch_up(&source);
+    peer.store.compact(false).unwrap();
+    let mut export = Vec::new();
+    peer.store.export(&mut export).unwrap();
+
+    let replica = Replica::new(Replica::tiny_pages());
+    replica.store.import(&mut export.as_slice()).unwrap();
+    for file in replica.files() {
+        for at in (0..file.metadata().unwrap().len() as usize).step_by(61) {
+            let mut bytes = fs::read(&file).unwrap();
+            bytes[at] ^= 1 << (at % 8);
+            fs::write(&file, bytes).unwrap();
+            let served = Reader::new(0, Mode::Full).sync(&replica.hub, &source);
+            assert!(
+                matches!(served, Ok(_) | Err(bucketsync_drill::Breach::Server(_))),
+                "{file:?} at {at}: {served:?}"
+            );
+            assert!(matches!(replica.store.scrub(), Err(Error::Damaged(_))), "{file:?} at {at}");
+            assert!(matches!(replica.store.failure(), Some(Failure::Damaged(_))));
+            replica.store.import(&mut export.as_slice()).unwrap();
+        }
+    }
+    Reader::new(0, Mode::Full).sync(&replica.hub, &source).unwrap();
+}
+
+#[test]
+fn an_import_that_is_cut_short_changes_nothing() {
+    let (source, replica, mut reader) = world(30, Replica::tiny_pages());
+    let mut export = Vec::new();
+    replica.store.export(&mut export).unwrap();
+    for len in [0, 5, export.len() / 2, export.len() - 1] {
+        assert!(replica.store.import(&mut &export[..len]).is_err());
+    }
+    assert_eq!(reader.sync(&replica.crash().hub, &source).unwrap().ops(), 0);
+}
+
+#[test]
+fn a_download_in_progress_survives_a_less_compacted_copy_of_the_store() {
+    let (mut source, replica, _) = world(300, Replica::tiny_pages());
+    (200..300).for_each(|id| source.delete(Key::Item(id)));
+    source.publish();
+    replica.catch_up(&source);
+    let mut export = Vec::new();
+    replica.store.export(&mut export).unwrap();
+    replica.store.compact(false).unwrap();
+
+    let mut reader = Reader::new(0, Mode::Full);
+    reader.connect(&replica.hub).unwrap();
+    assert_eq!(reader.read(5, &source).unwrap(), None);
+    replica.store.import(&mut export.as_slice()).unwrap();
+    assert!(reader.read(usize::MAX, &source).unwrap().is_some());
+    assert_eq!(reader.tablet.rows().count(), 200);
+}
+
+#[test]
+fn dropped_buckets_free_their_space_and_stay_dropped() {
+    let (mut source, replica, _) = world(300, Replica::tiny_pages());
+    replica.store.flush().unwrap();
+    let bucket = source.list_bucket(0);
+    source.event(bucketsync_model::Event::DropBuckets {
+        prefix: bucketsync_model::bucket_prefix(&bucket).into(),
+    });
+    source.publish();
+    replica.catch_up(&source);
+    let report = replica.store.compact(false).unwrap();
+    assert!(report.disk_bytes_after < report.disk_bytes_before / 20, "{report:?}");
+    let store = replica.crash().store;
+    assert_eq!((store.head(&bucket), store.stats().buckets), (Default::default(), 1));
+}
