@@ -55,7 +55,7 @@ export function useCluster(syncConfig: string) {
     return device;
   }
 
-  /** The device's next connection goes to this node. */
+  /** Cuts the device's connections, and sends its next ones to this node. */
   const moveTo = (device: Device, node: number) => device.link.retarget(route(device.client, node));
 
   return { testbed, source, newDevice, syncedDevice, moveTo };

@@ -81,7 +81,11 @@ impl Testbed {
                 let id = self.proxies.len();
                 json!({ "id": id, "url": self.proxies.push_mut(Proxy::start(target).await?).url() })
             }
-            Request::Retarget { proxy, target } => json!(self.proxy(proxy)?.retarget(target)),
+            Request::Retarget { proxy, target } => {
+                self.proxy(proxy)?.retarget(target);
+                // Browsers keep idle connections, and would go on using them.
+                json!(self.proxy(proxy)?.cut())
+            }
             Request::Refuse { proxy, refusing } => json!(self.proxy(proxy)?.refuse(refusing)),
             Request::Degrade { proxy, bytes_per_second, cut_after } => {
                 self.proxy(proxy)?.throttle(bytes_per_second);
