@@ -1,0 +1,228 @@
+//! What a stock client does with each line, down to the cases in which it silently fails to show a row.
+//!
+//! The recorder uses it to know where a tablet stopped, and the judge to know what its app would show.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::mem::take;
+use std::sync::Arc;
+
+use crate::judge::Promise;
+use crate::protocol::{Id, Kind, Line, Listing, Op, Position, Sum};
+use crate::source::{CLOCK_TABLE, Tick};
+
+/// A table and an id.
+pub type RowId = (Arc<str>, Arc<str>);
+
+#[derive(Default)]
+pub struct Device {
+    buckets: HashMap<Arc<str>, Bucket>,
+    target: Option<Checkpoint>,
+    /// Rows to look at again when a checkpoint completes.
+    marked: HashSet<RowId>,
+    /// Rows of which a stored copy has changed since the last completion, marked or not.
+    touched: HashSet<RowId>,
+    shown: HashMap<RowId, Arc<str>>,
+}
+
+#[derive(Clone)]
+pub struct Checkpoint {
+    pub id: Id,
+    pub write_checkpoint: Option<Id>,
+    pub listings: BTreeMap<Arc<str>, Listing>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    sum: Sum,
+    position: Id,
+    /// The position when it was last shown. A PUT at or below this never is.
+    applied: Id,
+    /// Its sum rests on what an earlier connection sent, and has not been verified since.
+    is_resumed: bool,
+    rows: HashMap<RowId, Vec<Put>>,
+}
+
+struct Put {
+    id: Id,
+    subkey: Option<String>,
+    data: Arc<str>,
+}
+
+/// What one line did.
+#[derive(Default)]
+pub struct Effect {
+    /// The client would drop the connection.
+    pub breaches: Vec<(Promise, String)>,
+    /// A bucket that held ops was told to start over.
+    pub reset: Option<Arc<str>>,
+    pub row_ops: u64,
+    /// The line set a new target.
+    pub announced: bool,
+    /// A checkpoint was verified and shown. These rows may have changed since the last one.
+    pub completed: Option<HashSet<RowId>>,
+}
+
+impl Device {
+    /// Begins a connection, and returns what its request says.
+    pub fn connect(&mut self) -> Vec<Position> {
+        self.target = None;
+        self.buckets.values_mut().for_each(|bucket| bucket.is_resumed = true);
+        self.buckets
+            .iter()
+            .map(|(name, bucket)| Position { name: name.clone(), after: bucket.position })
+            .collect()
+    }
+
+    pub fn target(&self) -> Option<&Checkpoint> {
+        self.target.as_ref()
+    }
+
+    /// What the app sees of a row.
+    pub fn shown(&self, row: &RowId) -> Option<&str> {
+        self.shown.get(row).map(|data| &**data)
+    }
+
+    /// Each stored copy of a row, with its bucket.
+    pub fn copies<'a>(&'a self, row: &'a RowId) -> impl Iterator<Item = (&'a Arc<str>, &'a str)> {
+        self.puts(row).map(|(bucket, put)| (bucket, &*put.data))
+    }
+
+    /// What the clock reads in the app, and the bucket that it came in.
+    pub fn clock(&self) -> Option<(Tick, Arc<str>)> {
+        let row = (CLOCK_TABLE.into(), "1".into());
+        let tick = serde_json::from_str::<serde_json::Value>(self.shown(&row)?).ok()?["tick"].as_u64()?;
+        Some((tick, self.copies(&row).next()?.0.clone()))
+    }
+
+    pub fn receive(&mut self, text: &str) -> Effect {
+        let mut effect = Effect::default();
+        let outcome = serde_json::from_str(text).map_err(|error| error.to_string());
+        if let Err(why) = outcome.and_then(|line| self.apply(line, &mut effect)) {
+            effect.breaches.push((Promise::Protocol, format!("{why}, in {text:.200}")));
+        }
+        effect
+    }
+
+    fn apply(&mut self, line: Line, effect: &mut Effect) -> Result<(), String> {
+        let by_name = |listing: Listing| (listing.bucket.clone(), listing);
+        let out_of_turn = "no checkpoint came first";
+        match line {
+            Line::Checkpoint { last_op_id: id, write_checkpoint, buckets } => {
+                let listings = buckets.into_iter().map(by_name).collect();
+                self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
+            }
+            Line::CheckpointDiff { last_op_id: id, write_checkpoint, updated_buckets, removed_buckets } => {
+                let mut listings = self.target.take().ok_or(out_of_turn)?.listings;
+                listings.retain(|name, _| !removed_buckets.contains(name));
+                listings.extend(updated_buckets.into_iter().map(by_name));
+                self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
+            }
+            Line::Data { bucket, data } => {
+                if !self.target.as_ref().ok_or(out_of_turn)?.listings.contains_key(&bucket) {
+                    effect
+                        .breaches
+                        .push((Promise::Access, format!("got ops of {bucket}, which is not listed")));
+                }
+                data.into_iter().try_for_each(|op| self.store(&bucket, op, effect))?;
+            }
+            Line::PartialCheckpointComplete { priority } => {
+                self.verify(&self.target.clone().ok_or(out_of_turn)?, priority, effect);
+            }
+            Line::CheckpointComplete {} => {
+                self.verify(&self.target.clone().ok_or(out_of_turn)?, u8::MAX, effect);
+                effect.completed = effect.breaches.is_empty().then(|| self.show());
+            }
+            Line::TokenExpiresIn(_) => {}
+        }
+        Ok(())
+    }
+
+    fn aim_at(&mut self, target: Checkpoint, effect: &mut Effect) {
+        effect.announced = true;
+        let unlisted: Vec<_> =
+            self.buckets.keys().filter(|name| !target.listings.contains_key(*name)).cloned().collect();
+        unlisted.iter().for_each(|name| self.forget(name));
+        self.target = Some(target);
+    }
+
+    fn forget(&mut self, name: &str) {
+        for row in self.buckets.remove(name).unwrap_or_default().rows.into_keys() {
+            self.marked.insert(row.clone());
+            self.touched.insert(row);
+        }
+    }
+
+    fn store(&mut self, name: &Arc<str>, op: Op, effect: &mut Effect) -> Result<(), String> {
+        if op.op == Kind::Clear {
+            effect.reset = self.buckets.contains_key(name).then(|| name.clone());
+            self.forget(name);
+        }
+        let bucket = self.buckets.entry(name.clone()).or_default();
+        bucket.sum = Sum(bucket.sum.0.wrapping_add(op.checksum.0));
+        let before = std::mem::replace(&mut bucket.position, op.op_id);
+        if matches!(op.op, Kind::Move | Kind::Clear) {
+            return Ok(());
+        }
+        effect.row_ops += 1;
+        if op.op_id <= before {
+            let what = format!("got op {} of {name} when it was already at {}", op.op_id.0, before.0);
+            effect.breaches.push((Promise::NoRepeats, what));
+        }
+        let row = op.object_type.zip(op.object_id).ok_or("a PUT or REMOVE names no row")?;
+        let mut puts = bucket.rows.remove(&row).unwrap_or_default();
+        puts.retain(|put| put.subkey != op.subkey);
+        let is_noticed = if op.op == Kind::Put {
+            puts.push(Put { id: op.op_id, subkey: op.subkey, data: op.data.ok_or("a PUT has no data")? });
+            op.op_id > bucket.applied
+        } else {
+            bucket.applied > Id(0)
+        };
+        if !puts.is_empty() {
+            bucket.rows.insert(row.clone(), puts);
+        }
+        if is_noticed {
+            self.marked.insert(row.clone());
+        }
+        self.touched.insert(row);
+        Ok(())
+    }
+
+    /// Checks the buckets of this priority and more urgent ones. One whose sum is wrong is forgotten.
+    fn verify(&mut self, target: &Checkpoint, priority: u8, effect: &mut Effect) {
+        let due = || target.listings.values().filter(|listing| listing.priority <= priority);
+        for Listing { bucket: name, checksum, count, .. } in due() {
+            let empty = Bucket::default();
+            let Bucket { sum, rows, is_resumed, .. } = self.buckets.get(name).unwrap_or(&empty);
+            if rows.len() as u64 > *count {
+                let what = format!("holds {} rows of {name}, whose count is {count}", rows.len());
+                effect.breaches.push((Promise::Checksums, what));
+            }
+            if sum != checksum {
+                let promise = if *is_resumed { Promise::StableChecksums } else { Promise::Checksums };
+                effect.breaches.push((promise, format!("{name} adds up to {}, not {}", sum.0, checksum.0)));
+                self.forget(name);
+            }
+        }
+        for listing in due().filter(|_| effect.breaches.is_empty()) {
+            if let Some(bucket) = self.buckets.get_mut(&listing.bucket) {
+                (bucket.position, bucket.applied, bucket.is_resumed) = (target.id, target.id, false);
+            }
+        }
+    }
+
+    fn show(&mut self) -> HashSet<RowId> {
+        for row in take(&mut self.marked) {
+            match self.puts(&row).max_by_key(|(_, put)| put.id).map(|(_, put)| put.data.clone()) {
+                Some(data) => self.shown.insert(row, data),
+                None => self.shown.remove(&row),
+            };
+        }
+        take(&mut self.touched)
+    }
+
+    fn puts<'a>(&'a self, row: &'a RowId) -> impl Iterator<Item = (&'a Arc<str>, &'a Put)> {
+        self.buckets
+            .iter()
+            .flat_map(|(name, bucket)| bucket.rows.get(row).into_iter().flatten().map(move |put| (name, put)))
+    }
+}

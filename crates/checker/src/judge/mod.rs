@@ -1,0 +1,204 @@
+//! Holds a record against the promises.
+//!
+//! It replays each tablet's lines into a [`Device`]. At every completed checkpoint the device's clock row names a
+//! commit, and the device must hold what the source held after that commit, no matter what the checksums say.
+
+mod oracle;
+mod pace;
+mod published;
+mod rows;
+mod verdict;
+mod writes;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use self::oracle::Oracle;
+use self::pace::Pace;
+use self::published::Published;
+use self::rows::Comparison;
+pub use self::verdict::{Period, Promise, Verdict, Violation};
+use self::writes::Writes;
+use crate::device::{Device, RowId};
+use crate::protocol::Id;
+use crate::record::{self, Entry, Event, TabletId};
+use crate::source::{Tick, User};
+
+/// Unless it is told to, a node folds no history that is younger than this.
+const UNFOLDED_SECONDS: f64 = 3600.0;
+
+type Breaches = Vec<(Promise, String)>;
+
+/// Reads the record twice. An error means that the record proves nothing, not that a promise was broken.
+pub fn judge<I: Iterator<Item = Result<Entry>>>(read: impl Fn() -> Result<I>) -> Result<Verdict> {
+    let mut judge = Judge { oracle: Oracle::build(read()?)?, ..Judge::default() };
+    let mut tablets = BTreeMap::new();
+    for entry in read()? {
+        judge.hear(entry?, &mut tablets);
+    }
+    ensure!(!tablets.is_empty(), "the record has no tablet");
+    Ok(judge.verdict)
+}
+
+pub fn judge_file(path: &Path) -> Result<Verdict> {
+    judge(|| record::read(path))
+}
+
+#[derive(Default)]
+struct Judge {
+    oracle: Oracle,
+    published: Published,
+    pace: Pace,
+    verdict: Verdict,
+    seconds: f64,
+    allows_resets: bool,
+}
+
+#[derive(Default)]
+struct Tablet {
+    user: User,
+    device: Device,
+    writes: Writes,
+    /// Of its last completed checkpoint.
+    tick: Option<Tick>,
+    /// The last checkpoint that listed each bucket.
+    listed_at: HashMap<Arc<str>, Id>,
+    connection: Connection,
+}
+
+#[derive(Default)]
+struct Connection {
+    url: String,
+    /// The newest tick that any tablet had seen when it was opened.
+    floor: Tick,
+    has_lines: bool,
+    is_downloading: bool,
+}
+
+impl Judge {
+    fn hear(&mut self, Entry { seconds, event }: Entry, tablets: &mut BTreeMap<TabletId, Tablet>) {
+        self.seconds = seconds;
+        match event {
+            Event::Began { unix_seconds, .. } => self.verdict.began_unix_seconds = unix_seconds,
+            Event::Transaction { .. } | Event::Rewound { .. } => {}
+            Event::Committed { tick } => {
+                self.verdict.commits += 1;
+                self.pace.committed(tick, seconds);
+            }
+            Event::Connecting { tablet, user, url, .. } => {
+                let tablet = tablets.entry(tablet).or_default();
+                tablet.user = user;
+                tablet.connection = Connection { url, floor: self.pace.newest(), ..Connection::default() };
+                tablet.device.connect();
+                tablet.writes.connect();
+            }
+            Event::Received { tablet: id, line } => {
+                let tablet = tablets.entry(id).or_default();
+                let breaches = self.receive(id, tablet, &line);
+                self.blame(id, tablet, breaches);
+            }
+            Event::Disconnected { tablet, .. } => {
+                let connection = &tablets.entry(tablet).or_default().connection;
+                self.verdict.connections += u64::from(connection.has_lines);
+                self.verdict.cut_downloads += u64::from(connection.is_downloading);
+            }
+            Event::Wiped { tablet } => _ = tablets.insert(tablet, Tablet::default()),
+            Event::WriteAsked { tablet, tick } => tablets.entry(tablet).or_default().writes.ask(tick),
+            Event::WriteGranted { tablet: id, number } => {
+                self.verdict.write_checkpoints += 1;
+                let tablet = tablets.entry(id).or_default();
+                let breach = tablet.writes.grant(number).err().map(|what| (Promise::WriteCheckpoints, what));
+                self.blame(id, tablet, breach);
+            }
+            Event::ResetsAllowed => self.allows_resets = true,
+            Event::Note(note) => self.verdict.periods.push(self.pace.turn(note, seconds)),
+            Event::Ended { source } => {
+                self.verdict.periods.push(self.pace.turn(String::new(), seconds));
+                for (id, tablet) in tablets {
+                    let behind = (tablet.tick != Some(source.tick)).then(|| {
+                        (Promise::Delivered, format!("ended at tick {:?} of {}", tablet.tick, source.tick))
+                    });
+                    let waiting = tablet.writes.end().err().map(|what| (Promise::WriteCheckpoints, what));
+                    self.blame(*id, tablet, behind.into_iter().chain(waiting));
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, id: TabletId, tablet: &mut Tablet, line: &str) -> Breaches {
+        let effect = tablet.device.receive(line);
+        let mut breaches = effect.breaches;
+        tablet.connection.has_lines = true;
+        tablet.connection.is_downloading |= effect.row_ops > 0;
+        self.pace.downloaded(id, effect.row_ops, effect.reset.is_some());
+        if let Some(bucket) = effect.reset.filter(|_| !self.allows_resets && self.seconds < UNFOLDED_SECONDS)
+        {
+            breaches.push((
+                Promise::NoRepeats,
+                format!("must download {bucket} again, though nothing was folded"),
+            ));
+        }
+        if let Some(target) = tablet.device.target().filter(|_| effect.announced) {
+            breaches.extend(self.published.announce(target));
+            let earlier =
+                target.listings.keys().filter_map(|name| tablet.listed_at.insert(name.clone(), target.id));
+            if let Some(earlier) = earlier.max().filter(|earlier| *earlier > target.id) {
+                breaches
+                    .push((Promise::Forward, format!("got checkpoint {} after {}", target.id.0, earlier.0)));
+            }
+        }
+        if let Some(touched) = effect.completed {
+            self.verdict.checkpoints += 1;
+            tablet.connection.is_downloading = false;
+            self.complete(tablet, touched, &mut breaches);
+        }
+        breaches
+    }
+
+    fn complete(&mut self, tablet: &mut Tablet, touched: HashSet<RowId>, breaches: &mut Breaches) {
+        let Tablet { user, device, writes, connection, .. } = tablet;
+        let (Some(checkpoint), Some((reading, history))) = (device.target(), device.clock()) else {
+            return breaches
+                .push((Promise::ExactRows, "completed a checkpoint without the clock's row".into()));
+        };
+        let previous = tablet.tick;
+        let floor =
+            connection.floor.max(previous.unwrap_or(0)).max(self.published.floor(&history, checkpoint.id));
+        let tick = self.oracle.tick_of(reading, floor);
+        if !self.oracle.has(tick) {
+            return breaches.push((Promise::Prefix, format!("shows tick {tick}, which was never committed")));
+        }
+        if let Some(previous) = previous.filter(|previous| *previous > tick) {
+            breaches.push((Promise::Forward, format!("went from tick {previous} back to {tick}")));
+        }
+        if tick < connection.floor {
+            let what = format!(
+                "got tick {tick}, though {} had been published before it connected",
+                connection.floor
+            );
+            breaches.push((Promise::Saved, what));
+        }
+        breaches.extend(self.published.complete(&history, checkpoint.id, tick));
+        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick).err();
+        breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
+        let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick };
+        self.verdict.rows_compared += comparison.run(previous, touched, breaches);
+        self.pace.seen(tick, self.seconds, &mut self.verdict);
+        tablet.tick = Some(tick);
+    }
+
+    fn blame(
+        &mut self,
+        id: TabletId,
+        tablet: &Tablet,
+        breaches: impl IntoIterator<Item = (Promise, String)>,
+    ) {
+        for (promise, what) in breaches {
+            let url = tablet.connection.url.clone();
+            self.verdict.add(Violation { promise, seconds: self.seconds, tablet: id, url, what });
+        }
+    }
+}

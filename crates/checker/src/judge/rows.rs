@@ -1,0 +1,91 @@
+//! Compares what a device holds at a completed checkpoint with what the source held at that tick.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::Promise;
+use super::oracle::Oracle;
+use crate::device::{Device, RowId};
+use crate::source::{CLOCK_TABLE, FIXED_BUCKETS, ITEM_TABLE, Item, ItemId, Team, Tick, User};
+
+pub struct Comparison<'a> {
+    pub oracle: &'a Oracle,
+    pub device: &'a Device,
+    pub user: User,
+    pub tick: Tick,
+}
+
+impl Comparison<'_> {
+    /// Rows that changed neither in the source since `previous` nor on the device are as right as they were.
+    /// Returns how many rows it compared.
+    pub fn run(
+        &self,
+        previous: Option<Tick>,
+        touched: HashSet<RowId>,
+        breaches: &mut Vec<(Promise, String)>,
+    ) -> u64 {
+        let teams = self.oracle.teams(self.user, self.tick);
+        let listed = self.device.target().map_or(0, |target| target.listings.len());
+        if listed != teams.len() + FIXED_BUCKETS {
+            breaches.push((
+                Promise::Access,
+                format!("has {listed} buckets at tick {}, in teams {teams:?}", self.tick),
+            ));
+        }
+        let mut ids = self.oracle.changed(self.user, previous, self.tick);
+        for (table, id) in touched {
+            match (&*table, id.parse()) {
+                (ITEM_TABLE, Ok(id)) => _ = ids.insert(id),
+                (CLOCK_TABLE, Ok(1)) => {}
+                _ => breaches.push((Promise::ExactRows, format!("got {table}/{id}, which never existed"))),
+            }
+        }
+        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, &teams)));
+        ids.len() as u64
+    }
+
+    fn compare(&self, id: ItemId, teams: &BTreeSet<Team>) -> Option<(Promise, String)> {
+        let row = (ITEM_TABLE.into(), id.to_string().into());
+        let stored: Vec<_> = self.device.copies(&row).map(|(_, data)| data).collect();
+        let shown = self.device.shown(&row);
+        // Each of the user's buckets that the item is in must hold it, even if another would hide the lack.
+        let is_state_at = |tick| {
+            let item = self.oracle.item(id, tick);
+            let buckets = item.map_or(0, |item| {
+                usize::from(teams.contains(&item.team)) + usize::from(item.owner == Some(self.user))
+            });
+            let is_right = |data: &str| parse(data).is_some_and(|parsed| Some(&parsed) == item);
+            stored.len() == buckets
+                && shown.is_some() == (buckets > 0)
+                && stored.iter().copied().chain(shown).all(is_right)
+        };
+        if is_state_at(self.tick) {
+            return None;
+        }
+        let (truth, held) = (self.oracle.item(id, self.tick), shown.and_then(parse));
+        let promise = if held.as_ref().is_some_and(|held| held.stamp > self.tick)
+            || is_state_at(self.tick.max(1) - 1)
+        {
+            Promise::Prefix
+        } else if held
+            .as_ref()
+            .is_some_and(|held| !teams.contains(&held.team) && held.owner != Some(self.user))
+        {
+            Promise::Access
+        } else {
+            Promise::ExactRows
+        };
+        let truth = truth.and_then(|item| serde_json::to_string(item).ok());
+        let what = format!(
+            "at tick {}, in teams {teams:?}, holds {} copies of item {id} and shows {:.90}; the source had {:.90}",
+            self.tick,
+            stored.len(),
+            shown.unwrap_or("none"),
+            truth.as_deref().unwrap_or("none"),
+        );
+        Some((promise, what))
+    }
+}
+
+fn parse(data: &str) -> Option<Item> {
+    serde_json::from_str(data).ok()
+}

@@ -1,0 +1,209 @@
+//! Runs the workload and the tablets, and records both. It judges nothing.
+
+mod http;
+mod tablet;
+mod transactions;
+mod writer;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bucketsync_testkit::TokenSigner;
+use rand::prelude::*;
+use serde_json::json;
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::tablet::{Habit, Tablet};
+use self::writer::Writer;
+use crate::record::{self, Event};
+use crate::source::{self, Change, State, Tick};
+
+/// Only a hang should reach this, however busy the machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The system under test.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// A database in which [`source::create`] has run.
+    pub postgres: String,
+    /// Every node, as `http://host:port`.
+    pub urls: Vec<String>,
+    pub signer: TokenSigner,
+    /// With it, the recorder keeps telling nodes to compact.
+    pub admin_token: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub seed: u64,
+    /// Of one to ten changes each.
+    pub transactions_per_second: f64,
+    /// Tablets besides the one that stays with each node. They drop out, stay away, read slowly or write.
+    pub roaming_tablets: usize,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self { seed: 1, transactions_per_second: 100.0, roaming_tablets: 10 }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The last commit that Postgres has confirmed.
+    committed: Tick,
+    /// The newest tick that any tablet has seen.
+    seen: Tick,
+    is_writing: bool,
+    is_folding: bool,
+    /// The tick that every tablet must now reach, and then stop.
+    last: Option<Tick>,
+}
+
+/// What the recorder's tasks share.
+struct Run {
+    target: Target,
+    record: record::Writer,
+    progress: watch::Sender<Progress>,
+    writer: Mutex<Writer>,
+}
+
+impl Run {
+    fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    async fn until(&self, is_met: impl FnMut(&Progress) -> bool) {
+        let _ = self.progress.subscribe().wait_for(is_met).await;
+    }
+}
+
+/// Stops when it is dropped, but only [`finish`](Self::finish) leaves a record that can be judged.
+pub struct Recorder {
+    run: Arc<Run>,
+    tablets: JoinSet<()>,
+    background: JoinSet<()>,
+    next_tablet: usize,
+    seeds: StdRng,
+}
+
+impl Recorder {
+    /// The nodes need not be up yet. `record` must not exist.
+    pub async fn start(target: Target, workload: Workload, record: &Path) -> Result<Self> {
+        ensure!(!target.urls.is_empty(), "there is no node to connect to");
+        let pause = Duration::try_from_secs_f64(workload.transactions_per_second.recip());
+        let pause = pause.ok().filter(|pause| !pause.is_zero()).context("the rate must be above zero")?;
+        let state = State::read(&source::connect(&target.postgres).await?).await;
+        let state = state.context("cannot read the checker's tables; has `setup` run?")?;
+        let mut seeds = StdRng::seed_from_u64(workload.seed);
+        let run = Arc::new(Run {
+            record: record::Writer::create(record, state.clone())?,
+            progress: watch::Sender::new(Progress {
+                committed: state.tick,
+                is_writing: true,
+                ..Progress::default()
+            }),
+            writer: Mutex::new(Writer::new(state, StdRng::from_rng(&mut seeds))),
+            target,
+        });
+        let mut background = JoinSet::new();
+        background.spawn(writer::keep_writing(run.clone(), pause));
+        for url in &run.target.urls {
+            background.spawn(keep_compacting(run.clone(), url.clone(), StdRng::from_rng(&mut seeds)));
+        }
+        let mut recorder = Self { run, tablets: JoinSet::new(), background, next_tablet: 0, seeds };
+        recorder.add_residents();
+        for habit in Habit::ROAMING.into_iter().cycle().take(workload.roaming_tablets) {
+            recorder.add_tablet(habit);
+        }
+        Ok(recorder)
+    }
+
+    /// Opens a [`Period`](crate::Period).
+    pub fn note(&self, text: impl Into<String>) {
+        self.run.record.enter(Event::Note(text.into()));
+    }
+
+    /// From now on some compactions fold all history, and the judge lets tablets be reset.
+    pub fn start_folding(&self) {
+        self.run.record.enter(Event::ResetsAllowed);
+        self.run.progress.send_modify(|progress| progress.is_folding = true);
+    }
+
+    /// Stops or resumes the random transactions. Returns once none is in flight.
+    pub async fn set_writing(&self, is_writing: bool) {
+        self.run.progress.send_modify(|progress| progress.is_writing = is_writing);
+        drop(self.run.writer.lock().await);
+    }
+
+    /// Commits one transaction that changes this many items, or all of them. Returns its tick.
+    pub async fn sweep(&self, items: usize) -> Tick {
+        let mut writer = self.run.writer.lock().await;
+        let last = writer.state().items.keys().take(items).next_back().copied().unwrap_or(0);
+        writer.commit(&self.run, Some(Change::Sweep(last))).await
+    }
+
+    pub fn committed(&self) -> Tick {
+        self.run.progress().committed
+    }
+
+    /// The newest tick that any tablet has seen.
+    pub fn seen(&self) -> Tick {
+        self.run.progress().seen
+    }
+
+    pub async fn wait_until_seen(&self, tick: Tick) -> Result<()> {
+        let seen = timeout(PATIENCE, self.run.until(|progress| progress.seen >= tick)).await;
+        seen.with_context(|| format!("no tablet got tick {tick}; they are stuck at {}", self.seen()))
+    }
+
+    /// Waits until a commit that has not begun yet has reached a tablet.
+    pub async fn advance(&self) -> Result<()> {
+        self.wait_until_seen(self.committed() + 2).await
+    }
+
+    /// Makes a last commit and lets every tablet catch up, along with a fresh one on each node. All nodes
+    /// should be up. A tablet that does not catch up is for the judge to find.
+    pub async fn finish(mut self) -> Result<()> {
+        self.note("catching up");
+        let run = self.run.clone();
+        let last_commit = async {
+            self.set_writing(false).await;
+            run.writer.lock().await.commit(&run, None).await
+        };
+        let last = timeout(PATIENCE, last_commit).await.context("Postgres takes no writes")?;
+        run.progress.send_modify(|progress| progress.last = Some(last));
+        self.add_residents();
+        let _ = timeout(PATIENCE, async { while self.tablets.join_next().await.is_some() {} }).await;
+        self.tablets.shutdown().await;
+        self.background.shutdown().await;
+        let source = State::read(&source::connect(&run.target.postgres).await?).await?;
+        run.record.enter(Event::Ended { source });
+        run.record.close()
+    }
+
+    fn add_residents(&mut self) {
+        (0..self.run.target.urls.len()).for_each(|node| self.add_tablet(Habit::Resident { node }));
+    }
+
+    fn add_tablet(&mut self, habit: Habit) {
+        let tablet =
+            Tablet::new(self.run.clone(), self.next_tablet, habit, StdRng::from_rng(&mut self.seeds));
+        self.tablets.spawn(tablet.live());
+        self.next_tablet += 1;
+    }
+}
+
+/// Each node keeps its own time, so tablets move between nodes that are compacted differently.
+async fn keep_compacting(run: Arc<Run>, url: String, mut random: StdRng) {
+    let Some(token) = &run.target.admin_token else { return };
+    loop {
+        sleep(Duration::from_millis(random.random_range(100..1500))).await;
+        let body = json!({ "fold_all": run.progress().is_folding && random.random_ratio(1, 4) });
+        let _ = timeout(PATIENCE, http::call(&format!("{url}/admin/compact"), token, Some(body))).await;
+    }
+}

@@ -1,0 +1,92 @@
+//! Harm done to a node's files.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+
+const SECTOR: usize = 512;
+
+/// A part of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Log,
+    Store,
+    Index,
+}
+
+impl Part {
+    pub const ALL: [Self; 3] = [Self::Log, Self::Store, Self::Index];
+
+    pub fn within(self, data_dir: &Path) -> PathBuf {
+        data_dir.join(match self {
+            Self::Log => "log",
+            Self::Store => "store",
+            Self::Index => "index",
+        })
+    }
+
+    /// One file of each kind that holds anything. Files are of a kind if their names differ only in numbers.
+    pub fn kinds_of_file(self, data_dir: &Path) -> Result<Vec<(String, PathBuf)>> {
+        let mut files = Vec::new();
+        list(&self.within(data_dir), &mut files)?;
+        let mut kinds = std::collections::BTreeMap::new();
+        files.sort();
+        for (_, path) in files.into_iter().filter(|(bytes, _)| *bytes > 0) {
+            let name =
+                path.strip_prefix(data_dir)?.to_string_lossy().replace(|c: char| c.is_ascii_digit(), "");
+            kinds.insert(name, path);
+        }
+        Ok(kinds.into_iter().collect())
+    }
+}
+
+fn list(dir: &Path, files: &mut Vec<(u64, PathBuf)>) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let (path, metadata) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        if metadata.is_dir() { list(&path, files)? } else { files.push((metadata.len(), path)) }
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    FlippedBit,
+    /// The file's end never reached the disk.
+    TornEnd,
+    /// A sector within the file never did.
+    LostSector,
+}
+
+impl Damage {
+    pub const ALL: [Self; 3] = [Self::FlippedBit, Self::TornEnd, Self::LostSector];
+
+    pub fn inflict(self, path: &Path, random: &mut impl Rng) -> Result<()> {
+        let bytes = fs::read(path)?;
+        // A file may have been extended with zeros ahead of its writes.
+        let used = bytes.iter().rposition(|byte| *byte != 0).map_or(bytes.len(), |last| last + 1);
+        ensure!(used > 0, "{} is empty", path.display());
+        let (file, at) = (File::options().write(true).open(path)?, random.random_range(0..used));
+        Ok(match self {
+            Self::FlippedBit => file.write_all_at(&[bytes[at] ^ (1 << random.random_range(0..8))], at as u64),
+            Self::TornEnd => file.set_len(at.max(used / 2) as u64),
+            Self::LostSector => {
+                let start = at / SECTOR * SECTOR;
+                file.write_all_at(&[0; SECTOR][..SECTOR.min(used - start)], start as u64)
+            }
+        }?)
+    }
+}
+
+/// Replaces `to` with a copy of `from`.
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    let status = Command::new("cp").arg("-a").args([from, to]).status().context("cannot run cp")?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
+}

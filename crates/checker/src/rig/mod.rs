@@ -1,0 +1,193 @@
+//! A private Postgres, a cluster of real processes and a recorder, on one machine.
+
+mod disk;
+mod fault;
+mod shim;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, wait_for};
+use rand::prelude::*;
+use tempfile::TempDir;
+
+pub use self::disk::{Damage, Part};
+pub use self::fault::{Fault, Victims};
+pub use self::shim::DiskTrouble;
+use self::shim::Shim;
+use crate::source::{self, ItemId};
+use crate::{Recorder, Target, Verdict, Workload, judge_file};
+
+const RECORD: &str = "record.jsonl.zst";
+
+pub struct Setup {
+    /// The `bucketsync` program.
+    pub server: PathBuf,
+    pub voters: usize,
+    pub replicas: usize,
+    pub items: ItemId,
+    pub workload: Workload,
+    /// A database that already holds another load, and that load's bucket definitions.
+    pub beside: Option<(Postgres, String)>,
+    pub customise: fn(ClusterBuilder) -> ClusterBuilder,
+}
+
+impl Setup {
+    pub fn new(server: impl Into<PathBuf>) -> Self {
+        let (server, workload) = (server.into(), Workload::default());
+        Self { server, voters: 3, replicas: 0, items: 4000, workload, beside: None, customise: |it| it }
+    }
+
+    /// Starts everything, without waiting for the nodes to be ready.
+    pub async fn launch(self) -> Result<Rig> {
+        let (postgres, rules) = match self.beside {
+            Some(beside) => beside,
+            None => (Postgres::start()?, "bucket_definitions:\n".into()),
+        };
+        source::create(&postgres.url(), self.items).await?;
+        let dir = tempfile::Builder::new().prefix("bucketsync-checker-").tempdir()?;
+        let shim = Shim::compile(dir.path())?;
+        let builder = Cluster::builder(self.server, &postgres, &(rules + source::DEFINITIONS));
+        let builder = shim.preload(builder).voters(self.voters).replicas(self.replicas);
+        let cluster = (self.customise)(builder).build()?;
+        let target = Target {
+            postgres: postgres.url(),
+            urls: cluster.urls(),
+            signer: cluster.signer().clone(),
+            admin_token: Some(cluster.admin_token().into()),
+        };
+        let recorder = Recorder::start(target, self.workload, &dir.path().join(RECORD)).await?;
+        cluster.nodes().iter().try_for_each(Node::start)?;
+        let random = StdRng::seed_from_u64(self.workload.seed);
+        Ok(Rig { recorder, cluster, postgres, shim, dir, random, voters: self.voters })
+    }
+
+    /// Returns once every node is ready and tablets are getting commits.
+    pub async fn start(self) -> Result<Rig> {
+        let rig = self.launch().await?;
+        rig.heal().await?;
+        Ok(rig)
+    }
+}
+
+pub struct Rig {
+    pub recorder: Recorder,
+    pub cluster: Cluster,
+    pub postgres: Postgres,
+    pub random: StdRng,
+    shim: Shim,
+    dir: TempDir,
+    voters: usize,
+}
+
+impl Rig {
+    /// A voter that does not lead.
+    pub async fn follower(&self) -> Result<&Node> {
+        Ok(self.cluster.node((self.cluster.leader().await?.index() + 1) % self.voters))
+    }
+
+    /// Keeps a copy of a node's disk, as a crash at this moment would leave it.
+    pub fn back_up(&self, node: &Node) -> Result<()> {
+        node.pause()?;
+        disk::copy(&node.data_dir(), &self.backup_of(node))?;
+        node.resume()
+    }
+
+    /// Kills a node, and gives it the disk that [`back_up`](Self::back_up) kept.
+    pub fn restore(&self, node: &Node) -> Result<()> {
+        node.kill();
+        disk::copy(&self.backup_of(node), &node.data_dir())
+    }
+
+    /// Until [`heal`](Self::heal), writes or syncs below `dir` fail.
+    pub fn trouble(&self, dir: &Path, trouble: DiskTrouble) -> Result<()> {
+        self.shim.trouble(dir, trouble)
+    }
+
+    /// Until [`heal`](Self::heal), the node cannot call its peers, or they cannot call it, or both.
+    pub fn cut_off(&self, node: &Node, outgoing: bool, incoming: bool) -> Result<()> {
+        for peer in self.cluster.nodes().iter().filter(|peer| peer.index() != node.index()) {
+            if outgoing {
+                self.shim.cut(node, peer)?;
+            }
+            if incoming {
+                self.shim.cut(peer, node)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every fault, and waits until all nodes serve new commits.
+    pub async fn heal(&self) -> Result<()> {
+        self.shim.clear()?;
+        for node in self.cluster.nodes() {
+            if node.process_id().is_some() { node.resume()? } else { node.start()? }
+        }
+        let all_ready = async || {
+            for node in self.cluster.nodes() {
+                if let Err(error) = supervise(node) {
+                    return Some(Err(error));
+                }
+                node.is_ready().await.then_some(())?;
+            }
+            Some(Ok(()))
+        };
+        let healed = async {
+            wait_for("all nodes to be ready", all_ready).await??;
+            self.recorder.advance().await
+        };
+        healed.await.with_context(|| self.cluster.log_tails())
+    }
+
+    /// Heals, ends the run and judges it. It fails if a promise was broken, if `verify` finds a difference, or if
+    /// a node panicked. The record is then kept.
+    pub async fn finish(self) -> Result<Verdict> {
+        Ok(self.finish_with_record().await?.0)
+    }
+
+    /// Also returns the record's file, which lasts as long as the directory.
+    pub async fn finish_with_record(self) -> Result<(Verdict, PathBuf, TempDir)> {
+        self.recorder.set_writing(true).await;
+        self.heal().await?;
+        let Self { recorder, cluster, postgres: _postgres, dir, .. } = self;
+        recorder.finish().await?;
+        let record = dir.path().join(RECORD);
+        let verdict = judge_file(&record)?;
+        let checks = async {
+            ensure!(verdict.is_clean(), "{verdict}");
+            cluster.node(0).admin(&["verify"]).await?;
+            for node in cluster.nodes() {
+                ensure!(!node.log().contains("panicked"), "node {} panicked", node.index());
+                ensure!(
+                    node.metric("bucketsync_compaction_failed_proofs_total").await? == 0.0,
+                    "a rewrite was wrong"
+                );
+            }
+            Ok(())
+        };
+        if let Err(error) = checks.await {
+            let (logs, record) = (cluster.keep_logs()?, dir.keep().join(RECORD));
+            bail!("{error:#}\nThe record is {}, and the logs are in {}", record.display(), logs.display());
+        }
+        Ok((verdict, record, dir))
+    }
+
+    fn backup_of(&self, node: &Node) -> PathBuf {
+        self.dir.path().join(format!("backup{}", node.index()))
+    }
+}
+
+/// Starts a node again if it stopped itself, as a service manager would. Only a failed disk is a reason to.
+fn supervise(node: &Node) -> Result<()> {
+    let Some(status) = node.exit_status() else { return Ok(()) };
+    let log = node.log();
+    let last_words = log.lines().rev().take(3).collect::<Vec<_>>().join(" ");
+    let is_excused =
+        ["No space left", "Input/output error", "damaged"].iter().any(|it| last_words.contains(it));
+    ensure!(
+        is_excused && status.code() == Some(1),
+        "node {} ended with {status}: {last_words}",
+        node.index()
+    );
+    node.restart()
+}

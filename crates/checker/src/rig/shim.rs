@@ -1,0 +1,64 @@
+//! The switches of `shim.c`, which makes a node's disk and network fail without privileges. It needs glibc.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use bucketsync_testkit::{ClusterBuilder, Node};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskTrouble {
+    /// Every write fails with `ENOSPC`.
+    Full,
+    /// Every sync fails with `EIO`.
+    Unsyncable,
+}
+
+pub struct Shim {
+    library: PathBuf,
+    switches: PathBuf,
+}
+
+impl Shim {
+    pub fn compile(dir: &Path) -> Result<Self> {
+        let shim = Self { library: dir.join("shim.so"), switches: dir.join("switches") };
+        fs::create_dir(&shim.switches)?;
+        fs::write(dir.join("shim.c"), include_str!("shim.c"))?;
+        let mut cc = Command::new("cc");
+        cc.args(["-shared", "-fPIC", "-O1", "-o", "shim.so", "shim.c", "-ldl"]).current_dir(dir);
+        let output = cc.output().context("cannot run cc")?;
+        ensure!(
+            output.status.success(),
+            "cannot compile the shim: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(shim)
+    }
+
+    pub fn preload(&self, cluster: ClusterBuilder) -> ClusterBuilder {
+        cluster
+            .env("LD_PRELOAD", &self.library.to_string_lossy())
+            .env("FAULT_SHIM_DIR", &self.switches.to_string_lossy())
+    }
+
+    pub fn trouble(&self, dir: &Path, trouble: DiskTrouble) -> Result<()> {
+        let name = match trouble {
+            DiskTrouble::Full => "full",
+            DiskTrouble::Unsyncable => "unsyncable",
+        };
+        Ok(symlink(dir.canonicalize()?, self.switches.join(name))?)
+    }
+
+    /// Fails the connections that `from` has made, or makes, to the peer port of `to`.
+    pub fn cut(&self, from: &Node, to: &Node) -> Result<()> {
+        let process = from.process_id().context("a node that is down cannot be cut off")?;
+        fs::write(self.switches.join(format!("{process}-{}", to.peer_address().port())), "")?;
+        Ok(fs::write(self.switches.join("partition"), "")?)
+    }
+
+    pub fn clear(&self) -> Result<()> {
+        fs::read_dir(&self.switches)?.try_for_each(|switch| Ok(fs::remove_file(switch?.path())?))
+    }
+}

@@ -1,0 +1,87 @@
+//! `bucketsync-checker soak`: random faults on local processes.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bucketsync_checker::{Fault, Setup, Workload};
+use bucketsync_testkit::Postgres;
+use clap::{Args, value_parser};
+use rand::prelude::*;
+use tokio::process::Command;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+#[derive(Args)]
+pub struct Soak {
+    #[arg(long, default_value_t = 50)]
+    faults: usize,
+    /// Fixes the faults and the transactions, but not their timing [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=7))]
+    voters: u8,
+    #[arg(long, default_value_t = 1)]
+    replicas: u8,
+    /// Also write this many changes a second of the Fieldline load, with the `bucketsync-fleet` beside this program
+    #[arg(long, value_name = "RATE")]
+    fieldline: Option<u32>,
+    /// The server [default: the `bucketsync` beside this program]
+    #[arg(long, value_name = "FILE")]
+    server: Option<PathBuf>,
+}
+
+impl Soak {
+    pub async fn run(self) -> Result<()> {
+        let (program, seed) = (std::env::current_exe()?, self.seed.unwrap_or_else(rand::random));
+        println!("seed {seed}");
+        let mut setup = Setup {
+            voters: self.voters.into(),
+            replicas: self.replicas.into(),
+            workload: Workload { seed, ..Workload::default() },
+            ..Setup::new(self.server.unwrap_or(program.with_file_name("bucketsync")))
+        };
+        let mut load = JoinSet::new();
+        if let Some(rate) = self.fieldline {
+            let (fleet, postgres) = (program.with_file_name("bucketsync-fleet"), Postgres::start()?);
+            run_fleet(&fleet, &postgres.url(), &["load", "--tablets", "1000"]).await?;
+            let rules = run_fleet(&fleet, &postgres.url(), &["rules"]).await?;
+            load.spawn(keep_writing(fleet, postgres.url(), rate));
+            setup.beside = Some((postgres, rules));
+        }
+
+        let mut rig = setup.start().await?;
+        let mut random = StdRng::seed_from_u64(seed);
+        for count in 0..self.faults {
+            // Until then, the judge holds that no tablet downloads anything twice.
+            if count == self.faults / 3 {
+                rig.recorder.start_folding();
+            }
+            let fault = Fault::random(&mut random, rig.cluster.nodes().len());
+            println!("{:4} {fault:?}", count + 1);
+            if let Err(error) = rig.inflict(fault).await {
+                return Err(error.context(format!("the logs are in {}", rig.cluster.keep_logs()?.display())));
+            }
+        }
+        load.shutdown().await;
+        println!("{}", rig.finish().await?);
+        Ok(())
+    }
+}
+
+/// The writer ends whenever Postgres does.
+async fn keep_writing(fleet: PathBuf, postgres: String, rate: u32) {
+    loop {
+        let _ = run_fleet(&fleet, &postgres, &["write", "--timed", &format!("{rate}:3600")]).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn run_fleet(fleet: &Path, postgres: &str, args: &[&str]) -> Result<String> {
+    let mut command = Command::new(fleet);
+    command.args(args).env("FLEET_POSTGRES", postgres).stdin(Stdio::null()).kill_on_drop(true);
+    let output = command.output().await.with_context(|| format!("cannot run {}", fleet.display()))?;
+    ensure!(output.status.success(), "{args:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
