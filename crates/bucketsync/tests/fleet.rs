@@ -24,9 +24,11 @@ async fn compact_for_ever(node: &Node) {
     }
 }
 
-/// Lasts one stage, and then until the fleet has verified changes that were written since.
-async fn stage(fleet: &Fleet) {
+/// Lasts until a stage's changes are written, however slow the machine, and tablets are receiving changes.
+async fn stage(writer: &Writer, fleet: &Fleet) {
+    let changes = writer.changes() + (CHANGES_PER_SECOND * STAGE.as_secs_f64()) as u64;
     sleep(STAGE).await;
+    wait_for("a stage's writes", async || (writer.changes() >= changes).then_some(())).await.unwrap();
     let live_ops = fleet.tally().live_ops;
     let flowing = async || (fleet.tally().live_ops > live_ops + TABLETS).then_some(());
     wait_for("changes to reach tablets", flowing).await.unwrap();
@@ -52,14 +54,14 @@ async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compacti
         Fleet::start(Device::all(database.layout()), &service, Habits::flaky(), Arrival::now(STAGE / 3));
 
     let story = async {
-        stage(&fleet).await;
+        stage(&writer, &fleet).await;
         let leader = cluster.leader().await.unwrap();
         leader.kill();
         assert_ne!(cluster.leader().await.unwrap().index(), leader.index());
-        stage(&fleet).await;
+        stage(&writer, &fleet).await;
         leader.start().unwrap();
         leader.wait_ready().await.unwrap();
-        stage(&fleet).await;
+        stage(&writer, &fleet).await;
 
         let written = writer.stop().await.unwrap();
         fleet.judge(&database, PATIENCE).await.unwrap();
@@ -76,7 +78,6 @@ async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compacti
     assert_eq!((tally.judged_tablets, tally.counters.mismatches), (TABLETS, 0));
 
     // The run was as hard as it claims to be.
-    assert!(written.changes as f64 >= CHANGES_PER_SECOND * 3.0 * STAGE.as_secs_f64(), "{}", written.changes);
     assert!(tally.connections > 2 * TABLETS && tally.failures > 0, "{tally:?}");
     for node in cluster.nodes() {
         assert!(node.metric("bucketsync_compaction_stripped_ops_total").await.unwrap() > 0.0);

@@ -28,7 +28,7 @@ pub struct RowChange {
     pub row: RowId,
     pub old: Option<Arc<str>>,
     pub new: Option<Arc<str>>,
-    /// The bytes of the one op that would have made this change. Zero for a row that left with its bucket.
+    /// The bytes of the one op that would have made this change. Zero if a row went with all of its bucket.
     pub op_bytes: u32,
 }
 
@@ -70,7 +70,7 @@ impl Rows {
     pub fn store(&mut self, bucket: &Arc<str>, applied: u64, op: &Op<'_>, format: Format) {
         match op.op {
             OpKind::Move => return,
-            OpKind::Clear => return self.clear(bucket),
+            OpKind::Clear => return self.drop_bucket(bucket),
             OpKind::Put | OpKind::Remove => {}
         }
         let fields = op.row();
@@ -102,19 +102,12 @@ impl Rows {
         }
     }
 
-    /// The bucket is no longer the tablet's, so its rows go without an op each.
     pub fn drop_bucket(&mut self, bucket: &str) {
-        for (_, row, _) in self.buckets.get(bucket).into_iter().flat_map(|contents| &contents.puts) {
-            if let Some(published) = self.published.get_mut(row) {
-                published.remove_bytes = 0;
-            }
-        }
-        self.clear(bucket);
-    }
-
-    fn clear(&mut self, bucket: &str) {
         for (_, row, subkey) in self.buckets.remove(bucket).unwrap_or_default().puts {
             take_put(&mut self.puts, &row, bucket, &subkey);
+            if let Some(published) = self.published.get_mut(&row) {
+                published.remove_bytes = 0;
+            }
             self.marked.insert(row);
         }
     }
