@@ -4,6 +4,7 @@
 mod downloads;
 mod hot_bucket;
 mod many_buckets;
+mod meter;
 mod process;
 
 use std::path::PathBuf;

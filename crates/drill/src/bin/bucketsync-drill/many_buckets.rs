@@ -11,6 +11,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::megabytes;
+use crate::meter::Meter;
+use crate::process::figure;
 
 const ROWS_PER_BUCKET: u32 = 5;
 const BUCKETS_PER_TABLET: u32 = 40;
@@ -27,6 +29,14 @@ pub struct Size {
     overwrites: u32,
 }
 
+/// What happens to the system's cache of the store's files before each tablet's turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cache {
+    Kept,
+    /// As if the store were far larger than memory.
+    Dropped,
+}
+
 pub fn run(size: &Size) -> Result<()> {
     let (mut source, mut rng) = (Source::new(crate::BODY_BYTES), SmallRng::from_os_rng());
     let replica = Replica::new(Options::default());
@@ -35,17 +45,20 @@ pub fn run(size: &Size) -> Result<()> {
     for user in 0..TABLETS {
         source.enrol(user, (0..BUCKETS_PER_TABLET).map(|_| rng.random_range(0..size.buckets)));
     }
-    write(&mut source, &replica, rows, |source, id| source.put(Key::Item(id), id % size.buckets));
+    let mut meter = Meter::start()?;
+    write(&mut source, &replica, &mut meter, rows, |source, id| source.put(Key::Item(id), id % size.buckets));
+    println!("filling:");
+    meter.report(rows.into(), &replica)?;
     let mut readers: Vec<_> = (0..TABLETS)
         .map(|user| Reader::new(user, if user < JUDGED { Mode::Full } else { Mode::Light }))
         .collect();
-    let (_, fresh) = sync_all(&mut readers, &replica, &source)?;
+    let (_, fresh) = sync_all(Cache::Kept, &mut readers, &replica, &source)?;
     let json_per_row = fresh.iter().map(|sent| sent.bytes).sum::<u64>() as f64
         / fresh.iter().map(|sent| sent.puts).sum::<u64>() as f64;
 
-    let before = replica.store.stats();
+    let (before, mut meter) = (replica.store.stats(), Meter::start()?);
     for pass in 1..=size.overwrites {
-        write(&mut source, &replica, rows, |source, _| {
+        write(&mut source, &replica, &mut meter, rows, |source, _| {
             let id = crate::skewed(&mut rng, rows);
             match rng.random_range(0..20) {
                 0 => source.delete(Key::Item(id)),
@@ -60,25 +73,23 @@ pub fn run(size: &Size) -> Result<()> {
             megabytes(stats.disk_bytes)
         );
     }
+    meter.report(replica.store.stats().ops_applied - before.ops_applied, &replica)?;
     drop(maintenance);
     replica.store.flush()?;
     let after = replica.store.stats();
-    let changed =
-        (after.ops_applied - before.ops_applied) as f64 * after.live_bytes as f64 / after.live_rows as f64;
-    println!(
-        "wrote {:.1} bytes for each byte changed",
-        (after.bytes_written - before.bytes_written) as f64 / changed
-    );
 
     crate::process::measure_copy(&replica, false)?;
     let replica = replica.crash();
-    report("catch-up, cached", &mut readers.iter().map(Reader::twin).collect::<Vec<_>>(), &replica, &source)?;
-    for file in replica.files() {
-        rustix::fs::fadvise(File::open(file)?, 0, None, rustix::fs::Advice::DontNeed)?;
-    }
-    report("catch-up, from the disk", &mut readers, &replica, &source)?;
+    report(
+        "catch-up, cached",
+        Cache::Kept,
+        &mut readers.iter().map(Reader::twin).collect::<Vec<_>>(),
+        &replica,
+        &source,
+    )?;
+    report("catch-up, from the disk", Cache::Dropped, &mut readers, &replica, &source)?;
     let pages_read = replica.store.stats().pages_read;
-    report("reconnect, up to date", &mut readers, &replica, &source)?;
+    report("reconnect, up to date", Cache::Kept, &mut readers, &replica, &source)?;
     let pages_read = replica.store.stats().pages_read - pages_read;
     ensure!(
         pages_read <= TABLETS.into(),
@@ -88,27 +99,38 @@ pub fn run(size: &Size) -> Result<()> {
     Ok(())
 }
 
-fn write(source: &mut Source, replica: &Replica, changes: u32, mut change: impl FnMut(&mut Source, u32)) {
+fn write(
+    source: &mut Source,
+    replica: &Replica,
+    meter: &mut Meter,
+    changes: u32,
+    mut change: impl FnMut(&mut Source, u32),
+) {
     for nth in 0..changes {
         change(source, nth);
         if nth % CHANGES_PER_CHECKPOINT == 0 {
             source.publish();
-            replica.catch_up(source);
-            source.trim();
+            meter.apply(replica, source);
         }
     }
     source.next_era();
-    replica.catch_up(source);
+    meter.apply(replica, source);
 }
 
 /// Returns the sorted times, which include the tablet's own work, and what each tablet was sent.
 fn sync_all(
+    cache: Cache,
     readers: &mut [Reader],
     replica: &Replica,
     source: &Source,
 ) -> Result<(Vec<Duration>, Vec<Counters>)> {
     let (mut times, mut sent) = (Vec::new(), Vec::new());
     for reader in readers {
+        if cache == Cache::Dropped {
+            for file in replica.files() {
+                rustix::fs::fadvise(File::open(file)?, 0, None, rustix::fs::Advice::DontNeed)?;
+            }
+        }
         reader.tablet.take_counters();
         let began = Instant::now();
         reader.connect(&replica.hub)?;
@@ -123,11 +145,19 @@ fn sync_all(
     Ok((times, sent))
 }
 
-fn report(what: &str, readers: &mut [Reader], replica: &Replica, source: &Source) -> Result<()> {
-    let (times, sent) = sync_all(readers, replica, source)?;
+fn report(
+    what: &str,
+    cache: Cache,
+    readers: &mut [Reader],
+    replica: &Replica,
+    source: &Source,
+) -> Result<()> {
+    let read_before = figure("io", "read_bytes")?;
+    let (times, sent) = sync_all(cache, readers, replica, source)?;
+    let kilobytes = (figure("io", "read_bytes")? - read_before) / 1000 / sent.len() as u64;
     let ops = sent.iter().map(Counters::ops).sum::<u64>() / sent.len() as u64;
     println!(
-        "{what}: p50 {:.2?}, p99 {:.2?}, {ops} ops a tablet",
+        "{what}: p50 {:.2?}, p99 {:.2?}, {ops} ops and {kilobytes} kB of disk reads a tablet",
         times[times.len() / 2],
         times[times.len() * 99 / 100]
     );

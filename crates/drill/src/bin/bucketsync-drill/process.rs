@@ -51,7 +51,13 @@ pub fn alone(home: &Path, compact: bool) -> Result<()> {
 }
 
 fn peak_memory() -> Result<String> {
-    let status = fs::read_to_string("/proc/self/status")?;
-    let kilobytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    Ok(format!("{} MB", kilobytes.context("the kernel reports no peak memory")?.parse::<u64>()? / 1000))
+    Ok(format!("{} MB", figure("status", "VmHWM")? / 1000))
+}
+
+/// One of the numbers that the kernel keeps for this process.
+pub fn figure(file: &str, name: &str) -> Result<u64> {
+    let text = fs::read_to_string(Path::new("/proc/self").join(file))?;
+    let number =
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.split_whitespace().next());
+    Ok(number.with_context(|| format!("the kernel does not report {name}"))?.parse()?)
 }

@@ -1,0 +1,75 @@
+//! What applying changes costs a store: all that the process spends, less the model's share.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bucketsync_drill::{Replica, Source};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::process::figure;
+
+/// Belongs to the thread that runs the model. Every other thread counts as the store's.
+pub struct Meter {
+    background_before: Duration,
+    written_before: u64,
+    applying: Duration,
+    waits: Vec<Duration>,
+}
+
+impl Meter {
+    pub fn start() -> Result<Self> {
+        Ok(Self {
+            background_before: background_cpu(),
+            written_before: figure("io", "wchar")?,
+            applying: Duration::ZERO,
+            waits: Vec::new(),
+        })
+    }
+
+    /// Applies the source's log, and then frees it.
+    pub fn apply(&mut self, replica: &Replica, source: &mut Source) {
+        let (began, cpu_before) = (Instant::now(), cpu(ClockId::ThreadCPUTime));
+        replica.catch_up(source);
+        self.applying += cpu(ClockId::ThreadCPUTime) - cpu_before;
+        self.waits.push(began.elapsed());
+        source.trim();
+    }
+
+    /// Waits for the background work that the changes have left, and reports the cost of each.
+    pub fn report(mut self, changes: u64, replica: &Replica) -> Result<()> {
+        replica.store.flush()?;
+        let mut background = Duration::ZERO;
+        while background_cpu().saturating_sub(background) > Duration::from_millis(20) {
+            background = background_cpu();
+            thread::sleep(Duration::from_secs(4));
+        }
+        let each = |time: Duration| time.as_secs_f64() * 1e6 / changes as f64;
+        let stats = replica.store.stats();
+        let changed = changes as f64 * stats.live_bytes as f64 / stats.live_rows as f64;
+        self.waits.sort_unstable();
+        println!(
+            "CPU for a change: {:.2} µs to apply and {:.2} µs in the background; applying an entry: p50 {:.2?}, p99 {:.2?}, at most {:.2?}",
+            each(self.applying),
+            each(background.saturating_sub(self.background_before)),
+            self.waits[self.waits.len() / 2],
+            self.waits[self.waits.len() * 99 / 100],
+            self.waits[self.waits.len() - 1],
+        );
+        println!(
+            "wrote {:.1} bytes for each byte changed; at rest, {:.0} MB on disk for {:.0} MB of live rows",
+            (figure("io", "wchar")? - self.written_before) as f64 / changed,
+            crate::megabytes(stats.disk_bytes),
+            crate::megabytes(stats.live_bytes),
+        );
+        Ok(())
+    }
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
+}
+
+fn background_cpu() -> Duration {
+    cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime))
+}
