@@ -15,9 +15,9 @@ const READ_BYTES: u64 = 4 << 20;
 
 pub(super) fn evacuate(store: &Store, writer: &mut SegmentWriter, number: u32) -> Result<()> {
     let find = |state: &State| {
-        let usage =
-            state.segments.iter().find(|usage| usage.segment.number == number && usage.live_bytes > 0);
-        usage.map(|usage| usage.segment.clone())
+        // After an import, a sweep's numbers can name segments that are still being written.
+        let usage = state.segments.iter().find(|usage| usage.segment.number == number);
+        usage.filter(|usage| usage.is_closed() && usage.live_bytes > 0).map(|usage| usage.segment.clone())
     };
     let Some(segment) = find(&store.state.read()) else { return Ok(()) };
     move_all(store, writer, &segment)?;
@@ -40,7 +40,9 @@ fn move_all(store: &Store, writer: &mut SegmentWriter, segment: &Segment) -> Res
         let pages = read_pages(segment, offset)?;
         let Some((last_offset, _, last)) = pages.last() else { return Ok(()) };
         offset = u64::from(*last_offset) + last.len() as u64;
-        pages.chunks(SLOTS_PER_LOCK).try_for_each(|pages| move_pages(store, writer, segment.number, pages))?;
+        pages
+            .chunks(SLOTS_PER_LOCK)
+            .try_for_each(|pages| move_pages(store, writer, segment.number, pages))?;
     }
 }
 

@@ -244,7 +244,9 @@ fn install(store: &Store, rewrites: &[(Job, Rewritten)], report: &mut Report) {
     let policy = Policy::automatic(state, &store.options);
     for (job, new) in rewrites {
         let bucket = &mut state.buckets[job.slot];
-        if bucket.name != job.name {
+        // The bucket may have been dropped since, and one that took over a queued slot can have two jobs.
+        let planned = job.pages.iter().map(|stored| &stored.page);
+        if !bucket.pages.iter().take(job.pages.len()).eq(planned) {
             continue;
         }
         let newer = bucket.pages.split_off(job.pages.len());
