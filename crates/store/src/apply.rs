@@ -14,13 +14,16 @@ const TAIL_OP_BYTES: usize = 96;
 
 impl Store {
     /// Applies one log entry, unless the store already holds it. Calls come in log order.
+    ///
+    /// It waits for a flush if too much is unflushed. If that fails, the entry is not applied.
     pub fn apply(&self, index: u64, entry: &Bytes) -> Result<()> {
         self.ensure_running()?;
+        if self.state.read().unflushed_bytes >= 4 * self.options.flush_bytes {
+            self.flush()?;
+        }
         let unflushed =
             self.note(self.apply_batch(index, entry).map_err(|reason| Error::BadEntry { index, reason }))?;
-        if unflushed >= 4 * self.options.flush_bytes {
-            self.flush()?;
-        } else if unflushed >= self.options.flush_bytes {
+        if unflushed >= self.options.flush_bytes {
             self.flush_wanted.ring();
         }
         Ok(())

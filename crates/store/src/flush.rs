@@ -44,7 +44,10 @@ impl Store {
     /// Whether a flush would save or free anything.
     pub(crate) fn has_unsaved(&self) -> bool {
         let state = self.state.read();
-        state.timeline.applied > self.durable() || !state.unsaved.is_empty() || state.segments.has_unused()
+        state.is_flushing
+            || state.timeline.applied > self.durable()
+            || !state.unsaved.is_empty()
+            || state.segments.has_unused()
     }
 }
 
@@ -57,7 +60,7 @@ impl Flusher {
         store.ensure_running()?;
         self.finish(store)?;
         let mut state = store.state.write();
-        (state.cut, state.unflushed_bytes) = (state.timeline.last_id(), 0);
+        (state.cut, state.is_flushing, state.unflushed_bytes) = (state.timeline.last_id(), true, 0);
         self.unsealed = std::mem::take(&mut state.unflushed);
         self.cut = Some(state.timeline.clone());
         drop(state);
@@ -75,7 +78,7 @@ impl Flusher {
         self.enqueue_garbage(store);
         self.drop_buckets(store, &std::mem::take(&mut timeline.dropped));
         self.commit(store, timeline)?;
-        self.cut = None;
+        (self.cut, store.state.write().is_flushing) = (None, false);
         store.counters.flushes.add(1);
         store.compaction_wanted.ring();
         Ok(())

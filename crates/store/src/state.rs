@@ -22,6 +22,8 @@ pub(crate) struct State {
 
     /// The last id that the latest flush covers, finished or not.
     pub cut: OpId,
+    /// Whether that flush has yet to commit.
+    pub is_flushing: bool,
     /// Buckets with ops after the cut, and the bytes of those ops.
     pub unflushed: Vec<Slot>,
     pub unflushed_bytes: usize,

@@ -48,9 +48,11 @@ impl Root {
         let mut file = File::create(&draft).at(&draft)?;
         file.write_all(&[&crc32fast::hash(&body).to_le_bytes(), &body[..]].concat()).at(&draft)?;
         super::sync_file(&file, &draft)?;
+        // Opened once: after the rename, a failure that callers retry would overwrite committed records.
+        let folder = File::open(dir).at(dir)?;
         // The names of new segments and manifests must not reach the disk later than the root does.
-        super::sync_dir(dir)?;
+        super::sync_file(&folder, dir)?;
         fs::rename(&draft, dir.join(NAME)).at(&draft)?;
-        super::sync_dir(dir)
+        super::sync_file(&folder, dir)
     }
 }
