@@ -164,7 +164,7 @@ impl Flusher {
         self.unsaved.sort_unstable();
         self.unsaved.dedup();
 
-        let starts_anew = self.manifest.records + self.unsaved.len() as u64 > 2 * bucket_count as u64;
+        let starts_anew = self.manifest.is_outgrown(self.unsaved.len(), bucket_count);
         let manifest = if starts_anew {
             let all: Vec<_> = (0..table_end).collect();
             save(store, self.manifest.successor(), &all, timeline.last_id())?

@@ -26,6 +26,10 @@ pub struct Extent {
     pub number: u32,
     pub len: u64,
     pub records: u64,
+    /// The length of the full set of records that the file began with.
+    pub first_len: u64,
+    /// One above the highest slot in it.
+    pub slots: Slot,
 }
 
 impl Extent {
@@ -36,6 +40,12 @@ impl Extent {
     /// The empty file that takes over from this one.
     pub fn successor(&self) -> Self {
         Self { number: self.number + 1, ..Self::default() }
+    }
+
+    /// Whether a new file is due, rather than this many more records. A bucket with a long page list has a
+    /// long record, so bytes count too.
+    pub fn is_outgrown(&self, more_records: usize, buckets: usize) -> bool {
+        self.records + more_records as u64 > 2 * buckets as u64 || self.len / 3 > self.first_len
     }
 
     pub fn delete_others(&self, dir: &Path) -> Result<()> {
@@ -76,7 +86,11 @@ impl Extent {
             }
             let mut reader = Reader(&frame);
             while !reader.is_empty() {
-                visit(reader.varint32().at(&path)?, decode_bucket(&mut reader).at(&path)?);
+                let slot = reader.varint32().at(&path)?;
+                if slot >= self.slots {
+                    return Err(Malformed("a record is for a slot that the root does not know")).at(&path);
+                }
+                visit(slot, decode_bucket(&mut reader).at(&path)?);
             }
         }
         Ok(())
@@ -101,6 +115,7 @@ impl ManifestWriter {
     /// Adds a record to the frame in memory. `None` vacates the slot.
     pub fn record(&mut self, slot: Slot, bucket: Option<(&Bucket, &Heads)>) {
         self.extent.records += 1;
+        self.extent.slots = self.extent.slots.max(slot + 1);
         put_varint(&mut self.frame, slot.into());
         match bucket {
             Some((bucket, heads)) => encode_bucket(&mut self.frame, bucket, heads),
@@ -120,7 +135,8 @@ impl ManifestWriter {
 
     pub fn finish(self) -> Result<Extent> {
         super::sync_file(&self.file, &self.path)?;
-        Ok(self.extent)
+        let Extent { len, first_len, .. } = self.extent;
+        Ok(Extent { first_len: if first_len == 0 { len } else { first_len }, ..self.extent })
     }
 }
 
