@@ -1,4 +1,4 @@
-//! Copies a whole store to a peer: the format number, the log index, then each file's name, length and bytes.
+//! Copies a whole store to a peer: the format number, the count of files, then each file's name, length and bytes.
 //!
 //! The receiver fills `incoming`, renames it `ready` once it is whole and checked, and then moves it to
 //! `current`. A crash at any step leaves the old store or the new one.
@@ -12,7 +12,7 @@ use bucketsync_model::codec::Malformed;
 
 use crate::Store;
 use crate::compaction::Compactor;
-use crate::disk::root::{self, FORMAT};
+use crate::disk::root::{self, FORMAT, Root};
 use crate::disk::{sync_dir, sync_file};
 use crate::error::{At, Error, Result};
 use crate::flush::Flusher;
@@ -56,11 +56,11 @@ impl Store {
         let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
         let home = self.dir.parent().expect("a store lives in a folder of its home");
         let incoming = home.join(INCOMING);
-        remove_dir(&incoming)?;
-        fs::create_dir(&incoming).at(&incoming)?;
-        receive(input, &incoming)?;
-        load(&incoming)?;
-        sync_dir(&incoming)?;
+        settle(home)?;
+        if let Err(error) = receive(input, &incoming) {
+            // The disk may be full, and flushes need the room.
+            return remove_dir(&incoming).and(Err(error));
+        }
         fs::rename(&incoming, home.join(READY)).at(&incoming)?;
 
         // From here on the old files are going, so a store that cannot take up the new ones must stop.
@@ -93,7 +93,9 @@ pub(crate) fn settle(home: &Path) -> Result<PathBuf> {
     Ok(current)
 }
 
+/// Fills a new folder, and checks that it opens as a store.
 fn receive(input: &mut dyn Read, dir: &Path) -> Result<()> {
+    fs::create_dir(dir).at(dir)?;
     let found = u32::from_le_bytes(read_array(input).at(dir)?);
     if found != FORMAT {
         return Err(Error::Format { found, supported: FORMAT });
@@ -111,7 +113,9 @@ fn receive(input: &mut dyn Read, dir: &Path) -> Result<()> {
         copy_whole(&mut input.take(len), &mut file).at(&path)?;
         sync_file(&file, &path)?;
     }
-    Ok(())
+    Root::read(dir)?.ok_or(Malformed("a peer sent no root file")).at(dir)?;
+    load(dir)?;
+    sync_dir(dir)
 }
 
 fn read_array<const N: usize>(input: &mut dyn Read) -> io::Result<[u8; N]> {
