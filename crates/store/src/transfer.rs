@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
+use bucketsync_model::OpId;
 use bucketsync_model::codec::Malformed;
 
 use crate::Store;
@@ -51,7 +52,7 @@ impl Store {
     }
 
     /// Replaces the contents with a peer's export, and returns its log index. Readers carry on from their
-    /// positions. It reads nothing past the export's end, and no [`Store::apply`] may run meanwhile.
+    /// positions, unless it [rewinds](Store::rewinds). It reads nothing past the export's end, and no [`Store::apply`] may run meanwhile.
     pub fn import(&self, input: &mut dyn Read) -> Result<u64> {
         let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
         let home = self.dir.parent().expect("a store lives in a folder of its home");
@@ -69,7 +70,12 @@ impl Store {
         let index = state.timeline.applied;
         (*compactor, *flusher) = (Compactor::default(), Flusher::resume(manifest));
         let mut current = self.state.write();
+        let published = current.timeline.published;
+        if published != OpId::ZERO && !state.timeline.contains(published) {
+            self.rewinds.fetch_add(1, SeqCst);
+        }
         let replaced = std::mem::replace(&mut *current, state);
+        self.kill_cache.clear();
         let woken = self.followers.mark_all();
         drop((current, replaced));
         self.durable.store(index, SeqCst);
@@ -77,6 +83,12 @@ impl Store {
         *self.failure.lock() = None;
         woken.iter().for_each(|follower| follower.wake());
         Ok(index)
+    }
+
+    /// How many imports lacked the checkpoint that was published here. Each voids every position and cursor
+    /// from before it, and counts before anything that it brought can be read.
+    pub fn rewinds(&self) -> u64 {
+        self.rewinds.load(SeqCst)
     }
 }
 

@@ -7,6 +7,8 @@ pub enum Error {
     NoConfig,
     #[error("this node cannot serve the active sync config: {0}")]
     BadConfig(String),
+    #[error("this node has gone back to an earlier checkpoint")]
+    Rewound,
     #[error(transparent)]
     Limit(#[from] LimitError),
     #[error(transparent)]

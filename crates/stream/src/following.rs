@@ -11,6 +11,7 @@ pub(crate) struct Following {
     pub hub: Arc<Hub>,
     pub follower: Arc<Follower>,
     pub checkpoint: OpId,
+    rewinds: u64,
 }
 
 /// A bucket that a session follows, and its head when the session last looked.
@@ -31,7 +32,12 @@ impl Watched {
 
 impl Following {
     pub fn new(hub: Arc<Hub>) -> Self {
-        Self { hub, follower: Follower::new(), checkpoint: OpId::ZERO }
+        Self { rewinds: hub.store().rewinds(), hub, follower: Follower::new(), checkpoint: OpId::ZERO }
+    }
+
+    /// Vouches for all that the session has read from the store so far.
+    pub fn ensure_not_rewound(&self) -> Result<(), Error> {
+        if self.hub.store().rewinds() == self.rewinds { Ok(()) } else { Err(Error::Rewound) }
     }
 
     /// Follows first and reads the head second, so that no change falls between the two. The head may

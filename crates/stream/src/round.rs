@@ -58,7 +58,11 @@ impl Round {
             if !bucket.position.has(&head) {
                 let cursor =
                     self.cursor.get_or_insert_with(|| Cursor::new(bucket.position, head, *checkpoint));
-                match cursor.step(hub.store(), key)? {
+                // Before, so that the cursor does not take missing ops for damage.
+                following.ensure_not_rewound()?;
+                let step = cursor.step(hub.store(), key)?;
+                following.ensure_not_rewound()?;
+                match step {
                     Step::Line(line) => {
                         hub.send(key.name(), &line, body)?;
                         self.ops_sent += line.op_count();

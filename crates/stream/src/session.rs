@@ -168,7 +168,7 @@ impl Session {
         // follows it already, so only yet another new bucket can make that one fail.
         while !self.try_aim()? {}
         self.is_aimed = true;
-        Ok(())
+        self.following.ensure_not_rewound()
     }
 
     fn try_aim(&mut self) -> Result<bool, Error> {

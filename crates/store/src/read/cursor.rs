@@ -144,7 +144,7 @@ impl Cursor {
         key: &BucketKey,
         pages: impl Iterator<Item = Result<Page>>,
     ) -> Result<Line> {
-        let mut line = Line::default();
+        let mut line = Line { name_hash: key.hash, ..Line::default() };
         let scanned_before = self.scanned.id;
         for page in pages {
             let page = page?;

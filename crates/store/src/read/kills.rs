@@ -97,6 +97,10 @@ impl KillCache {
     pub fn forget(&self, bucket: &str) {
         self.0.remove(bucket);
     }
+
+    pub fn clear(&self) {
+        self.0.clear();
+    }
 }
 
 /// The part of a stretch whose kills compaction has not carried out.

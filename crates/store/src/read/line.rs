@@ -1,7 +1,7 @@
 //! One data line, chosen but not yet read: a line that is cached needs none of its rows.
 
 use bucketsync_model::{Checksum, Row, WireId};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::Store;
 use crate::disk::page::{Entry, Page};
@@ -38,6 +38,7 @@ pub struct Line {
     /// Whether that CLEAR discards a download that had not finished.
     pub restarts: bool,
     pub row_bytes: usize,
+    pub(super) name_hash: u64,
     pub(super) pages: Vec<Page>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
@@ -53,14 +54,14 @@ impl Line {
         self.picks.iter().map(|&(page, entry)| &self.pages[page].entries[entry])
     }
 
-    /// Equal for lines of one bucket that have the same contents.
+    /// Equal for lines that have the same contents. Ids would not do alone: an import can bring another history.
     pub fn fingerprint(&self) -> u128 {
         let (end, left_out) = self.closing.unwrap_or_default();
         let flags = u64::from(self.has_more) | u64::from(self.resets) << 1;
         let words = [self.after.0, flags, end.0, left_out.0.into()].into_iter();
-        let words: Vec<_> =
-            words.chain(self.entries().map(|entry| entry.id.0)).map(u64::to_le_bytes).collect();
-        xxh3_128(words.as_flattened())
+        let ops = self.entries().flat_map(|entry| [entry.id.0, entry.checksum.0.into()]);
+        let words: Vec<_> = words.chain(ops).map(u64::to_le_bytes).collect();
+        xxh3_128_with_seed(words.as_flattened(), self.name_hash)
     }
 
     /// Reads the rows, and visits the ops in the order in which they are sent.
