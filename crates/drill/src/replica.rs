@@ -57,8 +57,13 @@ impl Replica {
         self.store.flush().expect("the flush succeeds");
     }
 
+    /// The folder that holds the store's files.
+    pub fn folder(&self) -> PathBuf {
+        self.dir.path().join("current")
+    }
+
     pub fn files(&self) -> Vec<PathBuf> {
-        let entries = std::fs::read_dir(self.dir.path().join("current")).expect("the store has a folder");
+        let entries = std::fs::read_dir(self.folder()).expect("the store has a folder");
         entries.flatten().map(|entry| entry.path()).collect()
     }
 }
