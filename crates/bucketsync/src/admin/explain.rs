@@ -12,7 +12,7 @@ use bucketsync_rules::JsonObject;
 use bucketsync_wire::{StreamRequest, Streams, Subscription};
 use serde::{Deserialize, Serialize};
 
-use super::routes::{Answer, Refused, Shared};
+use super::routes::{Answer, Refused, Shared, ask_ingest};
 use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(2);
@@ -85,7 +85,7 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     let mut explanation = Explanation::default();
     if let Some(table) = request.table.clone() {
         let question = Request::ExplainRow { table, key: request.key.clone() };
-        let Reply::Row(row) = node.ingest.request(question).await? else {
+        let Reply::Row(row) = ask_ingest(&node, question).await? else {
             return Err(Refused::unexpected_reply());
         };
         explanation.row = Some(row);

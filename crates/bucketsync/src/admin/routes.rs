@@ -1,6 +1,7 @@
 //! The admin routes, and the token check in front of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::{StatusCode, header};
@@ -13,6 +14,7 @@ use bucketsync_model::{Checksum, OpId};
 use bucketsync_store::PastChecksum;
 use serde::{Deserialize, Serialize};
 use subtle::{Choice, ConstantTimeEq};
+use tokio::time::timeout;
 use tracing::info;
 
 use super::{explain, metrics, status, verify};
@@ -20,6 +22,7 @@ use crate::node::{Node, blocking};
 
 /// A sync config of 4 MiB, escaped as JSON.
 const MAX_BODY_BYTES: usize = 8 << 20;
+const INGEST_LIMIT: Duration = Duration::from_secs(90);
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
 
 pub type Shared = State<Arc<Node>>;
@@ -108,6 +111,13 @@ impl IntoResponse for Refused {
     }
 }
 
+/// For a request that is quick unless the source hangs.
+pub async fn ask_ingest(node: &Node, request: ingest::Request) -> Result<Reply, Refused> {
+    let late =
+        |_| Refused::unavailable("the leader did not answer in time; `status` shows how the source is");
+    Ok(timeout(INGEST_LIMIT, node.ingest.request(request)).await.map_err(late)??)
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeployRequest {
@@ -118,7 +128,7 @@ async fn deploy(
     State(node): Shared,
     Json(DeployRequest { config }): Json<DeployRequest>,
 ) -> Answer<DeployReply> {
-    let Reply::Deploy(reply) = node.ingest.request(ingest::Request::Deploy { config }).await? else {
+    let Reply::Deploy(reply) = ask_ingest(&node, ingest::Request::Deploy { config }).await? else {
         return Err(Refused::unexpected_reply());
     };
     Ok(Json(reply))
@@ -137,7 +147,7 @@ async fn compact(
     let Json(CompactRequest { fold_all }) = request.unwrap_or_default();
     if fold_all {
         // History is folded only up to the start of the current era.
-        node.ingest.request(ingest::Request::OpenEra).await?;
+        ask_ingest(&node, ingest::Request::OpenEra).await?;
     }
     node.cluster.barrier().await.map_err(Refused::unavailable)?;
     let report = blocking(move || node.machine.store.compact(fold_all)).await;
@@ -228,7 +238,7 @@ async fn drain(State(node): Shared) -> Json<usize> {
 
 /// Answers with the slots that were dropped.
 async fn teardown(State(node): Shared) -> Answer<Vec<String>> {
-    let Reply::TornDown { dropped_slots } = node.ingest.request(ingest::Request::Teardown).await? else {
+    let Reply::TornDown { dropped_slots } = ask_ingest(&node, ingest::Request::Teardown).await? else {
         return Err(Refused::unexpected_reply());
     };
     Ok(Json(dropped_slots))

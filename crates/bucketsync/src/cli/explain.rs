@@ -1,5 +1,6 @@
 //! `bucketsync explain`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -75,17 +76,19 @@ fn describe(Explanation { verdict, buckets, connections, row }: &Explanation) ->
         })
     });
     let buckets = buckets.as_ref().map(|grants| {
-        section("The user's buckets", ["BUCKET", "ROWS", "SIZE", "PRIORITY", "WHY"], grants, |grant| {
-            let mut why = vec![format!("{}, line {}: {}", grant.stream, grant.line, grant.query)];
-            why.extend(grant.through.iter().map(|lookup| format!("  through {lookup}")));
+        let headings = ["BUCKET", "ROWS", "SIZE", "PRIORITY", "GRANTED BY", "THROUGH LOOKUPS"];
+        let buckets = section("The user's buckets", headings, grants, |grant| {
             [
                 grant.bucket.clone(),
                 count(grant.live_rows.into()),
                 bytes(grant.live_bytes),
                 grant.priority.to_string(),
-                why.join("\n"),
+                format!("{}, line {}", grant.stream, grant.line),
+                grant.through.join(", "),
             ]
-        })
+        });
+        let queries: BTreeSet<_> = grants.iter().map(|grant| (grant.line, &grant.query)).collect();
+        queries.iter().fold(buckets, |text, (line, query)| format!("{text}  line {line}: {query}\n"))
     });
     let connections = connections.as_ref().map(|connections| {
         let headings = ["STARTED", "NODE", "CLIENT", "LASTED", "SENT", "CHECKPOINT", "ENDED"];

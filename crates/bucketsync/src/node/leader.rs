@@ -44,7 +44,7 @@ impl Ingest {
         loop {
             let outcome = match self.local() {
                 Some(handle) => Ok(handle.request(request.clone()).await),
-                None => self.forward(request.clone()).await,
+                None => self.forward(request.clone()).boxed().await,
             };
             let trouble = match outcome {
                 Ok(Err(Refusal::NotLeader)) => "the cluster is changing its leader".to_owned(),

@@ -165,10 +165,10 @@ function showExplanation({ verdict, row, buckets, connections }) {
     code(bucket),
     count(live_rows),
     bytes(live_bytes),
-    `${stream}, line ${line}`,
-    code([query, ...through.map((lookup) => `through ${lookup}`)].join('\n')),
+    Object.assign(element('abbr', '', `${stream}, line ${line}`), { title: query }),
+    code(through.join('\n')),
   ]);
-  section("The user's buckets", 'Bucket,#Rows,#Size,Stream,Why', granted);
+  section("The user's buckets", 'Bucket,#Rows,#Size,Granted by,Through lookups', granted);
   const headings = 'Started,Node,Client,#Lasted,#Sent,#Checkpoint,Ended';
   section("The user's recent connections", headings, connections?.map(connectionRow));
   part('explanation').replaceChildren(...parts);
