@@ -20,6 +20,11 @@ const MAX_SHIFT: Duration = Duration::from_secs(1);
 /// A refused client returns after 5 s, so refusing it helps only once the queue is slower than that.
 const MAX_LATENESS: Duration = Duration::from_secs(5);
 
+/// With cold caches the regular threads mostly wait for the disk, so a reserve joins in when a backlog forms.
+const RESERVE_THREADS: usize = 16;
+/// If it is processors that are short, the whole reserve counts for less than two ordinary threads.
+const RESERVE_NICENESS: i32 = 10;
+
 type Step = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
@@ -30,17 +35,37 @@ struct Queue {
     closed: bool,
 }
 
+struct Pool {
+    queue: Mutex<Queue>,
+    /// The regular threads, and the reserve.
+    shifts: [Shift; 2],
+}
+
+/// Threads that work while more than `backlog` steps are waiting.
+struct Shift {
+    backlog: usize,
+    wake: Condvar,
+}
+
 /// Its threads end when it is dropped.
-pub struct CatchUps(Arc<(Mutex<Queue>, Condvar)>);
+pub struct CatchUps(Arc<Pool>);
 
 impl CatchUps {
     pub fn new(threads: usize) -> std::io::Result<Self> {
-        let pool = Self(Arc::default());
-        for _ in 0..threads.max(1) {
-            let shared = pool.0.clone();
-            std::thread::Builder::new().name("catch-up".into()).spawn(move || work(&shared.0, &shared.1))?;
+        let threads = threads.max(1);
+        let shifts = [0, 4 * threads].map(|backlog| Shift { backlog, wake: Condvar::new() });
+        let this = Self(Arc::new(Pool { queue: Mutex::default(), shifts }));
+        for index in 0..threads + RESERVE_THREADS {
+            let (pool, is_reserve) = (this.0.clone(), index >= threads);
+            std::thread::Builder::new().name("catch-up".into()).spawn(move || {
+                // Only on Linux does a thread have a priority of its own.
+                if is_reserve && cfg!(target_os = "linux") {
+                    let _ = rustix::process::nice(RESERVE_NICENESS);
+                }
+                pool.work(&pool.shifts[usize::from(is_reserve)]);
+            })?;
         }
-        Ok(pool)
+        Ok(this)
     }
 
     /// Queues a step of a download that `began` then and has had `bytes` since. Yields an error if it panics.
@@ -56,40 +81,46 @@ impl CatchUps {
         let (sender, receiver) = oneshot::channel();
         let step = Box::new(move || drop(sender.send(step())));
 
-        let (queue, wake) = &*self.0;
-        let mut queue = queue.lock();
+        let mut queue = self.0.queue.lock();
         queue.arrivals += 1;
         let place = (due, queue.arrivals);
         queue.steps.insert(place, step);
+        let waiting = queue.steps.len();
         drop(queue);
-        wake.notify_one();
+        for shift in self.0.shifts.iter().filter(|shift| waiting > shift.backlog) {
+            shift.wake.notify_one();
+        }
         receiver
     }
 
     pub fn waiting(&self) -> usize {
-        self.0.0.lock().steps.len()
+        self.0.queue.lock().steps.len()
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.0.0.lock().steps.first_key_value().is_some_and(|((due, _), _)| due.elapsed() > MAX_LATENESS)
+        self.0.queue.lock().steps.first_key_value().is_some_and(|((due, _), _)| due.elapsed() > MAX_LATENESS)
     }
 }
 
 impl Drop for CatchUps {
     fn drop(&mut self) {
-        self.0.0.lock().closed = true;
-        self.0.1.notify_all();
+        self.0.queue.lock().closed = true;
+        for shift in &self.0.shifts {
+            shift.wake.notify_all();
+        }
     }
 }
 
-fn work(queue: &Mutex<Queue>, wake: &Condvar) {
-    loop {
-        let mut queue = queue.lock();
-        wake.wait_while(&mut queue, |queue| queue.steps.is_empty() && !queue.closed);
-        let Some((_, step)) = queue.steps.pop_first() else { return };
-        drop(queue);
-        // A panic ends that one download, which sees its sender dropped.
-        let _ = catch_unwind(AssertUnwindSafe(step));
+impl Pool {
+    fn work(&self, shift: &Shift) {
+        loop {
+            let mut queue = self.queue.lock();
+            shift.wake.wait_while(&mut queue, |queue| queue.steps.len() <= shift.backlog && !queue.closed);
+            let Some((_, step)) = queue.steps.pop_first() else { return };
+            drop(queue);
+            // A panic ends that one download, which sees its sender dropped.
+            let _ = catch_unwind(AssertUnwindSafe(step));
+        }
     }
 }
 
@@ -102,6 +133,9 @@ mod tests {
         let (pool, began) = (CatchUps::new(1).unwrap(), Instant::now());
         let (release, held) = std::sync::mpsc::channel::<()>();
         let broken = pool.run(began, 0, move || held.recv().unwrap());
+        while pool.waiting() > 0 {
+            tokio::task::yield_now().await;
+        }
         let order = Arc::new(Mutex::new(Vec::new()));
         let steps = [("huge", 1 << 40), ("big", 3 << 20), ("small", 1000), ("also small", 1000)].map(
             |(name, had)| {
@@ -113,5 +147,17 @@ mod tests {
         assert!(broken.await.is_err());
         futures::future::try_join_all(steps).await.unwrap();
         assert_eq!(*order.lock(), ["small", "also small", "big", "huge"]);
+    }
+
+    #[tokio::test]
+    async fn the_reserve_works_off_a_backlog_while_the_regular_thread_is_blocked() {
+        let (pool, began) = (CatchUps::new(1).unwrap(), Instant::now());
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        let _blocked = pool.run(began, 0, move || held.recv());
+        while pool.waiting() > 0 {
+            tokio::task::yield_now().await;
+        }
+        let mut steps: Vec<_> = (0..10).map(|number| pool.run(began, 0, move || number)).collect();
+        assert_eq!(steps.remove(5).await, Ok(5));
     }
 }
