@@ -32,14 +32,14 @@ pub(crate) struct Buckets {
     pub all: Vec<Bucket>,
     /// The distinct lists of subscriptions. Most buckets share one.
     reasons: Vec<Box<[Reason]>>,
-    /// The request's positions in name order, until the first checkpoint makes the tablet drop the rest.
-    claims: Vec<BucketPosition>,
+    /// The request's positions, until the first checkpoint makes the tablet drop the rest.
+    claims: foldhash::HashMap<String, WireId>,
     wants_live_rows: bool,
 }
 
 impl Buckets {
-    pub fn new(mut claims: Vec<BucketPosition>, wants_live_rows: bool) -> Self {
-        claims.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    pub fn new(claims: Vec<BucketPosition>, wants_live_rows: bool) -> Self {
+        let claims = claims.into_iter().map(|claim| (claim.name, claim.after)).collect();
         Self { all: Vec::new(), reasons: Vec::new(), claims, wants_live_rows }
     }
 
@@ -65,10 +65,7 @@ impl Buckets {
                 bucket.is_changed |= (bucket.priority, bucket.reasons) != (priority, reasons);
                 (bucket.priority, bucket.reasons, bucket.is_granted) = (priority, reasons, true);
             } else {
-                let claim = self.claims.binary_search_by(|claim| claim.name.cmp(&name));
-                let after = claim.map_or(WireId(0), |index| self.claims[index].after);
-                let position = Position::claimed(after, &following.hub.store().snapshot());
-                let watched = following.watch(name);
+                let (watched, position) = (following.follow(name), Position::EMPTY);
                 let (is_granted, is_listed, is_changed) = (true, false, true);
                 self.all.push(Bucket {
                     watched,
@@ -81,6 +78,14 @@ impl Buckets {
                 });
             }
         }
+        // In a loop of their own and under one lock, so that the lookups' cache misses overlap.
+        let snapshot = following.hub.store().snapshot();
+        for Bucket { watched, position, .. } in &mut self.all[known..] {
+            watched.head = snapshot.head(&watched.key);
+            let after = self.claims.get(watched.key.name()).copied().unwrap_or_default();
+            *position = Position::claimed(after, &snapshot);
+        }
+        drop(snapshot);
         self.all.sort_by(|a, b| a.watched.key.name().cmp(b.watched.key.name()));
     }
 
@@ -121,7 +126,7 @@ impl Buckets {
     }
 
     pub fn mark_told(&mut self) {
-        self.claims = Vec::new();
+        self.claims = Default::default();
         self.all.shrink_to_fit();
         self.all.iter_mut().for_each(|bucket| (bucket.is_listed, bucket.is_changed) = (true, false));
     }

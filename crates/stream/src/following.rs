@@ -43,9 +43,15 @@ impl Following {
     /// Follows first and reads the head second, so that no change falls between the two. The head may
     /// already be past the session's checkpoint.
     pub fn watch(&self, name: String) -> Watched {
-        let (store, key) = (self.hub.store(), BucketKey::new(name));
-        store.follow(&key, &self.follower);
-        Watched { head: store.snapshot().head(&key), key }
+        let Watched { key, .. } = self.follow(name);
+        Watched { head: self.hub.store().snapshot().head(&key), key }
+    }
+
+    /// The first half of [`Following::watch`]. The caller reads the head.
+    pub fn follow(&self, name: String) -> Watched {
+        let key = BucketKey::new(name);
+        self.hub.store().follow(&key, &self.follower);
+        Watched { key, head: Head::default() }
     }
 
     pub fn unwatch(&self, watched: &Watched) {
