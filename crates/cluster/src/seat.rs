@@ -41,7 +41,7 @@ pub struct Seat {
     ticket: Ticket,
     invitation: Option<Invitation>,
     /// The leader, once it has said that this node needs a copy.
-    behind: watch::Sender<Option<u64>>,
+    behind: watch::Sender<Option<String>>,
 }
 
 /// Runs Raft until the seat must be left. `ticket` is then updated to cover all that the node has promised.
@@ -52,7 +52,7 @@ pub async fn occupy(
     invitation: Option<Invitation>,
 ) -> io::Result<Exit> {
     let (store, commits, floor) = LogStore::new(node.log.clone(), Some(ticket.vote));
-    let dialer = Dialer::new(node.peers.clone(), ticket.standing().incarnation);
+    let dialer = Dialer::new(node.peers.clone(), name.to_owned(), ticket.standing().incarnation);
     let config = raft::config().validate().map_err(io::Error::other)?;
     let raft = Raft::new(id_of(name), config.into(), dialer, store.clone(), commits)
         .await
@@ -61,11 +61,12 @@ pub async fn occupy(
         Arc::new(Seat { raft, floor, ticket: ticket.clone(), invitation, behind: watch::Sender::new(None) });
     node.phase.send_replace(Phase::Seated(seat.clone()));
 
+    let mut behind = seat.behind.subscribe();
     let exit = tokio::select! {
         biased;
         () = supervisor::interruption(node) => Ok(Exit::Interrupted),
         reason = seat.failure() => Err(io::Error::other(reason)),
-        leader = seat.fallen_behind(node) => Ok(leader.map_or(Exit::Interrupted, |leader| Exit::Behind { leader })),
+        leader = until(&mut behind, Clone::clone) => Ok(Exit::Behind { leader }),
         () = seat.obsolescence(node) => Ok(Exit::Obsolete),
         never = seat.stand_for_election(node) => match never {},
         never = leader::lead_when_elected(node, &seat) => match never {},
@@ -163,20 +164,6 @@ impl Seat {
         }
     }
 
-    /// Gives the leader's name. A node that is far behind may have to ask around for it.
-    async fn fallen_behind(&self, node: &Node) -> Option<String> {
-        let leader = until(&mut self.behind.subscribe(), |leader| *leader).await;
-        let mut known = node.seeds.iter().cloned().chain(node.log.membership().members());
-        match known.find(|name| id_of(name) == leader) {
-            Some(name) => Some(name),
-            None => Survey::take(node, Reach::Members)
-                .await
-                .reports
-                .into_keys()
-                .find(|name| id_of(name) == leader),
-        }
-    }
-
     async fn stand_for_election(&self, node: &Node) -> std::convert::Infallible {
         node.wait_for("its log to catch up".to_owned());
         until(&mut node.log.watch(), |_| self.standing().is_met_by(node.log.last_id()).then_some(())).await;
@@ -216,6 +203,7 @@ impl Seat {
     pub async fn answer(
         &self,
         node: &Node,
+        caller: String,
         incarnation: u64,
         request: RaftRequest,
     ) -> Result<RaftReply, Error> {
@@ -250,12 +238,18 @@ impl Seat {
                 self.raft.handle_transfer_leader(request).await.map_err(Error::unavailable)?,
             ),
             RaftRequest::Floor { vote, position } => {
-                RaftReply::Floor(self.accept_floor(node, vote, position).await?)
+                RaftReply::Floor(self.accept_floor(node, caller, vote, position).await?)
             }
         })
     }
 
-    async fn accept_floor(&self, node: &Node, vote: Vote, position: Position) -> Result<Vote, Error> {
+    async fn accept_floor(
+        &self,
+        node: &Node,
+        leader: String,
+        vote: Vote,
+        position: Position,
+    ) -> Result<Vote, Error> {
         let own = self.metrics(|metrics| metrics.vote);
         if own.leader_id.term > vote.leader_id.term {
             return Ok(own);
@@ -264,7 +258,7 @@ impl Seat {
         let is_held = end <= node.log.range().start
             || node.log.position(end).is_some_and(|own| own.last_log_id == position.last_log_id);
         if !is_held {
-            self.behind.send_replace(Some(vote.leader_id.voted_for));
+            self.behind.send_replace(Some(leader));
             return Err(Error::unavailable("the peer needs a copy first"));
         }
         let snapshot = Snapshot { meta: position, snapshot: () };

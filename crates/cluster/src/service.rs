@@ -37,10 +37,14 @@ impl Service for Caller {
                 Ok(Reply::Report { report: Box::new(node.report()), caller_ip: self.ip })
             }
             Request::Admit => ticket::admit(node).await.map(Reply::Ticket),
-            Request::Raft { incarnation, request } => {
-                let seat = node.seat().ok_or_else(|| Error::unavailable("the peer is fenced"))?;
-                seat.answer(node, incarnation, request).await.map(Reply::Raft)
-            }
+            Request::Raft { caller, incarnation, request } => match node.seat() {
+                Some(seat) => seat.answer(node, caller, incarnation, request).await.map(Reply::Raft),
+                None => {
+                    // This node may have forgotten that the caller exists.
+                    node.callers.renew(&caller, (), CALLER_LEASE);
+                    Err(Error::unavailable("the peer is fenced"))
+                }
+            },
             Request::ReadPoint => barrier::confirm_point(node).await.map(Reply::ReadPoint),
             Request::Pull(pull) => feed::answer(node, pull).await.map(Reply::Pulled),
             Request::StartCopy { caller, with_voter_part } => {

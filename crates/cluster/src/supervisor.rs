@@ -19,6 +19,8 @@ use crate::ticket::{self, Invitation, Ticket};
 use crate::{copy, replica};
 
 const RETRY: Duration = Duration::from_millis(50);
+/// A sole voter's disk may date from before the cluster grew. The others would then call within this time.
+const LISTENING_TIME: Duration = Duration::from_secs(1);
 const ADMISSION_TIME: Duration = Duration::from_secs(2);
 
 enum Plan {
@@ -132,6 +134,9 @@ async fn plan(node: &Arc<Node>, stint: u64, fenced_at: Instant, kept: Option<&Ti
     }
     let Some((leader, report)) = survey.leader() else {
         return match survey.convener(&node.seeds) {
+            Ok(it) if it.stints.len() == 1 && fenced_at.elapsed() < LISTENING_TIME => {
+                Ok(Plan::Wait("any voters that its disk has forgotten to call".into()))
+            }
             Ok(it) if survey.reports[&it.name].process == node.process => {
                 convene(node, &survey, it.voters, it.name, it.stints).await
             }

@@ -1,7 +1,7 @@
 //! Asks every known node for its state, and draws the conclusions that need no leader.
 
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -243,10 +243,12 @@ impl Survey {
             (standing.incarnation == incarnation).then_some(standing)
         };
         let could_win = |(name, candidate): (&String, &Report)| {
-            let would_vote =
-                |voter: &str| standing_of(voter).is_some_and(|each| each.is_met_by(candidate.last));
+            let would_vote = |voter: &str| {
+                standing_of(voter).is_some_and(|each| each.is_met_by(candidate.last))
+                    && self.reports[voter].last <= candidate.last
+            };
             would_vote(name) && candidate.membership.is_quorum(would_vote)
         };
-        self.all_of(&voters).is_ok() && !self.reports.iter().any(could_win)
+        self.leader().is_none() && self.all_of(&voters).is_ok() && !self.reports.iter().any(could_win)
     }
 }

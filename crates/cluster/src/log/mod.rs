@@ -10,7 +10,7 @@ mod index;
 mod manifest;
 mod segments;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::io;
 use std::ops::Range;

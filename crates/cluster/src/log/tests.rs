@@ -1,1 +1,196 @@
+//! The log on real files, against a list, and against damage. Power cuts are left to the simulation.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use proptest::prelude::*;
+use proptest::sample::Index as Pick;
+use tempfile::TempDir;
+
+use super::*;
+use crate::Entry;
+use crate::host::{Directory, Threads};
+use crate::raft::log_id;
+
+const TINY: Tuning = Tuning {
+    segment_bytes: 300,
+    retain_bytes: 0,
+    replay_bytes: 0,
+    cache_bytes: 0,
+    batch_bytes: 4096,
+    copy_depth: 1,
+};
+
+fn try_open(dir: &Path) -> io::Result<Arc<Log>> {
+    let (disk, _) = Directory::lock(dir)?;
+    let workers = Arc::new(Threads(tokio::runtime::Handle::current()));
+    Log::open(Host { disk: Arc::new(disk), network: None, workers, seed: 0 }, TINY, u64::MAX, false)
+}
+
+pub fn open(dir: &Path) -> Arc<Log> {
+    try_open(dir).unwrap()
+}
+
+fn entry(term: u64, index: u64) -> LogEntry {
+    let entry =
+        Entry { shared: format!("entry {index} of term {term}").into(), voters_only: "voters".into() };
+    LogEntry { log_id: log_id(term, index), payload: Payload::Normal(Data::new(&entry).unwrap()) }
+}
+
+async fn contents(log: &Arc<Log>) -> Vec<LogEntry> {
+    let (mut entries, Range { start, end }) = (Vec::new(), log.range());
+    while start + (entries.len() as u64) < end {
+        entries.extend(log.read(start + entries.len() as u64..end).await.unwrap());
+    }
+    entries
+}
+
+/// A log of 30 entries in several files.
+async fn filled(dir: &Path) -> (Arc<Log>, Vec<LogEntry>) {
+    let (log, entries) = (open(dir), (0..30).map(|index| entry(1, index)).collect::<Vec<_>>());
+    for pair in entries.chunks(2) {
+        log.append_durably(pair.to_vec()).await.unwrap();
+    }
+    (log, entries)
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
+    files.retain(|file| !file.ends_with("lock"));
+    files.sort();
+    files
+}
+
+fn block_on(test: impl Future<Output = ()>) {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(test);
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append(u64),
+    Truncate(Pick),
+    Trim(Pick),
+    Reopen,
+}
+
+#[derive(Clone, Debug)]
+enum Damage {
+    Flip(Pick, u8),
+    Cut(Pick),
+    Garbage(Vec<u8>),
+    Remove,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        4 => (1..6u64).prop_map(Step::Append),
+        1 => any::<Pick>().prop_map(Step::Truncate),
+        1 => any::<Pick>().prop_map(Step::Trim),
+        1 => Just(Step::Reopen),
+    ]
+}
+
+fn damage() -> impl Strategy<Value = Damage> {
+    prop_oneof![
+        (any::<Pick>(), 0..8u8).prop_map(|(at, bit)| Damage::Flip(at, bit)),
+        any::<Pick>().prop_map(Damage::Cut),
+        any::<Vec<u8>>().prop_map(Damage::Garbage),
+        Just(Damage::Remove),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn the_log_behaves_as_a_list(steps in prop::collection::vec(step(), 1..30)) {
+        block_on(async {
+            let dir = TempDir::new().unwrap();
+            let (mut log, mut list, mut first) = (open(dir.path()), Vec::new(), 0);
+            for (term, step) in (1..).zip(steps) {
+                let end = first + list.len() as u64;
+                match step {
+                    Step::Append(count) => {
+                        list.extend((end..end + count).map(|index| entry(term, index)));
+                        log.append_durably(list[(end - first) as usize..].to_vec()).await.unwrap();
+                    }
+                    Step::Truncate(pick) => {
+                        list.truncate(pick.index(list.len() + 1));
+                        log.truncate(first + list.len() as u64).await.unwrap();
+                    }
+                    Step::Trim(pick) => {
+                        first += list.drain(..pick.index(list.len() + 1)).count() as u64;
+                        log.trim(first).await.unwrap();
+                    }
+                    Step::Reopen => log = open(dir.path()),
+                }
+                assert_eq!((log.range().start, contents(&log).await), (first, list.clone()));
+            }
+        });
+    }
+
+    #[test]
+    fn any_damage_leaves_a_prefix_that_can_be_appended_to(file: Pick, damage in damage()) {
+        block_on(async {
+            let dir = TempDir::new().unwrap();
+            let (_, entries) = filled(dir.path()).await;
+            let files = files(dir.path());
+            let (file, earlier_files) = (file.get(&files), file.index(files.len()));
+            let mut bytes = fs::read(file).unwrap();
+            match &damage {
+                Damage::Flip(at, bit) => *at.get_mut(&mut bytes) ^= 1 << bit,
+                Damage::Cut(at) => bytes.truncate(at.index(bytes.len())),
+                Damage::Garbage(garbage) => bytes.extend(garbage),
+                Damage::Remove => {}
+            }
+            if matches!(damage, Damage::Remove) { fs::remove_file(file) } else { fs::write(file, bytes) }.unwrap();
+
+            let log = open(dir.path());
+            let mut kept = contents(&log).await;
+            assert!(entries.starts_with(&kept));
+            assert!(file.ends_with("manifest") || kept.len() >= 2 * earlier_files);
+            assert!(!matches!(damage, Damage::Garbage(_)) || kept == entries);
+            kept.push(entry(2, kept.len() as u64));
+            log.append_durably(kept[kept.len() - 1..].to_vec()).await.unwrap();
+            assert_eq!(contents(&open(dir.path())).await, kept);
+        });
+    }
+}
+
+#[tokio::test]
+async fn damage_under_a_running_log_is_reported_and_never_returned() {
+    let dir = TempDir::new().unwrap();
+    let (log, _) = filled(dir.path()).await;
+    let first_file = &files(dir.path())[0];
+    let mut bytes = fs::read(first_file).unwrap();
+    bytes[20] ^= 1;
+    fs::write(first_file, bytes).unwrap();
+    assert!(log.read(0..30).await.is_err());
+    assert!(matches!(*log.fault().borrow(), Some(Fault::Damaged(0))));
+    log.truncate(0).await.unwrap();
+    assert!(log.fault().borrow().is_none());
+}
+
+#[tokio::test]
+async fn after_a_failed_write_the_log_takes_no_more() {
+    let dir = TempDir::new().unwrap();
+    let log = open(dir.path());
+    let obstacle = dir.path().join(format!("{:020}.log", 0));
+    fs::create_dir(&obstacle).unwrap();
+    assert!(log.append_durably(vec![entry(1, 0)]).await.is_err());
+    fs::remove_dir(obstacle).unwrap();
+    assert!(log.append_durably(vec![entry(1, 1)]).await.is_err());
+    assert!(matches!(*log.fault().borrow(), Some(Fault::Broken(_))));
+    open(dir.path()).append_durably(vec![entry(2, 0)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_log_of_a_later_format_is_refused_and_left_alone() {
+    let dir = TempDir::new().unwrap();
+    filled(dir.path()).await;
+    let (mut manifest, before) = (Vec::new(), files(dir.path()));
+    crate::record::encode(&2u32, &mut manifest).unwrap();
+    fs::write(dir.path().join("manifest"), manifest).unwrap();
+    assert!(try_open(dir.path()).err().unwrap().to_string().contains("format 2"));
+    assert_eq!(files(dir.path()), before);
+}

@@ -25,6 +25,7 @@ pub enum Request {
     /// Asks the leader for a ticket.
     Admit,
     Raft {
+        caller: String,
         incarnation: u64,
         request: RaftRequest,
     },

@@ -24,14 +24,15 @@ pub const VOTE_WINDOW: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Dialer {
     peers: Arc<Peers>,
+    name: String,
     incarnation: u64,
     /// The term of the latest campaign, and when it began.
     campaign: Arc<Mutex<(u64, Instant)>>,
 }
 
 impl Dialer {
-    pub fn new(peers: Arc<Peers>, incarnation: u64) -> Self {
-        Self { peers, incarnation, campaign: Arc::new(Mutex::new((0, Instant::now()))) }
+    pub fn new(peers: Arc<Peers>, name: String, incarnation: u64) -> Self {
+        Self { peers, name, incarnation, campaign: Arc::new(Mutex::new((0, Instant::now()))) }
     }
 
     fn client(&self, node: &BasicNode, append_lane: Lane) -> Client {
@@ -67,8 +68,9 @@ fn unexpected() -> RPCError<Types> {
 
 impl Client {
     async fn call(&self, lane: Lane, request: RaftRequest) -> Result<RaftReply, RPCError<Types>> {
-        let request = Request::Raft { incarnation: self.dialer.incarnation, request };
-        match self.dialer.peers.call(&self.name, lane, request).await.map_err(unreachable)? {
+        let Dialer { peers, name, incarnation, .. } = &self.dialer;
+        let request = Request::Raft { caller: name.clone(), incarnation: *incarnation, request };
+        match peers.call(&self.name, lane, request).await.map_err(unreachable)? {
             Reply::Raft(reply) => Ok(reply),
             _ => Err(unexpected()),
         }

@@ -51,6 +51,12 @@ async fn a_single_node_grows_to_five_voters() {
     nodes.start(0);
     nodes.agree().await;
     assert_eq!(nodes.at(0).status().voters.len(), 5);
+
+    // Its --peers still lists only itself, yet it must not found a second cluster.
+    nodes.kill(0).await;
+    nodes.wipe(0);
+    nodes.start(0);
+    nodes.agree().await;
 }
 
 #[tokio::test]
