@@ -1,0 +1,282 @@
+//! What goes wrong. Each run allows only some kinds of fault, so that some runs reach states
+//! that the full mix would always interrupt.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bucketsync_cluster::Error;
+use futures::FutureExt;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::task::JoinHandle;
+
+use crate::network::address;
+use crate::node::Disks;
+use crate::world::World;
+
+type Strike = fn(&mut Faults, &mut World, usize);
+
+/// Each is given a victim, which is often the leader.
+const KINDS: [(&str, Strike); 21] = [
+    ("fault: kill", |_, world, node| kill(world, node)),
+    ("fault: power cut", |_, world, node| power_cut(world, node)),
+    ("fault: power cut everywhere", |_, world, _| {
+        (0..world.nodes.len()).for_each(|node| power_cut(world, node))
+    }),
+    ("fault: pause", |_, world, node| rest(world, node)),
+    ("fault: disk emptied", |_, world, node| replace_disks(world, node, Disks::empty())),
+    ("fault: disk rolled back", |_, world, node| roll_back(world, node)),
+    ("fault: all disks rolled back", |_, world, spared| {
+        (0..world.nodes.len())
+            .filter(|&node| node != spared || spared == 0)
+            .for_each(|node| roll_back(world, node));
+    }),
+    ("fault: disk full or failing", |_, world, node| {
+        world.nodes[node].disks.log.fail_after(world.rng.random_range(0..30))
+    }),
+    ("fault: bit flipped", |_, world, node| world.nodes[node].disks.log.flip_a_bit(&mut world.rng)),
+    ("fault: slow disk", slow_disk),
+    ("fault: machine damaged", damage_machine),
+    ("fault: node cut off", |faults, world, node| {
+        faults.block(world, |from, to, _| from == node || to == node)
+    }),
+    ("fault: node cut off one way", |faults, world, node| {
+        let outward: bool = world.rng.random();
+        faults.block(world, |from, to, _| node == if outward { from } else { to });
+    }),
+    ("fault: partition", |faults, world, _| {
+        let sides: u8 = world.rng.random();
+        faults.block(world, |from, to, _| (sides >> from ^ sides >> to) & 1 == 1);
+    }),
+    ("fault: random links down", |faults, world, _| faults.block(world, |_, _, rng| rng.random_bool(0.25))),
+    ("fault: delay and noise", bad_weather),
+    ("fault: clock jump", |_, world, node| {
+        world.nodes[node].time_owed += 1000 * world.rng.random_range(100..60_000)
+    }),
+    ("fault: clock drift", |_, world, node| world.nodes[node].clock_rate = world.rng.random_range(750..1400)),
+    ("operator: hand over", |_, world, node| {
+        world.nodes[node]
+            .process
+            .iter()
+            .for_each(|it| drop(it.spawn(|it| async move { it.cluster.hand_over().await })));
+    }),
+    ("operator: change voters", Faults::change_voters),
+    ("operator: recover", Faults::recover),
+];
+
+/// An operator's command that is still running.
+struct Command {
+    outcome: JoinHandle<Result<(), Error>>,
+    success: &'static str,
+    /// Nodes that are said to be lost for good, and so stay down until it ends.
+    lost: Vec<usize>,
+}
+
+pub struct Faults {
+    kinds: Vec<(&'static str, Strike)>,
+    /// The longest gap between two faults.
+    gap: u64,
+    /// Whether a burst of faults waits for the cluster to get over the last one. Such runs see more
+    /// elections, and the others more cold starts.
+    is_patient: bool,
+    is_in_burst: bool,
+    next_at: u64,
+    heal_at: u64,
+    command: Option<Command>,
+}
+
+impl Faults {
+    pub fn new(rng: &mut SmallRng) -> Self {
+        let share = *[0.2, 0.5].choose(rng).expect("there are choices");
+        let kinds = KINDS.into_iter().filter(|_| rng.random_bool(share)).collect();
+        let gap = *[600, 2000, 4000].choose(rng).expect("there are choices");
+        Self {
+            kinds,
+            gap,
+            is_patient: rng.random(),
+            is_in_burst: false,
+            next_at: rng.random_range(0..3000),
+            heal_at: 0,
+            command: None,
+        }
+    }
+
+    pub fn step(&mut self, world: &mut World) {
+        let _span = tracing::info_span!("", ms = world.now).entered();
+        self.follow_command(world);
+        if world.now >= self.heal_at {
+            self.heal(world);
+        }
+        let is_due = world.now >= self.next_at;
+        if !is_due || self.is_patient && !self.is_in_burst && !world.is_serving() {
+            return;
+        }
+        // Faults often come close together, to catch the cluster in the middle of recovering.
+        self.is_in_burst = world.rng.random_bool(0.4);
+        let gap = if self.is_in_burst { 200 } else { self.gap };
+        self.next_at = world.now + world.rng.random_range(0..gap);
+        let anyone = world.rng.random_range(0..world.nodes.len());
+        if world.rng.random_bool(0.3) && self.command.is_none() {
+            world.nodes.iter_mut().for_each(|node| node.backup = Some(node.disks.copy()));
+        }
+        let node = world.leader().filter(|_| world.rng.random_bool(0.4)).unwrap_or(anyone);
+        if let Some(&(name, strike)) = self.kinds.choose(&mut world.rng) {
+            tracing::warn!(node, "{name}");
+            world.count(name);
+            strike(self, world, node);
+        }
+    }
+
+    /// Ends every fault.
+    pub fn end(mut self, world: &mut World) {
+        tracing::warn!(ms = world.now, "the faults end");
+        self.heal(world);
+        if let Some(command) = self.command.take() {
+            command.outcome.abort();
+        }
+        for node in &mut world.nodes {
+            node.idle_until = node.idle_until.min(world.now + 1000);
+            node.clock_rate = 1000;
+            if !node.disks.log.has_failed() {
+                node.disks.log.mend();
+            }
+        }
+    }
+
+    fn heal(&mut self, world: &mut World) {
+        if std::mem::replace(&mut self.heal_at, u64::MAX) > 0 {
+            tracing::warn!("the network and the disks are healed");
+        }
+        world
+            .around
+            .network
+            .weather(|weather| (weather.blocked, weather.delay, weather.noise) = ([].into(), 0, 0.0));
+        world.processes().for_each(|(_, process)| process.disk_delay.store(2, Ordering::Relaxed));
+    }
+
+    fn heal_later(&mut self, world: &mut World) {
+        self.heal_at = world.now + world.rng.random_range(200..6000);
+    }
+
+    fn block(&mut self, world: &mut World, mut is_blocked: impl FnMut(usize, usize, &mut SmallRng) -> bool) {
+        let count = world.nodes.len();
+        let links = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
+        let blocked =
+            links.filter(|&(from, to)| from != to && is_blocked(from, to, &mut world.rng)).collect();
+        tracing::warn!(?blocked);
+        world.around.network.weather(|weather| weather.blocked = blocked);
+        self.heal_later(world);
+    }
+
+    fn change_voters(&mut self, world: &mut World, node: usize) {
+        let Some(voters) = self.voters_before_command(world) else { return };
+        let others = (0..world.nodes.len())
+            .map(|node| address(node).to_string())
+            .filter(|name| !voters.contains(name));
+        let new = others.choose(&mut world.rng).filter(|_| world.rng.random_bool(0.8));
+        let old = voters.choose(&mut world.rng).cloned().filter(|_| new.is_none() || world.rng.random());
+        let Some(process) = &world.nodes[node].process else { return };
+        let fewest = voters.len() - usize::from(old.is_some() && new.is_none());
+        world.fewest_voters = world.fewest_voters.min(fewest.max(1));
+        tracing::warn!(old, new);
+        let outcome = process.spawn(|workload| async move {
+            match (old, new) {
+                (Some(old), Some(new)) => workload.cluster.replace_voter(&old, &new).await,
+                (None, Some(new)) => workload.cluster.add_voter(&new).await,
+                (old, None) => workload.cluster.remove_voter(&old.unwrap_or_default()).await,
+            }
+        });
+        self.command = Some(Command { outcome, success: "changes of voters", lost: Vec::new() });
+    }
+
+    fn recover(&mut self, world: &mut World, survivor: usize) {
+        let name = address(survivor).to_string();
+        if !self.voters_before_command(world).is_some_and(|voters| voters.len() > 1 && voters.contains(&name))
+        {
+            return;
+        }
+        let Some(process) = &world.nodes[survivor].process else { return };
+        let outcome = process.spawn(|workload| async move {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            workload.cluster.recover().await
+        });
+        let lost: Vec<_> = (0..world.nodes.len()).filter(|&node| node != survivor).collect();
+        lost.iter().for_each(|&node| power_cut(world, node));
+        world.fewest_voters = 1;
+        self.command = Some(Command { outcome, success: "recoveries", lost });
+    }
+
+    /// As the manual advises, the operator keeps `--peers` current and drops backups of other voter sets.
+    fn voters_before_command(&self, world: &mut World) -> Option<Vec<String>> {
+        world.around.peers.as_ref().filter(|_| self.command.is_none())?;
+        let voters = world.nodes[world.leader()?].process.as_ref()?.status().voters;
+        world.nodes.iter_mut().for_each(|node| node.backup = None);
+        world.around.peers = Some(voters.clone());
+        Some(voters)
+    }
+
+    fn follow_command(&mut self, world: &mut World) {
+        let Some(command) = &mut self.command else { return };
+        for &node in &command.lost {
+            world.nodes[node].idle_until = world.now + 500;
+            world.around.judge.lock().excuse_loss();
+        }
+        let Some(outcome) = (&mut command.outcome).now_or_never() else { return };
+        tracing::warn!(?outcome, "the command has ended");
+        let success = command.success;
+        self.command = None;
+        if matches!(outcome, Ok(Ok(()))) {
+            world.count(success);
+            self.voters_before_command(world);
+        }
+    }
+}
+
+/// Keeps a node paused, or down, for a moment or for a good while.
+fn rest(world: &mut World, node: usize) {
+    let longest = if world.rng.random() { 500 } else { 4000 };
+    let until = world.now + world.rng.random_range(0..longest);
+    world.nodes[node].idle_until = world.nodes[node].idle_until.max(until);
+}
+
+fn kill(world: &mut World, node: usize) {
+    world.stop(node);
+    rest(world, node);
+}
+
+fn power_cut(world: &mut World, node: usize) {
+    world.cut_power(node);
+    rest(world, node);
+}
+
+fn replace_disks(world: &mut World, node: usize, disks: Disks) {
+    world.replace_disks(node, disks);
+    rest(world, node);
+}
+
+fn roll_back(world: &mut World, node: usize) {
+    if let Some(backup) = world.nodes[node].backup.as_ref().map(Disks::copy) {
+        replace_disks(world, node, backup);
+    }
+}
+
+fn slow_disk(faults: &mut Faults, world: &mut World, node: usize) {
+    let delay = world.rng.random_range(20..800);
+    world.nodes[node].process.iter().for_each(|process| process.disk_delay.store(delay, Ordering::Relaxed));
+    faults.heal_later(world);
+}
+
+fn damage_machine(_: &mut Faults, world: &mut World, node: usize) {
+    let node = &mut world.nodes[node];
+    let Some(process) = &node.process else { return };
+    process.workload.machine.spoil_import.store(world.rng.random(), Ordering::Relaxed);
+    node.has_forgotten |= process.inside(|cluster| cluster.refill()).is_ok();
+}
+
+fn bad_weather(faults: &mut Faults, world: &mut World, _: usize) {
+    let delay = *[10, 60, 400].choose(&mut world.rng).expect("there are choices");
+    let noise = if world.rng.random() { 0.02 } else { 0.0 };
+    world.around.network.weather(|weather| (weather.delay, weather.noise) = (delay, noise));
+    faults.heal_later(world);
+}

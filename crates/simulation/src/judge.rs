@@ -1,0 +1,153 @@
+//! Checks what writers and readers see, knowing nothing of how the cluster works.
+//!
+//! An acknowledged append and a read after a barrier are both *sightings* of the log. Each must include
+//! all that any sighting showed before it began. The one excuse is a new incarnation after a majority of
+//! the voters' disks were at fault together, or after an operator's recovery.
+
+use std::collections::BTreeMap;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::machine::Link;
+
+#[derive(Clone, Copy, Debug)]
+struct Sighting {
+    /// How many incarnations had led before this one.
+    epoch: usize,
+    link: Link,
+    began: u64,
+}
+
+/// What was known when an operation began.
+#[derive(Clone, Copy)]
+pub struct Start {
+    at: u64,
+    newest: Option<Sighting>,
+}
+
+#[derive(Default)]
+pub struct Judge {
+    /// In milliseconds.
+    pub now: u64,
+    pub breach: Option<String>,
+    pub counts: BTreeMap<&'static str, u64>,
+    pub digest: u64,
+    /// The parent of every entry that was ever offered, by id less one.
+    parents: Vec<u64>,
+    incarnations: Vec<u64>,
+    /// The node that led each term of each incarnation.
+    leaders: BTreeMap<(u64, u64), usize>,
+    newest: Option<Sighting>,
+    /// The last time at which a loss could have been excused.
+    last_excuse: Option<u64>,
+}
+
+impl Judge {
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+        self.digest = xxh3_64_with_seed(what.as_bytes(), self.digest ^ self.now);
+    }
+
+    pub fn condemn(&mut self, breach: impl std::fmt::Display) {
+        self.breach.get_or_insert_with(|| format!("at {} ms, {breach}", self.now));
+    }
+
+    pub fn excuse_loss(&mut self) {
+        self.last_excuse = Some(self.now);
+    }
+
+    pub fn has_excused_loss(&self) -> bool {
+        self.last_excuse.is_some()
+    }
+
+    /// Gives an id to an entry that a leader is about to append.
+    pub fn offer(&mut self, parent: u64) -> u64 {
+        self.parents.push(parent);
+        self.parents.len() as u64
+    }
+
+    pub fn lead(&mut self, node: usize, incarnation: u64, term: u64) {
+        self.count("leaderships");
+        if !self.incarnations.contains(&incarnation) {
+            self.incarnations.push(incarnation);
+            self.count("incarnations");
+        }
+        let other = *self.leaders.entry((incarnation, term)).or_insert(node);
+        if other != node {
+            self.condemn(format!("nodes {other} and {node} both led term {term}"));
+        }
+    }
+
+    pub fn start(&self) -> Start {
+        Start { at: self.now, newest: self.newest }
+    }
+
+    /// Whether the entry `id` is `ancestor`, or comes after it in the same chain.
+    fn descends(&self, mut id: u64, ancestor: u64) -> bool {
+        while id > ancestor {
+            id = self.parents[id as usize - 1];
+        }
+        id == ancestor
+    }
+
+    pub fn sight(&mut self, node: usize, start: Start, incarnation: u64, link: Link) {
+        // Until an incarnation has had a leader, its place among the others is not known.
+        let Some(epoch) = self.incarnations.iter().position(|&each| each == incarnation) else { return };
+        if let Some(before) = start.newest {
+            let is_excused = epoch > before.epoch && self.last_excuse >= Some(before.began);
+            if epoch < before.epoch {
+                self.condemn(format!("node {node} served an incarnation that had been replaced"));
+            } else if !self.descends(link.id, before.link.id) && !is_excused {
+                self.condemn(format!("node {node} showed {link:?}, which lacks {:?}", before.link));
+            }
+        }
+        if let Some(newest) = self.newest.filter(|newest| newest.epoch == epoch)
+            && !self.descends(link.id.max(newest.link.id), link.id.min(newest.link.id))
+        {
+            self.condemn(format!("node {node} showed {link:?}, which forks from {:?}", newest.link));
+        }
+        if self.newest.is_none_or(|newest| (epoch, link.id) > (newest.epoch, newest.link.id)) {
+            self.newest = Some(Sighting { epoch, link, began: start.at });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A judge that has seen entry 2 of the chain 1, 2 in incarnation 10. Entry 3 forks from entry 1.
+    fn judge() -> Judge {
+        let mut judge = Judge::default();
+        for parent in [0, 1, 1] {
+            judge.offer(parent);
+        }
+        judge.lead(0, 10, 1);
+        judge.lead(0, 20, 1);
+        sight(&mut judge, 10, 2);
+        judge
+    }
+
+    fn sight(judge: &mut Judge, incarnation: u64, id: u64) -> bool {
+        judge.sight(0, judge.start(), incarnation, Link { id, ..Link::default() });
+        judge.breach.is_none()
+    }
+
+    #[test]
+    fn a_stale_read_a_fork_and_a_loss_are_breaches() {
+        assert!(sight(&mut judge(), 10, 2) && sight(&mut judge(), 20, 2));
+        assert!(!sight(&mut judge(), 10, 1));
+        assert!(!sight(&mut judge(), 10, 3));
+        assert!(!sight(&mut judge(), 20, 1));
+    }
+
+    #[test]
+    fn a_loss_is_excused_only_under_a_new_incarnation() {
+        let (mut same, mut new) = (judge(), judge());
+        same.excuse_loss();
+        new.excuse_loss();
+        assert!(!sight(&mut same, 10, 1));
+        assert!(sight(&mut new, 20, 3));
+        assert!(!sight(&mut new, 10, 2));
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs many seeds, or one with its story.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs the cluster under simulated faults. The exit status is non-zero if a promise is broken.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed. The tests run those below the default.
+    #[arg(long, default_value_t = 1000)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 10_000)]
+    count: u64,
+    /// Run only this seed, and print what happens. RUST_LOG chooses the detail.
+    #[arg(long, conflicts_with_all = ["first", "count"])]
+    seed: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let (first, count) = arguments.seed.map_or((arguments.first, arguments.count), |seed| (seed, 1));
+    if arguments.seed.is_some() {
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,openraft=off".into());
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
+    }
+
+    let done = AtomicU64::new(0);
+    let outcomes = bucketsync_simulation::run_all(first..first.saturating_add(count), |outcome| {
+        if let Some(breach) = &outcome.breach {
+            println!("seed {}: {breach}", outcome.seed);
+        }
+        let done = done.fetch_add(1, Ordering::Relaxed) + 1;
+        if done.is_multiple_of(500) {
+            eprintln!("{done} of {count} seeds run");
+        }
+    });
+    for (what, total) in bucketsync_simulation::totals(&outcomes) {
+        println!("{total:>12}  {what}");
+    }
+    let failed = outcomes.iter().filter(|outcome| outcome.breach.is_some()).count();
+    let digest = outcomes.iter().fold(0, |digest, outcome| digest ^ outcome.digest);
+    println!("{failed} of {count} seeds broke a promise (digest {digest:016x})");
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,166 @@
+//! One machine: its disks, and the process that may be running on it.
+//!
+//! A process is a tokio runtime with a paused clock of its own, which runs only when it is stepped. So
+//! killing it is dropping it, pausing it is not stepping it, and its clock can run fast, slow or jump.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bucketsync_cluster::host::{Host, Workers};
+use bucketsync_cluster::{Cluster, Error, Failure, NodeStatus, Options, Peering, Tuning};
+use bucketsync_drill::Replica;
+use bucketsync_store::Store;
+use bucketsync_stream::{Hub, Limits};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+
+use crate::disk::SimDisk;
+use crate::judge::Judge;
+use crate::machine::{Chains, SimMachine};
+use crate::network::{SimNetwork, address};
+use crate::workload::{Database, Workload};
+
+/// All that a machine keeps when it is off.
+pub struct Disks {
+    pub log: SimDisk,
+    /// The store writes real files, in memory where that is possible.
+    store: TempDir,
+    chains: Arc<Mutex<Chains>>,
+}
+
+impl Disks {
+    pub fn empty() -> Self {
+        let store =
+            TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).expect("there is a temporary folder");
+        Self { log: SimDisk::default(), store, chains: Arc::default() }
+    }
+
+    pub fn copy(&self) -> Self {
+        let copy =
+            Self { log: self.log.copy(), chains: Arc::new(Mutex::new(*self.chains.lock())), ..Self::empty() };
+        copy_tree(self.store.path(), copy.store.path()).expect("the store's files can be copied");
+        copy
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(to)?;
+    fs::read_dir(from)?.try_for_each(|item| {
+        let item = item?;
+        let (from, to) = (item.path(), to.join(item.file_name()));
+        if from.is_dir() { copy_tree(&from, &to) } else { fs::copy(from, to).map(drop) }
+    })
+}
+
+/// Runs blocking work in one go, after a random delay.
+struct SimWorkers {
+    rng: Mutex<SmallRng>,
+    delay: Arc<AtomicU64>,
+}
+
+impl Workers for SimWorkers {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        let delay =
+            Duration::from_millis(self.rng.lock().random_range(0..=self.delay.load(Ordering::Relaxed)));
+        tokio::spawn(tokio::time::sleep(delay).map(|()| work()));
+    }
+}
+
+/// What every node is started with.
+pub struct Surroundings {
+    /// `None` for a cluster of one.
+    pub peers: Option<Vec<String>>,
+    pub tuning: Tuning,
+    pub network: SimNetwork,
+    pub database: Arc<Mutex<Database>>,
+    pub judge: Arc<Mutex<Judge>>,
+}
+
+pub struct Process {
+    /// Differs at each start.
+    pub id: u64,
+    pub hub: Arc<Hub>,
+    /// Some of its methods read the clock, so those are called through `inside`.
+    pub workload: Workload,
+    /// The most milliseconds that blocking work waits.
+    pub disk_delay: Arc<AtomicU64>,
+    failure: JoinHandle<Failure>,
+    runtime: Runtime,
+}
+
+impl Process {
+    pub fn start(
+        node: usize,
+        disks: &Disks,
+        around: &Surroundings,
+        rng: &mut SmallRng,
+    ) -> Result<Self, Error> {
+        let mut builder = Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&rng.random::<[u8; 8]>()));
+        let runtime = builder.enable_time().start_paused(true).build().expect("a runtime can be built");
+        let _inside = runtime.enter();
+
+        let store = Store::open(&disks.store, Replica::tiny_pages())
+            .map_err(|error| Error::Refused(error.to_string()))?;
+        let machine = Arc::new(SimMachine::new(store.clone(), disks.chains.clone()));
+        let disk_delay = Arc::new(AtomicU64::new(2));
+        let host = Host {
+            disk: Arc::new(disks.log.clone()),
+            network: around.peers.is_some().then(|| around.network.listen(node)),
+            workers: Arc::new(SimWorkers { rng: SmallRng::from_rng(rng).into(), delay: disk_delay.clone() }),
+            seed: rng.random(),
+        };
+        let peering =
+            |peers| Peering { listen: address(node), peers, secret: "simulated".into(), tls: false };
+        let options = Options { peering: around.peers.clone().map(peering), ..Options::new("log") };
+        let cluster = Cluster::start_on(host, options, around.tuning, machine.clone())?;
+        let workload = Workload {
+            node,
+            cluster,
+            machine,
+            database: around.database.clone(),
+            judge: around.judge.clone(),
+        };
+        workload.spawn(rng);
+        let cluster = workload.cluster.clone();
+        let failure = tokio::spawn(async move { cluster.failed().await });
+        let hub = Hub::new(store, Limits { cache_bytes: 64 << 10, ..Limits::default() });
+        Ok(Self { id: rng.random(), hub, workload, disk_delay, failure, runtime })
+    }
+
+    /// Runs until the process's own clock has moved on by `time`. Returns why it stopped, if it has.
+    pub fn step(&mut self, time: Duration) -> Option<Failure> {
+        self.runtime.block_on(async { tokio::time::sleep(time).await });
+        self.failure.is_finished().then(|| (&mut self.failure).now_or_never()?.ok()).flatten()
+    }
+
+    /// Moves the process's clock on at once.
+    pub fn jump(&self, time: Duration) {
+        self.runtime.block_on(tokio::time::advance(time));
+    }
+
+    pub fn inside<T>(&self, call: impl FnOnce(&Cluster) -> T) -> T {
+        let _inside = self.runtime.enter();
+        call(&self.workload.cluster)
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        self.inside(Cluster::status)
+    }
+
+    pub fn spawn<F>(&self, task: impl FnOnce(Workload) -> F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.runtime.spawn(task(self.workload.clone()))
+    }
+}

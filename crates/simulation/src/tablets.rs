@@ -1,0 +1,84 @@
+//! Tablets that wander between nodes, and compare their rows with the source at every checkpoint.
+
+use bucketsync_client::Mode;
+use bucketsync_drill::{Breach, Reader};
+use futures::FutureExt;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tokio::task::JoinHandle;
+
+use crate::node::Process;
+
+/// A connection, or an attempt at one.
+struct Visit {
+    node: usize,
+    process: u64,
+    /// Until it has finished, the tablet is waiting for the node's read barrier.
+    barrier: Option<JoinHandle<bool>>,
+}
+
+pub struct Tablet {
+    reader: Reader,
+    visit: Option<Visit>,
+    offline_until: u64,
+    /// When it last completed a checkpoint.
+    pub verified_at: u64,
+}
+
+impl Tablet {
+    pub fn new(user: u32) -> Self {
+        Self { reader: Reader::new(user, Mode::Full), visit: None, offline_until: 0, verified_at: 0 }
+    }
+
+    fn leave(&mut self) {
+        self.visit = None;
+        self.reader.cut();
+    }
+
+    pub fn leave_node(&mut self, node: usize) {
+        if self.visit.as_ref().is_some_and(|visit| visit.node == node) {
+            self.leave();
+        }
+    }
+
+    /// `processes` has `None` for a node that is down or paused. A `restless` tablet drops out now and then.
+    pub fn step(
+        &mut self,
+        now: u64,
+        processes: &[Option<&Process>],
+        restless: bool,
+        rng: &mut SmallRng,
+    ) -> Result<(), Breach> {
+        if restless && rng.random_bool(0.02) {
+            self.leave();
+            self.offline_until = now + if rng.random_bool(0.1) { 5000 } else { 0 };
+        }
+        let Some(visit) = &mut self.visit else {
+            let node = rng.random_range(0..processes.len());
+            if let Some(process) = processes[node].filter(|_| now >= self.offline_until) {
+                let barrier = Some(process.spawn(|workload| async move { workload.barrier().await }));
+                self.visit = Some(Visit { node, process: process.id, barrier });
+            }
+            return Ok(());
+        };
+        let Some(process) = processes[visit.node] else { return Ok(()) };
+        let has_passed = match visit.barrier.as_mut().map(FutureExt::now_or_never) {
+            Some(None) => return Ok(()),
+            Some(Some(passed)) => passed.unwrap_or(false),
+            None => true,
+        };
+        if !has_passed || process.id != visit.process || !process.workload.is_ready() {
+            self.leave();
+            return Ok(());
+        }
+        if visit.barrier.take().is_some() {
+            self.reader.connect(&process.hub)?;
+        }
+        let lines = rng.random_range(1..12);
+        if self.reader.read(lines, &process.workload.database.lock().source)?.is_some() {
+            self.verified_at = now;
+            process.workload.judge.lock().count("checkpoints compared with the source");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,273 @@
+//! Steps the network, the nodes and the tablets, a tick at a time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_cluster::{Failure, Tuning};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::Outcome;
+use crate::faults::Faults;
+use crate::network::{SimNetwork, address};
+use crate::node::{Disks, Process, Surroundings};
+use crate::tablets::Tablet;
+use crate::workload::{Database, USERS};
+
+/// All times are in milliseconds.
+const TICK: u64 = 4;
+const TABLET_TICK: u64 = 5 * TICK;
+const STORM: u64 = 30_000;
+/// How long the cluster has to recover, once the faults have stopped.
+const CALM: u64 = 20_000;
+
+pub struct Node {
+    pub disks: Disks,
+    pub backup: Option<Disks>,
+    pub process: Option<Process>,
+    /// When it is started again, or woken.
+    pub idle_until: u64,
+    /// How much of its own time has passed without its running.
+    pub time_owed: u64,
+    /// Its clock's speed, in thousandths.
+    pub clock_rate: u64,
+    /// Whether it may have lost something that it acknowledged, and has not caught up since.
+    pub has_forgotten: bool,
+    was_in_touch: bool,
+}
+
+pub struct World {
+    seed: u64,
+    pub now: u64,
+    pub rng: SmallRng,
+    pub around: Surroundings,
+    pub nodes: Vec<Node>,
+    /// The fewest voters that the cluster has had.
+    pub fewest_voters: usize,
+    tablets: Vec<Tablet>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let voters = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
+        let count = voters + rng.random_range(0..3);
+        let kilobytes =
+            |choices: &[u64], rng: &mut SmallRng| choices.choose(rng).expect("there are choices") << 10;
+        let tuning = Tuning {
+            segment_bytes: kilobytes(&[2, 16], &mut rng),
+            retain_bytes: kilobytes(&[8, 64, 4096], &mut rng),
+            replay_bytes: kilobytes(&[8, 128], &mut rng),
+            cache_bytes: kilobytes(&[0, 32], &mut rng),
+            batch_bytes: kilobytes(&[4, 64], &mut rng) as usize,
+            // Blocking work runs in one go here, so a whole copy must fit in the queue.
+            copy_depth: 1 << 20,
+        };
+        let around = Surroundings {
+            peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),
+            tuning,
+            network: SimNetwork::new(rng.random()),
+            database: Arc::new(Mutex::new(Database::new(rng.random()))),
+            judge: Arc::default(),
+        };
+        let node = |_| Node {
+            disks: Disks::empty(),
+            backup: None,
+            process: None,
+            idle_until: rng.random_range(0..500),
+            time_owed: 0,
+            clock_rate: 1000,
+            has_forgotten: false,
+            was_in_touch: false,
+        };
+        let nodes = (0..count).map(node).collect();
+        tracing::info!(voters, count, ?tuning, "starting");
+        Self {
+            seed,
+            now: 0,
+            rng,
+            around,
+            nodes,
+            fewest_voters: voters,
+            tablets: (0..USERS).map(Tablet::new).collect(),
+        }
+    }
+
+    pub fn run(mut self) -> Outcome {
+        let mut faults = Faults::new(&mut self.rng);
+        while self.now < STORM && !self.is_condemned() {
+            faults.step(&mut self);
+            self.tick();
+        }
+        faults.end(&mut self);
+        while !self.is_condemned() && !self.has_recovered() {
+            self.tick();
+            if self.now.is_multiple_of(1000) {
+                self.follow_advice();
+            }
+            if self.now > STORM + CALM {
+                let statuses: Vec<_> = self.processes().map(|(_, process)| process.status()).collect();
+                tracing::error!("{statuses:#?}");
+                self.condemn("the cluster has not recovered");
+            }
+        }
+        (0..self.nodes.len()).for_each(|node| self.stop(node));
+        let judge = self.around.judge.lock();
+        Outcome {
+            seed: self.seed,
+            breach: judge.breach.clone(),
+            counts: judge.counts.clone(),
+            digest: judge.digest,
+        }
+    }
+
+    pub fn count(&self, what: &'static str) {
+        self.around.judge.lock().count(what);
+    }
+
+    fn condemn(&self, breach: impl std::fmt::Display) {
+        self.around.judge.lock().condemn(breach);
+    }
+
+    fn is_condemned(&self) -> bool {
+        self.around.judge.lock().breach.is_some()
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = (usize, &Process)> {
+        self.nodes.iter().enumerate().filter_map(|(at, node)| Some((at, node.process.as_ref()?)))
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        let term =
+            |process: &Process| process.workload.cluster.leadership().borrow().as_ref().map(|it| it.term());
+        self.processes().filter_map(|(at, process)| Some((term(process)?, at))).max().map(|(_, at)| at)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.leader().is_some()
+            && self.processes().filter(|(_, process)| process.workload.is_ready()).count() * 2
+                > self.nodes.len()
+    }
+
+    /// Whether, some time into the calm, every node is serving and every tablet has verified new data.
+    fn has_recovered(&self) -> bool {
+        let serving = self.processes().filter(|(_, process)| process.workload.is_ready());
+        let incarnations: Vec<_> =
+            serving.map(|(_, process)| process.workload.cluster.incarnation()).collect();
+        incarnations.len() == self.nodes.len()
+            && BTreeSet::from_iter(incarnations).len() == 1
+            && self.tablets.iter().all(|tablet| tablet.verified_at > STORM + 4000)
+    }
+
+    fn tick(&mut self) {
+        self.now += TICK;
+        self.around.judge.lock().now = self.now;
+        self.around.network.advance_to(self.now);
+        for node in 0..self.nodes.len() {
+            let _span = tracing::info_span!("", ms = self.now, node).entered();
+            self.step_node(node);
+        }
+        let at_fault = |node: &&Node| node.has_forgotten || node.disks.log.has_hidden_damage();
+        if self.nodes.iter().filter(at_fault).count() * 2 > self.fewest_voters {
+            self.around.judge.lock().excuse_loss();
+        }
+        if self.now.is_multiple_of(TABLET_TICK) {
+            let awake =
+                self.nodes.iter().map(|node| node.process.as_ref().filter(|_| node.idle_until <= self.now));
+            let awake: Vec<_> = awake.collect();
+            for (user, tablet) in self.tablets.iter_mut().enumerate() {
+                if let Err(breach) = tablet.step(self.now, &awake, self.now < STORM, &mut self.rng) {
+                    self.around.judge.lock().condemn(format!("tablet {user}: {breach}"));
+                }
+            }
+        }
+    }
+
+    fn step_node(&mut self, at: usize) {
+        let node = &mut self.nodes[at];
+        node.time_owed += TICK * node.clock_rate;
+        if node.idle_until > self.now {
+            return;
+        }
+        let Some(process) = &mut node.process else { return self.start(at) };
+        let due = std::mem::take(&mut node.time_owed);
+        node.time_owed = due % 1000;
+        let running = (due / 1000).min(2 * TICK);
+        if due / 1000 > running {
+            process.jump(Duration::from_millis(due / 1000 - running));
+        }
+        let failure = process.step(Duration::from_millis(running));
+
+        let is_in_touch = *process.workload.cluster.in_touch().borrow();
+        node.has_forgotten &= node.was_in_touch || !is_in_touch;
+        node.was_in_touch = is_in_touch;
+        if let Some(failure) = failure {
+            self.attend_to(at, failure);
+        }
+    }
+
+    fn start(&mut self, at: usize) {
+        self.around.network.weather(|weather| weather.dark.remove(&at));
+        let node = &mut self.nodes[at];
+        (node.time_owed, node.was_in_touch) = (0, false);
+        match Process::start(at, &node.disks, &self.around, &mut self.rng) {
+            Ok(process) => node.process = Some(process),
+            Err(error) => self.attend_to(at, Failure(error.to_string())),
+        }
+    }
+
+    /// A node may stop by itself only because its disk failed, or because it alone held what was damaged.
+    fn attend_to(&mut self, at: usize, Failure(reason): Failure) {
+        let is_lost =
+            reason.contains("empty the data directory") && self.around.judge.lock().has_excused_loss();
+        if !is_lost && !self.nodes[at].disks.log.has_failed() {
+            return self.condemn(format!("node {at} stopped: {reason}"));
+        }
+        self.count("nodes stopped by their own disk");
+        self.stop(at);
+        self.nodes[at].disks.log.mend();
+        self.nodes[at].idle_until = self.now + self.rng.random_range(0..1000);
+        if is_lost {
+            self.replace_disks(at, Disks::empty());
+        } else if self.rng.random() {
+            self.cut_power(at);
+        }
+    }
+
+    /// Does as the manual says for a node that asks for an operator, which only great damage may cause.
+    fn follow_advice(&mut self) {
+        let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
+        let asking: Vec<_> = reasons.filter(|(_, reason)| reason.starts_with("an operator")).collect();
+        for (at, reason) in asking {
+            if !self.around.judge.lock().has_excused_loss() {
+                return self.condemn(format!("node {at} is waiting for {reason}"));
+            }
+            self.count("nodes emptied on their own advice");
+            self.replace_disks(at, Disks::empty());
+        }
+    }
+
+    /// Kills the process. What it had written stays in the page cache.
+    pub fn stop(&mut self, at: usize) {
+        self.tablets.iter_mut().for_each(|tablet| tablet.leave_node(at));
+        if let Some(process) = self.nodes[at].process.take() {
+            (0..process.status().snapshots_received).for_each(|_| self.count("copies from a peer"));
+        }
+    }
+
+    pub fn cut_power(&mut self, at: usize) {
+        self.around.network.weather(|weather| weather.dark.insert(at));
+        self.stop(at);
+        let node = &mut self.nodes[at];
+        node.has_forgotten |= node.disks.log.has_hidden_damage();
+        node.disks.log.cut_power(&mut self.rng);
+    }
+
+    pub fn replace_disks(&mut self, at: usize, disks: Disks) {
+        self.stop(at);
+        (self.nodes[at].disks, self.nodes[at].has_forgotten) = (disks, true);
+    }
+}

@@ -1,0 +1,38 @@
+//! A fixed set of seeds. `cargo run --release -p bucketsync-simulation` runs 10,000 more.
+
+use bucketsync_simulation::{run, run_all, totals};
+
+#[test]
+fn every_promise_holds_and_the_hard_paths_are_reached() {
+    let outcomes = run_all(0..48, |_| ());
+    let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
+    assert!(
+        broken.is_empty(),
+        "repeat one with `cargo run -p bucketsync-simulation -- --seed N`: {broken:#?}"
+    );
+
+    let totals = totals(&outcomes);
+    for what in [
+        "appends acknowledged",
+        "barriers passed",
+        "changes of voters",
+        "checkpoints compared with the source",
+        "compactions",
+        "copies from a peer",
+        "nodes stopped by their own disk",
+        "recoveries",
+    ] {
+        assert!(totals.contains_key(what), "no run had any {what}");
+    }
+    assert!(totals["incarnations"] > outcomes.len() as u64, "no run had a cold start");
+    assert!(totals["leaderships"] > totals["incarnations"], "no run had an election");
+}
+
+#[test]
+fn a_run_repeats_from_its_seed() {
+    let outcomes = run_all(48..52, |_| ());
+    for outcome in &outcomes {
+        assert_eq!(*outcome, run(outcome.seed));
+    }
+    assert_ne!(outcomes[0].digest, outcomes[1].digest);
+}
