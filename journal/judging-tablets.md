@@ -49,3 +49,13 @@ types. Memory is the better reason to sample: rows are most of what a tablet hol
 
 Tablets outside the sample do not ask for the live-row digest. They could not check it, and asking would charge the
 server for an extension that stock clients never use.
+
+A whole simulating process, with gzip, a 2% sample and the writer, used 1.04 cores for a wave of 15,000 tablets over
+30 s and 0.38 cores to hold them at 1,250 changes a second. Its memory peaked at 1.35 GB.
+
+## An amplification below 1
+
+The measure of what a tablet lacked at first counted a REMOVE for each deleted row. Tablets that had been away past the
+fold then showed 0.92, because one CLEAR removes many rows with no op each. Rows that go with a CLEAR or a dropped bucket
+now count as nothing, so a reset can only make the figure worse. That class then showed 1.56, in a different run with
+one-row transactions and 500 tablets.

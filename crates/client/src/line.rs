@@ -138,8 +138,8 @@ impl Op<'_> {
         }
     }
 
-    /// The bytes that a PUT takes in a line, and how many of them are its data.
-    pub(crate) fn put_len(&self, format: Format) -> (u32, u32) {
+    /// The bytes that a PUT takes in a line, and the fewest that a REMOVE of its row could.
+    pub(crate) fn sizes(&self, format: Format) -> (u32, u32) {
         const JSON_FRAME: &str =
             r#"{"op_id":"","op":"PUT","object_type":"","object_id":"","checksum":,"subkey":"","data":""},"#;
         // An array entry's tag and index, the document's length and end, and each field's name and framing.
@@ -147,14 +147,15 @@ impl Op<'_> {
         let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
         let row = self.row();
         let key = digits(self.op_id) + row.object_type.len() + row.object_id.len() + row.subkey.len();
-        let (frame, data) = match format {
+        let (frame, data_frame, data) = match format {
             Format::Ndjson => {
                 let escapes = row.data.bytes().filter(|byte| matches!(byte, b'"' | b'\\')).count();
-                (JSON_FRAME.len() + digits(self.checksum.0.into()), row.data.len() + escapes)
+                let frame = JSON_FRAME.len() + digits(self.checksum.0.into());
+                (frame, r#","data":"""#.len(), row.data.len() + escapes)
             }
-            Format::Bson => (BSON_FRAME, row.data.len()),
+            Format::Bson => (BSON_FRAME, 11, row.data.len()),
         };
-        ((frame + key + data) as u32, data as u32)
+        ((frame + key + data) as u32, (frame + key - data_frame + "REMOVE".len() - "PUT".len()) as u32)
     }
 }
 

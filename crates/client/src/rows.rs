@@ -40,7 +40,7 @@ struct Put {
     data: Option<Arc<str>>,
     digest: Digest,
     bytes: u32,
-    data_bytes: u32,
+    remove_bytes: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Rows {
             contents.digest -= old.digest;
         }
         if op.op == OpKind::Put {
-            let (bytes, data_bytes) = op.put_len(format);
+            let (bytes, remove_bytes) = op.sizes(format);
             let put = Put {
                 bucket: bucket.clone(),
                 subkey: subkey.into(),
@@ -91,7 +91,7 @@ impl Rows {
                 data: op.data.as_deref().map(Arc::from),
                 digest: fields.digest(),
                 bytes,
-                data_bytes,
+                remove_bytes,
             };
             contents.puts.insert((put.op_id, row.clone(), put.subkey.clone()));
             contents.digest += put.digest;
@@ -130,8 +130,8 @@ impl Rows {
             let newest =
                 self.puts.get(&row).into_iter().flatten().filter(takes_part).max_by_key(|put| put.op_id);
             let (old, new, op_bytes) = match newest {
-                Some(Put { data: Some(data), bytes, data_bytes, .. }) => {
-                    let published = Published { data: data.clone(), remove_bytes: bytes - data_bytes };
+                Some(Put { data: Some(data), bytes, remove_bytes, .. }) => {
+                    let published = Published { data: data.clone(), remove_bytes: *remove_bytes };
                     (self.published.insert(row.clone(), published), Some(data.clone()), *bytes)
                 }
                 _ => {
