@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Event, WRITE_CHECKPOINT_PREFIX, write_checkpoint_bucket};
+use bucketsync_model::{
+    Event, FIRST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteFloor, write_checkpoint_bucket,
+};
 use bucketsync_source::Source;
 use tokio::sync::Notify;
 
@@ -30,8 +32,6 @@ pub const PREFIX: &str = "bucketsync";
 const SPACING: Duration = Duration::from_millis(5);
 const MAX_WAITING: usize = 100_000;
 const MAX_ID_BYTES: usize = 1024;
-/// Above any number that a device can have been given by another service.
-const FIRST_NUMBER: u64 = 1 << 40;
 const LAST_NUMBER: u64 = i64::MAX as u64;
 
 pub struct WriteCheckpoint {
@@ -128,10 +128,7 @@ impl Engine {
                     self.ledger
                         .when_published(move |_| _ = responder.send(Ok(Reply::WriteCheckpoint(number))));
                 }
-                Waiter::Vouch if self.ledger.state().vouched != Some(self.incarnation) => {
-                    self.ledger.state_mut().vouched = Some(self.incarnation);
-                    self.ledger.event(Event::Vouch { incarnation: self.incarnation });
-                }
+                Waiter::Vouch if self.ledger.state().vouched != Some(self.incarnation) => self.vouch(),
                 Waiter::Vouch => {}
             }
             if self.ledger.is_full() {
@@ -143,6 +140,16 @@ impl Engine {
             self.ledger.when_published(move |_| board.heartbeat(sent));
         }
         Ok(())
+    }
+
+    fn vouch(&mut self) {
+        // A cluster that has never served has lost no write checkpoint.
+        if self.ledger.state_mut().vouched.replace(self.incarnation).is_some() {
+            let floor = WriteFloor::at(self.era());
+            self.ledger.state_mut().write_floor = floor;
+            self.ledger.event(Event::RaiseWriteFloor(floor));
+        }
+        self.ledger.event(Event::Vouch { incarnation: self.incarnation });
     }
 
     /// The number is both the data of the bucket's one row and that row's kept value.
@@ -157,7 +164,10 @@ impl Engine {
                 u64::from_le_bytes(bytes.try_into().map_err(|_| Malformed("a write checkpoint is damaged"))?)
             }
         };
-        let number = requested.unwrap_or((current + 1).clamp(FIRST_NUMBER, LAST_NUMBER)).max(current);
+        let floor = self.ledger.state().write_floor;
+        let current = floor.lift(Some(current)).unwrap_or(current);
+        let next = || (current.max(floor.0.unwrap_or(0)) + 1).clamp(FIRST_WRITE_CHECKPOINT, LAST_NUMBER);
+        let number = requested.unwrap_or_else(next).max(current);
 
         let output = bucketsync_rules::Output {
             definition: 0,

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Era, OpId};
+use bucketsync_model::{Era, OpId, WriteFloor};
 use bucketsync_source::{Lineage, Lsn, Oid, Table, TableName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ pub struct State {
     pub slot: Option<SlotOrigin>,
     /// The last incarnation vouched for.
     pub vouched: Option<u64>,
+    #[serde(default)]
+    pub write_floor: WriteFloor,
     /// The incarnation in which we were told to leave the source alone.
     pub torn_down: Option<u64>,
     pub era_opened_ms: u64,

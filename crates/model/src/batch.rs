@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Reader, put_bytes, put_varint};
-use crate::{Catalog, Change, Digest, Op, OpId, Replaced, Row};
+use crate::{Catalog, Change, Digest, Op, OpId, Replaced, Row, WriteFloor};
 
 const FORMAT: u8 = 1;
 const INSERT: u8 = 0;
@@ -24,6 +24,8 @@ pub enum Event {
     DropBuckets { prefix: String },
     /// Ids and data are now ahead of anything published before the cold start with this number.
     Vouch { incarnation: u64 },
+    /// Every write from before a cold start is in this checkpoint, so any number that it lost is owed no longer.
+    RaiseWriteFloor(WriteFloor),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -22,13 +22,6 @@ pub struct Catalog {
     pub prefixes: BTreeMap<Fingerprint, String>,
 }
 
-pub const WRITE_CHECKPOINT_PREFIX: &str = "!write";
-
-/// The bucket whose one live row holds a client's write checkpoint, as decimal text in its `data`.
-pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
-    format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([user_id, client_id]))
-}
-
 pub fn bucket_prefix(name: &str) -> &str {
     name.split_once('[').map_or(name, |(prefix, _)| prefix)
 }

@@ -7,10 +7,14 @@ mod id;
 mod op;
 mod sum;
 mod value;
+mod write_checkpoint;
 
 pub use batch::{Batch, BatchBuilder, Event};
-pub use catalog::{Catalog, Fingerprint, WRITE_CHECKPOINT_PREFIX, bucket_prefix, write_checkpoint_bucket};
+pub use catalog::{Catalog, Fingerprint, bucket_prefix};
 pub use id::{Era, OpId, WireId};
 pub use op::{Change, Op, Replaced, Row};
 pub use sum::{Checksum, Digest};
 pub use value::Value;
+pub use write_checkpoint::{
+    FIRST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteFloor, write_checkpoint_bucket,
+};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, OpId};
+use bucketsync_model::{Catalog, OpId, WriteFloor};
 use parking_lot::RwLockReadGuard;
 
 use crate::bucket::{Bucket, BucketKey, Head};
@@ -78,6 +78,10 @@ impl Snapshot<'_> {
 
     pub fn catalog(&self) -> Option<&Arc<Catalog>> {
         self.0.timeline.catalog.as_ref()
+    }
+
+    pub fn write_floor(&self) -> WriteFloor {
+        self.0.timeline.write_floor
     }
 
     /// A bucket that never had an op has the default head.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Batch, Catalog, Era, Event, OpId};
+use bucketsync_model::{Batch, Catalog, Era, Event, OpId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
 /// The ids that one era used.
@@ -23,6 +23,8 @@ pub(crate) struct Timeline {
     pub published_ms: u64,
     pub catalog: Option<Arc<Catalog>>,
     pub vouched: Option<u64>,
+    #[serde(default)]
+    pub write_floor: WriteFloor,
     /// Prefixes whose buckets the next flush forgets.
     pub dropped: Vec<String>,
     unpublished_events: Vec<Event>,
@@ -67,6 +69,7 @@ impl Timeline {
                 Event::Activate(catalog) => (self.catalog, activated) = (Some(Arc::new(catalog)), true),
                 Event::DropBuckets { prefix } => self.dropped.push(prefix),
                 Event::Vouch { incarnation } => self.vouched = Some(incarnation),
+                Event::RaiseWriteFloor(floor) => self.write_floor = floor,
             }
         }
         activated

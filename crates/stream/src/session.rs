@@ -179,6 +179,7 @@ impl Session {
         self.access.refresh(&snapshot, changes);
         self.buckets.refresh(&snapshot, changes);
         self.write_bucket.refresh(&snapshot, changes);
+        let write_floor = snapshot.write_floor();
         let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
         let deployed = (!Arc::ptr_eq(catalog, &self.access.rules.catalog)).then(|| catalog.clone());
         drop(snapshot);
@@ -203,6 +204,10 @@ impl Session {
             }
             (self.write_read_at, self.news) =
                 (self.write_bucket.head.last_op, self.news.max(News::Checkpoint));
+        }
+        let lifted = write_floor.lift(self.write_checkpoint);
+        if std::mem::replace(&mut self.write_checkpoint, lifted) != lifted {
+            self.news = self.news.max(News::Checkpoint);
         }
         Ok(true)
     }

@@ -103,6 +103,7 @@ impl Model {
             match event {
                 Event::Activate(catalog) => published.catalog = Some(catalog),
                 Event::Vouch { incarnation } => published.vouched = Some(incarnation),
+                Event::RaiseWriteFloor(_) => {}
                 Event::DropBuckets { prefix } => {
                     assert!(
                         published.catalog.iter().all(|it| !it.prefixes.values().any(|used| *used == prefix))
