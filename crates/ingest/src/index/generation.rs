@@ -28,7 +28,10 @@ pub struct Generation {
 impl Generation {
     pub fn open_current(directory: &Path, cache_bytes: u64) -> Result<Self, IndexError> {
         let number = match fs::read(directory.join(POINTER)) {
-            Ok(text) => str::from_utf8(&text).ok().and_then(|text| text.parse().ok()),
+            // Opening a generation that is not there would create it, and delete the real one.
+            Ok(text) => str::from_utf8(&text)
+                .ok()
+                .and_then(|text| text.parse().ok().filter(|_| directory.join(text).is_dir())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Some(0),
             Err(error) => return Err(error.into()),
         };

@@ -40,11 +40,12 @@ impl IndexError {
         use fjall::{Error, LsmError};
         match self {
             Self::Storage(Error::Io(error) | Error::Storage(LsmError::Io(error))) => {
-                matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
+                use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+                // A damaged file may name one that does not exist, or an offset that cannot.
+                matches!(error.kind(), UnexpectedEof | InvalidData | NotFound | InvalidInput)
             }
-            Self::Storage(Error::Poisoned | Error::Locked | Error::InvalidVersion(_)) | Self::Transfer(_) => {
-                false
-            }
+            Self::Storage(Error::Poisoned | Error::Locked | Error::InvalidVersion(Some(_)))
+            | Self::Transfer(_) => false,
             Self::Storage(_) | Self::Malformed(_) => true,
         }
     }
