@@ -129,8 +129,8 @@ impl Device {
                 self.verify(&self.target.clone().ok_or(out_of_turn)?, priority, effect);
             }
             Line::CheckpointComplete {} => {
-                self.verify(&self.target.clone().ok_or(out_of_turn)?, u8::MAX, effect);
-                effect.completed = effect.breaches.is_empty().then(|| self.show());
+                let is_valid = self.verify(&self.target.clone().ok_or(out_of_turn)?, u8::MAX, effect);
+                effect.completed = is_valid.then(|| self.show());
             }
             Line::TokenExpiresIn(_) => {}
         }
@@ -187,8 +187,9 @@ impl Device {
         Ok(())
     }
 
-    /// Checks the buckets of this priority and more urgent ones. One whose sum is wrong is forgotten.
-    fn verify(&mut self, target: &Checkpoint, priority: u8, effect: &mut Effect) {
+    /// Checks the buckets of this priority and more urgent ones. One whose sum is wrong is forgotten, and fails them all.
+    fn verify(&mut self, target: &Checkpoint, priority: u8, effect: &mut Effect) -> bool {
+        let mut is_valid = true;
         let due = || target.listings.values().filter(|listing| listing.priority <= priority);
         for Listing { bucket: name, checksum, count, .. } in due() {
             let empty = Bucket::default();
@@ -201,13 +202,15 @@ impl Device {
                 let promise = if *is_resumed { Promise::StableChecksums } else { Promise::Checksums };
                 effect.breaches.push((promise, format!("{name} adds up to {}, not {}", sum.0, checksum.0)));
                 self.forget(name);
+                is_valid = false;
             }
         }
-        for listing in due().filter(|_| effect.breaches.is_empty()) {
+        for listing in due().filter(|_| is_valid) {
             if let Some(bucket) = self.buckets.get_mut(&listing.bucket) {
                 (bucket.position, bucket.applied, bucket.is_resumed) = (target.id, target.id, false);
             }
         }
+        is_valid
     }
 
     fn show(&mut self) -> HashSet<RowId> {

@@ -60,9 +60,7 @@ impl Soak {
             }
             let fault = Fault::random(&mut random, rig.cluster.nodes().len());
             println!("{:4} {fault:?}", count + 1);
-            if let Err(error) = rig.inflict(fault).await {
-                return Err(error.context(format!("the logs are in {}", rig.cluster.keep_logs()?.display())));
-            }
+            rig.inflict(fault).await?;
         }
         load.shutdown().await;
         println!("{}", rig.finish().await?);

@@ -1,5 +1,6 @@
 //! Harm done to a node's files.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -29,18 +30,18 @@ impl Part {
         })
     }
 
-    /// One file of each kind that holds anything. Files are of a kind if their names differ only in numbers.
-    pub fn kinds_of_file(self, data_dir: &Path) -> Result<Vec<(String, PathBuf)>> {
+    /// The largest file of each kind. Files are of a kind if their names differ only in numbers.
+    pub fn kinds_of_file(self, data_dir: &Path) -> Result<BTreeMap<String, PathBuf>> {
         let mut files = Vec::new();
         list(&self.within(data_dir), &mut files)?;
-        let mut kinds = std::collections::BTreeMap::new();
+        let mut kinds = BTreeMap::new();
         files.sort();
         for (_, path) in files.into_iter().filter(|(bytes, _)| *bytes > 0) {
             let name =
                 path.strip_prefix(data_dir)?.to_string_lossy().replace(|c: char| c.is_ascii_digit(), "");
             kinds.insert(name, path);
         }
-        Ok(kinds.into_iter().collect())
+        Ok(kinds)
     }
 }
 

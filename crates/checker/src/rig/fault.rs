@@ -105,7 +105,7 @@ impl Rig {
             }
             Ok(())
         };
-        outcome.await.with_context(|| format!("during {fault:?}{}", self.cluster.log_tails()))?;
+        outcome.await.with_context(|| format!("during {fault:?}{}", self.evidence()))?;
         self.heal().await.with_context(|| format!("after {fault:?}"))
     }
 
@@ -137,7 +137,7 @@ impl Rig {
             Fault::Damage(_, part, damage) => {
                 node.kill();
                 let files = part.kinds_of_file(&node.data_dir())?;
-                damage.inflict(&files.choose(random).context("there is no file to damage")?.1, random)
+                damage.inflict(files.values().choose(random).context("there is no file to damage")?, random)
             }
             _ => {
                 node.kill();

@@ -117,17 +117,22 @@ impl Rig {
         Ok(())
     }
 
+    /// Ends partitions and disk trouble, but starts no node.
+    pub fn reconnect(&self) -> Result<()> {
+        self.shim.clear()
+    }
+
     /// Ends every fault, and waits until all nodes serve new commits.
     pub async fn heal(&self) -> Result<()> {
-        self.shim.clear()?;
+        self.reconnect()?;
         for node in self.cluster.nodes() {
             if node.process_id().is_some() { node.resume()? } else { node.start()? }
         }
         let all_ready = async || {
+            if let Err(error) = self.cluster.nodes().iter().try_for_each(supervise) {
+                return Some(Err(error));
+            }
             for node in self.cluster.nodes() {
-                if let Err(error) = supervise(node) {
-                    return Some(Err(error));
-                }
                 node.is_ready().await.then_some(())?;
             }
             Some(Ok(()))
@@ -136,7 +141,13 @@ impl Rig {
             wait_for("all nodes to be ready", all_ready).await??;
             self.recorder.advance().await
         };
-        healed.await.with_context(|| self.cluster.log_tails())
+        healed.await.with_context(|| self.evidence())
+    }
+
+    /// Keeps the nodes' logs, and says where.
+    fn evidence(&self) -> String {
+        let kept = self.cluster.keep_logs().unwrap_or_default();
+        format!("{}\nThe whole logs are in {}", self.cluster.log_tails(), kept.display())
     }
 
     /// Heals, ends the run and judges it. It fails if a promise was broken, if `verify` finds a difference, or if
@@ -181,7 +192,7 @@ impl Rig {
 fn supervise(node: &Node) -> Result<()> {
     let Some(status) = node.exit_status() else { return Ok(()) };
     let log = node.log();
-    let last_words = log.lines().rev().take(3).collect::<Vec<_>>().join(" ");
+    let last_words = log.lines().rfind(|line| line.contains("ERROR")).unwrap_or_default();
     let is_excused =
         ["No space left", "Input/output error", "damaged"].iter().any(|it| last_words.contains(it));
     ensure!(

@@ -1,0 +1,135 @@
+//! Disks that are empty, old, damaged, full or failing.
+
+use bucketsync_checker::Victims::Leader;
+use bucketsync_checker::{Damage, DiskTrouble, Part, Victims};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_node_may_come_back_with_an_empty_or_an_old_disk() {
+    let mut rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
+    let victims = [Leader, Victims::Node(1), Victims::Node(3)];
+    inflict(&mut rig, victims.into_iter().flat_map(|it| [Fault::EmptyDisk(it), Fault::OldDisk(it)])).await;
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_forgot_commits_forms_no_majority_with_one_that_never_had_them() {
+    let rig = setup().start().await.unwrap();
+    for is_empty in [false, true] {
+        let (leader, forgetful) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
+        let lagging = rig.cluster.node(3 - leader.index() - forgetful.index());
+        rig.back_up(forgetful).unwrap();
+        rig.cut_off(lagging, true, true).unwrap();
+        run_for(&rig, 50).await;
+        wait_until("the lagging voter to notice", async || !lagging.is_ready().await).await;
+
+        leader.kill();
+        if is_empty {
+            forgetful.wipe().unwrap()
+        } else {
+            rig.restore(forgetful).unwrap()
+        }
+        rig.reconnect().unwrap();
+        forgetful.start().unwrap();
+        assert_refuse_to_serve(&[forgetful, lagging]).await;
+        rig.heal().await.unwrap();
+    }
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
+async fn restore_every_disk(voters: usize) {
+    let rig = Setup { voters, ..setup() }.start().await.unwrap();
+    // Tablets that are ahead of the restored disks have to be reset.
+    rig.recorder.start_folding();
+    for _ in 0..2 {
+        rig.cluster.nodes().iter().for_each(|node| rig.back_up(node).unwrap());
+        run_for(&rig, 150).await;
+        rig.cluster.nodes().iter().for_each(|node| rig.restore(node).unwrap());
+        rig.heal().await.unwrap();
+    }
+    assert!(finish(rig).await.resets() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_node_restored_from_an_old_disk_never_goes_back() {
+    restore_every_disk(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_cluster_restored_from_old_disks_never_goes_back() {
+    restore_every_disk(3).await;
+}
+
+/// Damages each kind of file in each way. The node then has to lead, and `verify` reads what it holds.
+async fn damage_every_kind_of_file(part: Part) {
+    let mut rig = setup().start().await.unwrap();
+    let node = rig.cluster.node(1);
+    // A clean stop writes out what was only in memory.
+    node.stop().await.unwrap();
+    let kinds: Vec<_> = part.kinds_of_file(&node.data_dir()).unwrap().into_keys().collect();
+    assert!(kinds.len() >= 2, "{kinds:?}");
+    for (kind, damage) in kinds.iter().flat_map(|kind| Damage::ALL.map(|damage| (kind, damage))) {
+        rig.heal().await.unwrap();
+        node.stop().await.unwrap();
+        if let Some(file) = part.kinds_of_file(&node.data_dir()).unwrap().get(kind) {
+            rig.recorder.note(format!("{damage:?} in {kind}"));
+            damage.inflict(file, &mut rig.random).unwrap();
+        }
+    }
+    rig.heal().await.unwrap();
+    let take_the_lead = async || {
+        let leader = rig.cluster.leader().await.unwrap();
+        if leader.index() != node.index() {
+            leader.stop().await.unwrap();
+            rig.heal().await.unwrap();
+        }
+        leader.index() == node.index()
+    };
+    wait_until("the damaged node to lead", take_the_lead).await;
+    rig.recorder.sweep(usize::MAX).await;
+    assert!(node.log().contains("damaged"), "no damage was noticed");
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_the_log_is_repaired_from_a_peer() {
+    damage_every_kind_of_file(Part::Log).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_the_store_is_repaired_from_a_peer() {
+    damage_every_kind_of_file(Part::Store).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_the_row_index_is_repaired_from_a_peer() {
+    damage_every_kind_of_file(Part::Index).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_disk_is_full_or_cannot_sync_stops_and_the_others_carry_on() {
+    let rig = setup().start().await.unwrap();
+    for (trouble, complaint) in
+        [(DiskTrouble::Full, "No space left"), (DiskTrouble::Unsyncable, "Input/output error")]
+    {
+        for part in Part::ALL {
+            let leader = rig.cluster.leader().await.unwrap();
+            let complaints = || leader.log().matches(complaint).count();
+            let before = complaints();
+            rig.recorder.note(format!("{part:?} is {trouble:?}"));
+            rig.trouble(&part.within(&leader.data_dir()), trouble).unwrap();
+            if part == Part::Log {
+                wait_until("the node to stop", async || leader.exit_status().is_some()).await;
+                rig.recorder.advance().await.unwrap();
+            } else {
+                // These are written out only now and then, but always before a clean stop.
+                run_for(&rig, 50).await;
+                leader.stop().await.unwrap();
+            }
+            assert!(complaints() > before, "{part:?} was {trouble:?}, and the node did not say so");
+            rig.heal().await.unwrap();
+        }
+    }
+    finish(rig).await;
+}

@@ -1,0 +1,69 @@
+//! Faults on real processes, under load and compaction. `docs/guarantees.md` says what each test shows.
+//!
+//! Every test ends with [`finish`], in which the history checker judges all that every tablet received.
+
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+mod disks;
+mod overload;
+mod planted;
+mod postgres;
+mod processes;
+mod voters;
+
+use std::time::Duration;
+
+use bucketsync_checker::{Fault, Rig, Setup, Verdict};
+use bucketsync_testkit::{Node, wait_for};
+use tokio::time::{Instant, sleep};
+
+/// Enough that a copy, or a transaction that changes them all, takes many log entries.
+const MANY_ITEMS: i32 = 60_000;
+/// Several election timeouts.
+const LONG_ENOUGH_TO_ELECT: Duration = Duration::from_secs(4);
+
+fn setup() -> Setup {
+    Setup::new(env!("CARGO_BIN_EXE_bucketsync"))
+}
+
+/// Also makes sure that the run gave the judge something to judge.
+async fn finish(rig: Rig) -> Verdict {
+    let verdict = rig.finish().await.unwrap();
+    println!("{verdict}");
+    assert!(verdict.checkpoints > 20 && verdict.rows_compared > 10_000, "{verdict}");
+    verdict
+}
+
+async fn inflict(rig: &mut Rig, faults: impl IntoIterator<Item = Fault>) {
+    for fault in faults {
+        rig.inflict(fault).await.unwrap();
+    }
+}
+
+async fn wait_until(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
+    wait_for(what, async || is_so().await.then_some(())).await.unwrap();
+}
+
+async fn assert_refuse_to_serve(nodes: &[&Node]) {
+    let end = Instant::now() + LONG_ENOUGH_TO_ELECT;
+    while Instant::now() < end {
+        for node in nodes {
+            assert!(!node.is_ready().await, "node {} is serving", node.index());
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Lets this many more commits reach tablets.
+async fn run_for(rig: &Rig, commits: u64) {
+    rig.recorder.wait_until_seen(rig.recorder.committed() + commits).await.unwrap();
+}
+
+/// Waits until the leader has made this much more of a counter's progress, and returns it.
+async fn leader_after<'a>(rig: &'a Rig, counter: &str, more: f64) -> &'a Node {
+    let leader = rig.cluster.leader().await.unwrap();
+    let read = async || leader.metric(counter).await.unwrap_or(0.0);
+    let goal = read().await + more;
+    wait_until(counter, async || read().await >= goal).await;
+    leader
+}

@@ -1,0 +1,57 @@
+//! More readers than a node can keep up with.
+
+use bucketsync_checker::source::{USERS, user_id};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+
+use super::*;
+
+const READERS: i32 = 3000;
+/// What `docs/protocol.md` lets stalled readers hold, and the page cache. Their rows come to about 30 GB.
+const MEMORY_LIMIT: f64 = ((512 + 256) << 20) as f64;
+
+/// Asks for everything, and reads only the status. `None` if the node refused.
+async fn stalled_reader(node: &Node, token: &str) -> Option<TcpStream> {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut stream = socket.connect(node.address()).await.unwrap();
+    let request = format!(
+        "POST /sync/stream HTTP/1.1\r\nHost: node\r\nAuthorization: Token {token}\r\nContent-Length: 2\r\n\r\n{{}}"
+    );
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).await.unwrap();
+    assert!([b"HTTP/1.1 200", b"HTTP/1.1 429"].contains(&&status), "{}", status.escape_ascii());
+    status.ends_with(b"200").then_some(stream)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let rig = Setup { voters: 1, items: MANY_ITEMS, ..setup() }.start().await.unwrap();
+    let node = rig.cluster.node(0);
+    let memory = async || node.metric("process_resident_memory_bytes").await.unwrap();
+    let before = memory().await;
+
+    let tokens: Vec<_> = (0..READERS).map(|reader| rig.cluster.token(&user_id(reader % USERS))).collect();
+    let mut readers = Vec::new();
+    for tokens in tokens.chunks(100) {
+        let admitted =
+            tokens.iter().map(|token| wait_for("admission", async || stalled_reader(node, token).await));
+        readers.extend(futures::future::try_join_all(admitted).await.unwrap());
+    }
+    assert!(node.metric("bucketsync_tablets").await.unwrap() >= f64::from(READERS));
+
+    // Everything that they wait for is superseded and compacted, several times.
+    rig.recorder.start_folding();
+    for _ in 0..3 {
+        rig.recorder.wait_until_seen(rig.recorder.sweep(usize::MAX).await).await.unwrap();
+        node.admin(&["compact", "--fold-all"]).await.unwrap();
+        let growth = memory().await - before;
+        println!("{:.0} MB more with {} stalled readers", growth / 1e6, readers.len());
+        assert!(growth < MEMORY_LIMIT, "{growth} bytes");
+    }
+    finish(rig).await;
+}

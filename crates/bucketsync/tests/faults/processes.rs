@@ -1,0 +1,123 @@
+//! Nodes that are killed, paused or cut off.
+
+use bucketsync_checker::Fault::{CutOff, Drain, Kill, Pause};
+use bucketsync_checker::Victims::{All, Leader, LeaderAndFollower};
+use bucketsync_checker::{Fault, Setup, Victims};
+use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
+use bucketsync_testkit::Postgres;
+
+use super::*;
+
+fn kills_and_pauses() -> impl Iterator<Item = Fault> {
+    let replica = Victims::Node(3);
+    [Leader, Victims::Node(1), replica, LeaderAndFollower, All]
+        .into_iter()
+        .flat_map(|it| [Kill(it), Pause(it)])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_folding_no_kill_or_pause_makes_a_tablet_download_anything_twice() {
+    let mut rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
+    inflict(&mut rig, kills_and_pauses().chain([Drain(Leader)])).await;
+    let verdict = finish(rig).await;
+    assert!(verdict.cut_downloads > 0 && verdict.write_checkpoints > 0);
+    assert_eq!(verdict.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kills_and_pauses_under_the_fieldline_load_and_folding() {
+    let postgres = Postgres::start().unwrap();
+    let database = Database::load(&postgres.url(), Layout::fieldline(100)).await.unwrap();
+    let beside = Some((postgres, database.layout().rules(Rules::Buckets).to_owned()));
+    let mut rig = Setup { replicas: 1, beside, ..setup() }.start().await.unwrap();
+    let service = Service::new(&rig.cluster.urls(), rig.cluster.signer().clone()).unwrap();
+    let fleet =
+        Fleet::start(Device::all(database.layout()), &service, Habits::flaky(), Arrival::now(Duration::ZERO));
+    let writer = Writer::start(&database, Pace::steady(2000.0), 4).await.unwrap();
+
+    rig.recorder.start_folding();
+    inflict(&mut rig, kills_and_pauses()).await;
+
+    writer.stop().await.unwrap();
+    fleet.judge(&database, Duration::from_secs(120)).await.unwrap();
+    assert!(fleet.tally().wrong.is_empty(), "{:#?}", fleet.tally().wrong);
+    assert!(finish(rig).await.resets() > 0, "no tablet was away for longer than the history");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_node_fails_its_probe_and_lets_its_tablets_go() {
+    let mut rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
+    for role in ["leader", "follower", "replica"] {
+        let node = match role {
+            "leader" => rig.cluster.leader().await.unwrap(),
+            "follower" => rig.follower().await.unwrap(),
+            _ => rig.cluster.node(3),
+        };
+        let tablets = async || node.metric("bucketsync_tablets").await.unwrap();
+        wait_until("its resident tablet to connect", async || tablets().await > 0.0).await;
+        rig.recorder.note(format!("the {role} is cut off"));
+        rig.cut_off(node, true, true).unwrap();
+        wait_until("it to fail its probe", async || !node.is_ready().await).await;
+        wait_until("it to end its streams", async || tablets().await == 0.0).await;
+        rig.recorder.advance().await.unwrap();
+        rig.heal().await.unwrap();
+    }
+    let one_way = |victims| [true, false].map(|outgoing| CutOff { victims, outgoing, incoming: !outgoing });
+    inflict(&mut rig, [Leader, Victims::Node(1)].into_iter().flat_map(one_way)).await;
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_dies_in_it() {
+    let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
+    // A kill may come too late, so each is repeated until one has landed inside the transaction.
+    for kills_all in [false, true] {
+        let strike_inside = async || {
+            rig.heal().await.unwrap();
+            let strike = async {
+                let leader = leader_after(&rig, "bucketsync_applied_ops_total", 10_000.0).await;
+                rig.cluster
+                    .nodes()
+                    .iter()
+                    .filter(|node| kills_all || node.index() == leader.index())
+                    .for_each(Node::kill);
+                sleep(Duration::from_millis(200)).await;
+                rig.recorder.seen()
+            };
+            let (seen, tick) = tokio::join!(strike, rig.recorder.sweep(usize::MAX));
+            seen < tick
+        };
+        wait_until("a kill inside the transaction", strike_inside).await;
+    }
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_copy_outlives_its_leader_and_then_every_node() {
+    let rig = Setup { items: 3 * MANY_ITEMS, ..setup() }.launch().await.unwrap();
+    let first = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
+    first.kill();
+    assert_eq!(rig.recorder.seen(), 0, "the copy was already over");
+    leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
+    rig.cluster.nodes().iter().for_each(Node::kill);
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
+    let rig = Setup { voters: 1, items: MANY_ITEMS / 3, ..setup() }.start().await.unwrap();
+    let node = rig.cluster.node(0);
+    rig.recorder.start_folding();
+    let mut interrupted = 0;
+    for delay_ms in (0..12).map(|round| 10 + 15 * round) {
+        rig.recorder.wait_until_seen(rig.recorder.sweep(usize::MAX).await).await.unwrap();
+        let kill = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            node.kill();
+        };
+        interrupted += u32::from(tokio::join!(node.admin(&["compact", "--fold-all"]), kill).0.is_err());
+        rig.heal().await.unwrap();
+    }
+    assert!(interrupted > 0);
+    finish(rig).await;
+}

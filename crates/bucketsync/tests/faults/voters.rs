@@ -1,0 +1,57 @@
+//! Changes of who votes, while tablets are served.
+
+use super::*;
+
+async fn change(through: &Node, action: &str, nodes: &[&Node]) {
+    let names: Vec<_> = nodes.iter().map(|node| node.peer_address().to_string()).collect();
+    let args: Vec<_> = ["voters", action].into_iter().chain(names.iter().map(String::as_str)).collect();
+    through.admin(&args).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_are_replaced_added_and_removed_until_none_of_the_first_is_left() {
+    let mut rig = Setup { replicas: 2, ..setup() }.start().await.unwrap();
+    let [a, b, c, d, e] = rig.cluster.nodes() else { unreachable!() };
+
+    a.wipe().unwrap();
+    change(b, "replace", &[a, d]).await;
+    rig.heal().await.unwrap();
+    change(a, "add", &[e]).await;
+    run_for(&rig, 20).await;
+    change(d, "replace", &[b, a]).await;
+    run_for(&rig, 20).await;
+    change(c, "remove", &[c]).await;
+    rig.heal().await.unwrap();
+
+    let voters = d.status().await.unwrap()["cluster"]["voters"].clone();
+    let mut expected = [a, d, e].map(|node| node.peer_address().to_string());
+    expected.sort();
+    assert_eq!(voters, serde_json::json!(expected));
+    use bucketsync_checker::Victims::{All, Leader};
+    inflict(&mut rig, [Fault::Kill(Leader), Fault::Kill(All)]).await;
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lagging_survivor_recovers_from_a_lost_majority_without_going_back() {
+    let rig = setup().start().await.unwrap();
+    let survivor = rig.follower().await.unwrap();
+    let lost: Vec<_> = rig.cluster.nodes().iter().filter(|node| node.index() != survivor.index()).collect();
+    rig.cut_off(survivor, true, true).unwrap();
+    run_for(&rig, 100).await;
+    wait_until("the survivor to notice", async || !survivor.is_ready().await).await;
+    lost.iter().for_each(|node| node.wipe().unwrap());
+    rig.reconnect().unwrap();
+    assert_refuse_to_serve(&[survivor]).await;
+
+    // Tablets that are ahead of the survivor have to be reset.
+    rig.recorder.start_folding();
+    survivor.admin(&["voters", "recover"]).await.unwrap();
+    rig.heal().await.unwrap();
+    for node in lost {
+        change(survivor, "add", &[node]).await;
+    }
+    survivor.kill();
+    rig.recorder.advance().await.unwrap();
+    finish(rig).await;
+}
