@@ -47,7 +47,7 @@ pub(crate) struct Live {
 impl Live {
     pub fn replace(&mut self, old: &Head, new: &Head) {
         self.rows = self.rows + u64::from(new.live_rows) - u64::from(old.live_rows);
-        self.bytes = self.bytes + new.live_bytes - old.live_bytes;
+        self.bytes = self.bytes.wrapping_add(new.live_bytes).wrapping_sub(old.live_bytes);
     }
 }
 

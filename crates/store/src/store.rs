@@ -175,6 +175,9 @@ pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {
     let buckets = || (0..state.buckets.end()).filter_map(|slot| state.buckets.get(slot));
     state.segments = Segments::open(dir, buckets().flat_map(|bucket| bucket.pages.iter().copied()))?;
     for bucket in buckets() {
+        if bucket.horizons.stripped > sealed {
+            return Err(Error::Damaged(format!("{} is compacted past the last checkpoint", bucket.name)));
+        }
         state.live.replace(&Head::default(), &bucket.heads.newest);
         if bucket.heads.newest.last_op > sealed {
             state.unannounced.push(hash_name(&bucket.name));

@@ -194,6 +194,13 @@ fn decode_bucket(reader: &mut Reader) -> Result<Bucket, Malformed> {
             directory_end: reader.varint32()?,
         });
     }
+    let is_ordered = pages.is_sorted_by(|a, b| a.last_op < b.last_op) && last_op <= OpId::MAX;
+    if !is_ordered || horizons.lost_remove > horizons.folded.id || horizons.folded.id > horizons.stripped {
+        return Err(Malformed("a bucket's ids are out of order"));
+    }
+    if pages.iter().any(|page| page.directory_end > page.len) {
+        return Err(Malformed("a page is shorter than its directory"));
+    }
     Ok(Bucket { name: name.into(), heads, pages, horizons, weight, ..Bucket::default() })
 }
 

@@ -28,6 +28,7 @@ pub(super) const IS_REMOVE: u8 = 1;
 pub(super) const REPLACES: u8 = 2;
 pub(super) const HAS_GAP: u8 = 4;
 
+const MAX_LZ4_RATIO: usize = 256;
 /// Copying this much costs about as much as a second system call.
 const READ_WHOLE_BELOW: u32 = 16 << 10;
 
@@ -197,7 +198,7 @@ impl Page {
         let mut reader = Reader(directory);
         let start = Point { id: before(header.last_op, &mut reader)?, sum: Checksum(reader.u32()?) };
         let end = Point { id: header.last_op, sum: Checksum(reader.u32()?) };
-        let mut weight = Weight::history(reader.varint()?, Era(reader.varint32()?));
+        let mut weight = Weight::history(reader.varint32()?.into(), Era(reader.varint32()?));
         let mut entries = Vec::with_capacity((reader.varint32()? as usize).min(directory.len()));
         let mut last = start;
         while !reader.is_empty() {
@@ -228,7 +229,11 @@ impl Page {
         while !reader.is_empty() {
             id = within(id, self.end.id, &mut reader)?;
             let point = Point { id, sum: Checksum(reader.u32()?) };
-            markers.push(Marker { point, died: Era(id.era().0.saturating_add(reader.varint32()?)) });
+            let died = Era(id.era().0.saturating_add(reader.varint32()?));
+            if died > Era::LAST {
+                return Err(Malformed("a marker names an era after the last"));
+            }
+            markers.push(Marker { point, died });
         }
         Ok(markers)
     }
@@ -287,7 +292,10 @@ impl Encoded {
         if bytes.len() == len {
             return Ok((ends, bytes));
         }
-        let rows = lz4_flex::decompress(&bytes, len).ok().filter(|rows| rows.len() == len);
+        // Decompressing allocates `len` bytes before it looks at any.
+        let packed = Some(&bytes).filter(|bytes| len <= bytes.len() * MAX_LZ4_RATIO);
+        let rows =
+            packed.and_then(|bytes| lz4_flex::decompress(bytes, len).ok()).filter(|rows| rows.len() == len);
         Ok((ends, rows.ok_or(Malformed("a page's rows do not decompress")).at(self.stored.path())?.into()))
     }
 }
