@@ -21,6 +21,8 @@ mod follow;
 mod maintenance;
 mod options;
 mod read;
+#[cfg(test)]
+mod sample;
 mod scrub;
 mod state;
 mod stats;

@@ -137,3 +137,113 @@ impl Proof {
         require(*claimed == self.horizons, "the bucket's horizons hide a forgotten op")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_model::Checksum;
+
+    use super::*;
+    use crate::sample::{Item, Shelf, history};
+
+    /// A rewrite of the sample, and what it claims.
+    struct Attempt {
+        old: Vec<Item>,
+        new: Vec<Item>,
+        new_start: Point,
+        horizon: OpId,
+        fold: Era,
+        claimed: Horizons,
+    }
+
+    impl Attempt {
+        /// Strips through era 2, and folds era 1.
+        fn sound() -> Self {
+            let (old, mut new, horizon) = (history(), history(), Era(3).start());
+            [0, 2].into_iter().for_each(|index| new[index].strip(Era(2)));
+            [1, 3].into_iter().for_each(|index| new[index].forget());
+            let folded = old[3].point();
+            let claimed = Horizons { stripped: horizon, folded, lost_remove: folded.id };
+            Self { old, new, new_start: Point::default(), horizon, fold: Era(2), claimed }
+        }
+
+        fn entry(&mut self, index: usize) -> (&mut Entry, &mut Vec<u8>) {
+            let Item::Entry(entry, row) = &mut self.new[index] else { panic!("op {index} has no row") };
+            (entry, row)
+        }
+
+        fn prove(&self) -> Result<(), Disproof> {
+            let (shelf, mut proof) = (Shelf::new(), Proof::new(Horizons::default(), self.horizon, self.fold));
+            let old = shelf.page(Point::default(), &self.old);
+            proof.old(&old, &old.markers().unwrap())?;
+            proof.new_page(&shelf.page(self.new_start, &self.new))?;
+            proof.conclude(&self.claimed)
+        }
+    }
+
+    #[track_caller]
+    fn assert_disproved(reason: &'static str, spoil: impl FnOnce(&mut Attempt)) {
+        let mut attempt = Attempt::sound();
+        spoil(&mut attempt);
+        assert_eq!(attempt.prove(), Err(Disproof(reason)));
+    }
+
+    #[test]
+    fn a_sound_rewrite_passes() {
+        assert_eq!(Attempt::sound().prove(), Ok(()));
+    }
+
+    #[test]
+    fn exactly_the_puts_that_are_dead_at_the_horizon_lose_their_rows() {
+        let reason = "the stripped PUTs are not those superseded at the horizon";
+        assert_disproved(reason, |live| live.new[6].strip(Era(3)));
+        assert_disproved(reason, |dead_after_it| dead_after_it.new[4].strip(Era(3)));
+        assert_disproved(reason, |kept| kept.new[0] = kept.old[0].clone());
+    }
+
+    #[test]
+    fn nothing_after_the_fold_is_forgotten() {
+        assert_disproved("an op after the fold is gone", |remove| remove.new[5].forget());
+        assert_disproved("an op after the fold is gone", |put| put.new[4].forget());
+        assert_disproved("a marker after the fold is gone", |marker| {
+            marker.old[0].strip(Era(2));
+            marker.new[0].forget();
+        });
+        assert_disproved("the fold passes the horizon", |attempt| attempt.fold = Era(4));
+    }
+
+    #[test]
+    fn the_horizons_admit_to_all_that_is_forgotten() {
+        let reason = "the bucket's horizons hide a forgotten op";
+        assert_disproved(reason, |attempt| attempt.claimed.lost_remove = OpId::ZERO);
+        assert_disproved(reason, |attempt| attempt.claimed.folded = attempt.old[1].point());
+        assert_disproved(reason, |attempt| attempt.claimed.stripped = Era(2).start());
+    }
+
+    #[test]
+    fn no_op_is_changed_or_invented() {
+        assert_disproved("a row does not fit its checksum", |attempt| attempt.entry(6).1[10] ^= 1);
+        assert_disproved("an op after the fold is gone", |attempt| attempt.entry(5).0.born = OpId(1));
+        let invented = "a new page holds an op that the old ones do not";
+        assert_disproved(invented, |attempt| {
+            let point = Point { id: attempt.old[3].point().id.plus(1), sum: Checksum(7) };
+            attempt.new.insert(4, Item::Marker(Marker { point, died: Era(2) }));
+        });
+        assert_disproved(invented, |attempt| {
+            let point = Point { sum: Checksum(7), ..attempt.old[2].point() };
+            attempt.new[2] = Item::Marker(Marker { point, died: Era(2) });
+        });
+    }
+
+    #[test]
+    fn the_new_pages_cover_what_the_old_ones_do() {
+        assert_disproved("the new pages do not adjoin", |attempt| attempt.new_start.sum = Checksum(7));
+        assert_disproved("the new pages do not end where the old ones do", |attempt| attempt.new.truncate(6));
+    }
+
+    #[test]
+    fn a_gap_in_the_old_pages_is_not_papered_over() {
+        let (items, mut proof) = (history(), Proof::new(Horizons::default(), Era(3).start(), Era(0)));
+        let second = Shelf::new().page(items[2].point(), &items[3..]);
+        assert_eq!(proof.kept(&second), Err(Disproof("the old pages do not adjoin")));
+    }
+}

@@ -13,6 +13,8 @@ pub mod page;
 pub mod page_builder;
 pub mod root;
 pub mod segment;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, File};
 use std::path::Path;
