@@ -1,6 +1,7 @@
 //! Many small buckets under skewed writes, with automatic compaction only.
 
 use std::fs::File;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -27,6 +28,9 @@ pub struct Size {
     /// How many times as many changes as there are rows. Each time takes an era.
     #[arg(long, default_value_t = 2)]
     overwrites: u32,
+    /// Changes a second while overwriting. At 0 they come as fast as the model makes them.
+    #[arg(long, default_value_t = 25_000)]
+    rate: u32,
 }
 
 /// What happens to the system's cache of the store's files before each tablet's turn.
@@ -58,7 +62,11 @@ pub fn run(size: &Size) -> Result<()> {
 
     let (before, mut meter) = (replica.store.stats(), Meter::start()?);
     for pass in 1..=size.overwrites {
-        write(&mut source, &replica, &mut meter, rows, |source, _| {
+        let began = Instant::now();
+        write(&mut source, &replica, &mut meter, rows, |source, nth| {
+            if size.rate > 0 && nth % CHANGES_PER_CHECKPOINT == 0 {
+                thread::sleep((Duration::from_secs(nth.into()) / size.rate).saturating_sub(began.elapsed()));
+            }
             let id = crate::skewed(&mut rng, rows);
             match rng.random_range(0..20) {
                 0 => source.delete(Key::Item(id)),
@@ -69,8 +77,11 @@ pub fn run(size: &Size) -> Result<()> {
         let stats = replica.store.stats();
         let ratio = stats.disk_bytes as f64 / (stats.live_rows as f64 * json_per_row);
         println!(
-            "overwritten {pass} times: {:.0} MB on disk, {ratio:.2} times a fresh download",
-            megabytes(stats.disk_bytes)
+            "overwritten {pass} times, at {:.0} changes/s: {:.0} MB on disk, {ratio:.2} times a fresh download; {:.0} MB in pages, {} buckets queued",
+            f64::from(rows) / began.elapsed().as_secs_f64(),
+            megabytes(stats.disk_bytes),
+            megabytes(stats.page_bytes),
+            stats.compaction_queue,
         );
     }
     meter.report(replica.store.stats().ops_applied - before.ops_applied, &replica)?;
