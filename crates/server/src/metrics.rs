@@ -18,6 +18,7 @@ pub struct Metrics {
     pub sockets: Gauge,
     pub streams: Gauge,
     pub bytes_unsent: Gauge,
+    pub bulky_request_bytes: Gauge,
     pub streams_started: AtomicU64,
     pub bytes_sent: AtomicU64,
     pub checkpoints_completed: AtomicU64,

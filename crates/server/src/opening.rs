@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Instant;
 
 use bucketsync_model::{bucket_prefix, write_checkpoint_bucket};
@@ -22,8 +23,31 @@ use crate::server::Shared;
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
 
+/// A tablet with a thousand buckets sends about this much.
+const BULKY_REQUEST_BYTES: usize = 64 << 10;
+
 /// A place among the node's streams.
-pub struct Admission(#[expect(dead_code, reason = "it counts until it is dropped")] Share);
+pub struct Admission {
+    _place: Share,
+    pub bulk: Bulk,
+}
+
+/// A request's share of [`Limits::max_bulky_request_bytes`](crate::Limits::max_bulky_request_bytes).
+#[derive(Default)]
+pub struct Bulk(Option<Share>);
+
+impl Bulk {
+    /// Called as the request arrives, with its size so far.
+    pub fn reach(&mut self, shared: &Shared, bytes: usize) -> Result<(), Refusal> {
+        if bytes > BULKY_REQUEST_BYTES {
+            self.0 = Some(shared.metrics.bulky_request_bytes.add(bytes));
+            if shared.metrics.bulky_request_bytes.get() > shared.limits.max_bulky_request_bytes {
+                return Err(Reason::Overloaded.because("This node holds too many large requests"));
+            }
+        }
+        Ok(())
+    }
+}
 
 pub struct Opened {
     pub session: Session,
@@ -41,7 +65,7 @@ pub fn admit(shared: &Shared) -> Result<Admission, Refusal> {
     }
     let place = shared.metrics.streams.add_one_below(shared.max_streams);
     place
-        .map(Admission)
+        .map(|_place| Admission { _place, bulk: Bulk::default() })
         .ok_or_else(|| Reason::Overloaded.because("This node has as many streams as it can hold"))
 }
 
@@ -131,11 +155,17 @@ async fn rsocket_handshake(
         path: String,
     }
 
+    let mut bulk = Bulk::default();
     let mut next = async |limit| {
+        let event = poll_fn(|cx| {
+            let event = link.poll_event(cx, limit);
+            let whole =
+                if let Poll::Ready(Ok(Event::Request { data, .. })) = &event { data.len() } else { 0 };
+            bulk.reach(shared, whole + link.unread())?;
+            event
+        });
         let late = |_| Reason::TooSlow.because("RSocket's opening frames did not arrive in time");
-        tokio::time::timeout(shared.timeouts.request, poll_fn(|cx| link.poll_event(cx, limit)))
-            .await
-            .map_err(late)?
+        tokio::time::timeout(shared.timeouts.request, event).await.map_err(late)?
     };
     let out_of_order = || Reason::BadRequest.because("Expected SETUP, and then REQUEST_STREAM");
 
@@ -169,6 +199,7 @@ async fn rsocket_handshake(
     if route.parse::<Route>()?.path != "/sync/stream" {
         return Err(Reason::NotFound.because("There is nothing at this path"));
     }
+    let admission = Admission { bulk, ..admission };
     open(shared, admission, origin, identity, request.parse()?, (Format::Bson, Encoding::Identity))
         .await
         .map(Some)

@@ -39,6 +39,9 @@ pub struct Limits {
     pub max_streams: Option<usize>,
     /// A request's body, or one WebSocket message.
     pub max_request_bytes: usize,
+    /// What requests of over 64 KiB may add up to. One counts for as long as its stream lasts, since its
+    /// session holds its parameters and a position for each bucket.
+    pub max_bulky_request_bytes: usize,
     /// What all sockets together may have waiting to be written, before stalled readers are dropped early.
     pub max_unsent_bytes: usize,
     /// Above this many live updates a second, the busiest tablets get theirs less often and in larger steps.
@@ -56,6 +59,7 @@ impl Default for Limits {
             max_streams: None,
             // 10,000 buckets with names of 350 bytes.
             max_request_bytes: 4 << 20,
+            max_bulky_request_bytes: 1 << 30,
             max_unsent_bytes: 512 << 20,
             // Four cores that do nothing else manage 48,000 small socket writes a second.
             live_writes_per_second: 10_000 * cores as u32,

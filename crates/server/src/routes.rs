@@ -8,7 +8,7 @@ use axum::extract::Query;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use tower::ServiceExt;
 
 use crate::link::Content;
 use crate::negotiate;
-use crate::opening::{self, Opened};
+use crate::opening::{self, Bulk, Opened};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::Origin;
 use crate::server::Shared;
@@ -114,9 +114,9 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
         return Ok(Takeover::WebSocket { key, origin: origin("websocket") });
     }
     let origin = origin("http");
-    let admission = opening::admit(shared)?;
+    let mut admission = opening::admit(shared)?;
     let identity = shared.authenticate(text(headers, header::AUTHORIZATION)).await?;
-    let wanted = json_body(shared, body).await?;
+    let wanted = json_body(shared, body, &mut admission.bulk).await?;
     let form = (negotiate::format(headers), negotiate::encoding(headers));
     let opened = opening::open(shared, admission, origin, identity, wanted, form).await?;
     Ok(Takeover::Stream { opened, version: head.version })
@@ -146,7 +146,8 @@ async fn checkpoint_request(shared: &Shared, request: Request) -> Result<Respons
 
     let (head, body) = request.into_parts();
     let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
-    let Asked { client_id, checkpoint_request_id: id } = json_body(shared, body).await?;
+    let Asked { client_id, checkpoint_request_id: id } =
+        json_body(shared, body, &mut Bulk::default()).await?;
     let requested = (id.as_i64().or_else(|| id.as_str()?.parse().ok()))
         .filter(|&id| id >= 1)
         .ok_or_else(|| Reason::BadRequest.because("`checkpoint_request_id` must be from 1 to 2^63-1"))?;
@@ -170,16 +171,28 @@ fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name)?.to_str().ok()
 }
 
-async fn json_body<T: DeserializeOwned>(shared: &Shared, body: Incoming) -> Result<T, Refusal> {
+async fn json_body<T: DeserializeOwned>(
+    shared: &Shared,
+    mut body: Incoming,
+    bulk: &mut Bulk,
+) -> Result<T, Refusal> {
     let limit = shared.limits.max_request_bytes;
     let too_large = || Reason::TooLarge.because(format!("The request's body is over {limit} bytes"));
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
     }
-    match tokio::time::timeout(shared.timeouts.request, Limited::new(body, limit).collect()).await {
-        Ok(Ok(body)) => Content { bytes: body.to_bytes(), is_bson: false }.parse(),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-        Ok(Err(_)) => Err(Reason::BadRequest.because("The request's body is cut off")),
-        Err(_) => Err(Reason::TooSlow.because("The request's body did not arrive in time")),
-    }
+    let read = async {
+        let mut bytes = Vec::new();
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|_| Reason::BadRequest.because("The request's body is cut off"))?;
+            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+            if bytes.len() > limit {
+                return Err(too_large());
+            }
+            bulk.reach(shared, bytes.len())?;
+        }
+        Content { bytes: bytes.into(), is_bson: false }.parse()
+    };
+    let late = |_| Reason::TooSlow.because("The request's body did not arrive in time");
+    tokio::time::timeout(shared.timeouts.request, read).await.map_err(late)?
 }

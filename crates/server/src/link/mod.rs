@@ -94,6 +94,11 @@ impl Link {
         self.outbox.len() + held + if in_tls { TLS_BUFFER_BYTES } else { 0 }
     }
 
+    /// Bytes of a message that has not all arrived.
+    pub fn unread(&self) -> usize {
+        if let Framing::RSocket(rsocket) = &self.framing { rsocket.reader.buffered() } else { 0 }
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.unsent() == 0
     }

@@ -63,6 +63,10 @@ impl Reader {
         self.input.extend_from_slice(bytes);
     }
 
+    pub fn buffered(&self) -> usize {
+        self.input.len() + self.fragments.as_ref().map_or(0, BytesMut::len)
+    }
+
     /// The next whole message, if it has come. One over `limit` is refused as soon as its header shows it.
     pub fn next(&mut self, limit: usize) -> Result<Option<Message>, Refusal> {
         while let Some((first, payload)) = self.next_frame(limit)? {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bucketsync_client::Transport;
+use bucketsync_client::{Transport, TransportError};
 use futures::{SinkExt, StreamExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -63,6 +63,27 @@ async fn a_request_that_never_finishes_loses_its_socket() {
     assert_eq!(read_reply(&mut no_body).await.status, 408);
     eventually("all four are closed", || node.server.stats().open_sockets == 0).await;
     assert_eq!(node.server.stats().refused["request_too_slow"], 2);
+}
+
+#[tokio::test]
+async fn large_requests_share_a_budget_that_small_ones_do_not_need() {
+    let mut options = options();
+    options.limits.max_bulky_request_bytes = 500_000;
+    let node = Node::start(options).await;
+    let first_line = async |padding: usize, transport| {
+        let request = json!({"parameters": {"padding": "x".repeat(padding)}}).to_string();
+        let mut connection = node.open(&token("ann"), request.as_bytes(), transport).await?;
+        connection.next_line().await?;
+        Ok::<_, TransportError>(connection)
+    };
+    for transport in [Transport::default(), Transport::WebSocket] {
+        let holder = first_line(300_000, transport).await.unwrap();
+        let refused = first_line(300_000, transport).await.err().expect("the budget is spent");
+        assert!(refused.to_string().contains("PSYNC_S2304"), "{refused}");
+        first_line(1000, transport).await.unwrap();
+        drop(holder);
+        eventually("the budget is free again", || node.server.stats().open_sockets == 0).await;
+    }
 }
 
 fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
