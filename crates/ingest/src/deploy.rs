@@ -12,7 +12,7 @@ use crate::engine::Engine;
 use crate::handle::Responder;
 use crate::rules::{Rules, reads};
 use crate::state::Urgency;
-use crate::validate::check_plan;
+use crate::validate::{Finding, check_plan};
 use crate::{DeployReply, DeployStatus, Refusal, Reply, config_hash};
 
 /// The state holds two configs, and has to fit in an entry along with much else.
@@ -49,9 +49,7 @@ impl Engine {
             return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
         }
         let plan = Plan::compile(config).map_err(|errors| Refusal::Invalid(errors.to_string()))?;
-        let findings = self.publication.iter().flat_map(|publication| check_plan(&plan, publication));
-        let (errors, warnings): (Vec<_>, Vec<_>) =
-            findings.partition(|found| found.severity == Severity::Error);
+        let (errors, warnings) = self.check(&plan);
         if !errors.is_empty() {
             return Err(Refusal::Invalid(errors.iter().join("\n")));
         }
@@ -102,8 +100,18 @@ impl Engine {
 
     /// Why the pending config cannot become active even once its tables are copied.
     pub fn deploy_obstacle(&self) -> Option<String> {
-        let mut findings = check_plan(self.rules.pending_plan()?, self.publication.as_ref()?).into_iter();
-        findings.find(|finding| finding.severity == Severity::Error).map(|finding| finding.to_string())
+        self.check(self.rules.pending_plan()?).0.first().map(ToString::to_string)
+    }
+
+    /// What forbids a switch to this plan, and what is only worth a warning. Both are empty until the source's
+    /// catalog has been read.
+    fn check(&self, plan: &Plan) -> (Vec<Finding>, Vec<Finding>) {
+        // A misspelt table in an edited definition would take that definition's rows off every tablet.
+        let is_kept = |fingerprint| plan.definitions().iter().any(|it| it.fingerprint == fingerprint);
+        let mut active = self.ledger.state().configs.active.iter().flat_map(|it| it.prefixes.keys());
+        let drops_buckets = active.any(|&fingerprint| !is_kept(fingerprint));
+        let findings = self.publication.iter().flat_map(|publication| check_plan(plan, publication));
+        findings.partition(|it| it.severity == Severity::Error || it.is_missing_table && drops_buckets)
     }
 
     pub fn show_deploy(&self, error: Option<String>) {

@@ -49,3 +49,4 @@ pub use request::{
     RowReport, VerifyReport, config_hash,
 };
 pub use status::{CopyStatus, Counters, DeployStatus, Phase, Status};
+pub use validate::{Finding, validate};

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use axum::Json;
 use axum::extract::State;
 use bucketsync_ingest::{Reply, Request, RowReport};
 use bucketsync_model::OpId;
-use bucketsync_rules::JsonObject;
+use bucketsync_rules::{JsonObject, Plan};
 use bucketsync_wire::{StreamRequest, Streams, Subscription};
 use serde::{Deserialize, Serialize};
 
@@ -115,9 +116,16 @@ async fn connections(node: &Arc<Node>, user: String) -> Vec<Connection> {
     all
 }
 
-fn grants(node: &Node, request: ExplainRequest) -> Result<Vec<Grant>, bucketsync_stream::Error> {
+fn grants(node: &Node, request: ExplainRequest) -> anyhow::Result<Vec<Grant>> {
     let ExplainRequest { user, mut claims, parameters, subscriptions, .. } = request;
     claims.entry("sub").or_insert(user.into());
+    // The protocol ignores a subscription to an unknown stream, which here would hide a typing mistake.
+    let plan = Plan::compile(&node.machine.store.catalog().context("no sync config is active yet")?.config)?;
+    for (stream, _) in &subscriptions {
+        let wanted = bucketsync_rules::Subscription { stream, parameters: None, override_priority: None };
+        let exists = !plan.querier(&claims, None, false, &[wanted]).streams(&plan).is_empty();
+        ensure!(exists, "the active sync config has no stream `{stream}`");
+    }
     let subscribe = |(stream, parameters)| Subscription { stream, parameters, override_priority: None };
     let streams =
         Streams { subscriptions: subscriptions.into_iter().map(subscribe).collect(), ..Streams::default() };

@@ -146,6 +146,11 @@ async fn compact(
 ) -> Answer<bucketsync_store::Report> {
     let Json(CompactRequest { fold_all }) = request.unwrap_or_default();
     if fold_all {
+        if let Some(why) = node.freshness.source().and_then(|source| source.stopped_because) {
+            return Err(Refused::unavailable(format!(
+                "no era can be opened while ingest has stopped: {why}"
+            )));
+        }
         // History is folded only up to the start of the current era.
         ask_ingest(&node, ingest::Request::OpenEra).await?;
     }

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bucketsync_config::{self as config, Config, Invalid};
-use bucketsync_rules::{Diagnostic, Place, Plan, Severity};
-use bucketsync_source::{self as source, Source, TableName};
+use bucketsync_ingest as ingest;
+use bucketsync_rules::{Diagnostic, Plan, Severity};
 use clap::Args;
 use serde::Serialize;
 
@@ -43,7 +43,8 @@ struct Finding {
 struct Findings(Vec<Finding>);
 
 impl Findings {
-    fn plain(&mut self, severity: &'static str, origin: &str, message: String, fix: Option<String>) {
+    fn plain(&mut self, severity: Severity, origin: &str, message: String, fix: Option<String>) {
+        let severity = word(severity);
         let help = fix.as_ref().map_or(String::new(), |fix| format!("\n  = help: {fix}"));
         let rendered = format!("{severity}: {origin}: {message}{help}");
         self.0.push(Finding { severity, origin: origin.into(), line: None, message, fix, rendered });
@@ -62,7 +63,7 @@ impl Findings {
 
     fn in_sync_config(&mut self, file: &SyncFile, found: Diagnostic) {
         self.0.push(Finding {
-            severity: if found.severity == Severity::Error { "error" } else { "warning" },
+            severity: word(found.severity),
             rendered: found.render(&file.text, &file.origin, false),
             origin: file.origin.clone(),
             line: Some(found.place.line as u64),
@@ -114,16 +115,9 @@ impl Validate {
             found.into_iter().for_each(|found| findings.in_sync_config(file, found));
             Some((file, plan.ok()?))
         });
-        let source = config.as_ref().filter(|_| !self.offline).map(|config| &config.source);
-        if let Some(source) = source
-            && let Err(error) = check_source(source, compiled.as_ref(), findings).await
-        {
-            findings.plain(
-                "error",
-                "source",
-                error.to_string(),
-                Some("check `replication` in the service config".into()),
-            );
+        let source = config.as_ref().filter(|_| !self.offline);
+        if let Some(config) = source {
+            check_source(config, compiled.as_ref(), findings).await;
         }
         let parts = [
             ("the service config", config.is_some()),
@@ -143,65 +137,36 @@ impl Validate {
         };
         findings.in_service_config("notice", loaded.notices);
         if let Err(error) = settings::auth(&loaded.config).check() {
-            findings.plain("error", "client_auth", error.to_string(), None);
+            findings.plain(Severity::Error, "client_auth", error.to_string(), None);
         }
         Ok(Some(loaded.config))
     }
 }
 
-async fn check_source(
-    settings: &config::Source,
-    compiled: Option<&(&SyncFile, Plan)>,
-    findings: &mut Findings,
-) -> source::Result<()> {
-    let source = Source::connect(&settings.connection).await?;
-    let definitions = compiled.iter().flat_map(|(_, plan)| plan.definitions());
-    let mut patterns: Vec<_> = definitions.flat_map(|definition| &definition.tables).collect();
-    patterns.sort_by_key(|pattern| (&pattern.schema, &pattern.table, pattern.place.line));
-    patterns.dedup_by_key(|pattern| pattern.to_string());
-    let reader_of =
-        |name: &TableName| patterns.iter().find(|pattern| pattern.matches(&name.schema, &name.name));
-    let at =
-        |place: &Place, severity, message, fix| Diagnostic { severity, message, fix, place: place.clone() };
-
-    let problems = source.validate(&settings.publication, &|name| reader_of(name).is_some()).await?;
-    let reported: Vec<_> = problems.iter().filter_map(|problem| problem.table.clone()).collect();
-    for source::Finding { severity, table, problem, fix } in problems {
-        let (severity, word) = match severity {
-            source::Severity::Error => (Severity::Error, "error"),
-            source::Severity::Warning => (Severity::Warning, "warning"),
-        };
-        match compiled.zip(table.as_ref().and_then(reader_of)) {
-            Some(((file, _), reader)) => {
-                findings.in_sync_config(file, at(&reader.place, severity, problem, fix))
-            }
-            None => findings.plain(word, "source", problem, Some(fix)),
+async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, findings: &mut Findings) {
+    let found = match ingest::validate(&settings::ingest(config), compiled.map(|(_, plan)| plan)).await {
+        Ok(found) => found,
+        Err(error) => {
+            let fix = "check `replication` in the service config";
+            return findings.plain(Severity::Error, "source", error.to_string(), Some(fix.into()));
         }
-    }
-
-    let Some(((file, plan), publication)) = compiled.zip(source.describe(&settings.publication).await?)
-    else {
-        return Ok(());
     };
-    let known = || publication.tables.iter().map(|table| &table.name).chain(&reported);
-    for pattern in
-        patterns.iter().filter(|pattern| !known().any(|name| pattern.matches(&name.schema, &name.name)))
-    {
-        let severity = if pattern.is_wildcard() { Severity::Warning } else { Severity::Error };
-        let (message, fix) =
-            (format!("the source has no table {pattern}"), "check the name, or create the table");
-        findings.in_sync_config(file, at(&pattern.place, severity, message, fix.into()));
-    }
-    for table in &publication.tables {
-        let columns: Vec<_> = table.columns.iter().map(|column| &column.name).collect();
-        for missing in plan.bind(&table.name.schema, &table.name.name, &columns).missing_columns() {
-            let message =
-                format!("{} has no published column `{}`, so it reads as NULL", table.name, missing.name);
-            findings.in_sync_config(
-                file,
-                at(&missing.place, Severity::Warning, message, "check the name, or add the column".into()),
-            );
+    for ingest::Finding { severity, place, problem: message, fix, is_missing_table } in found {
+        // A running cluster waits for such a table, but here it is far more likely to be a misspelt one.
+        let is_error = severity == bucketsync_source::Severity::Error || is_missing_table;
+        let severity = if is_error { Severity::Error } else { Severity::Warning };
+        match compiled.zip(place) {
+            Some(((file, _), place)) => {
+                findings.in_sync_config(file, Diagnostic { severity, message, fix, place })
+            }
+            None => findings.plain(severity, "source", message, Some(fix)),
         }
     }
-    Ok(())
+}
+
+fn word(severity: Severity) -> &'static str {
+    match severity {
+        Severity::Error => "error",
+        Severity::Warning => "warning",
+    }
 }

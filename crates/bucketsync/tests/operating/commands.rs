@@ -64,6 +64,8 @@ async fn a_deploy_costs_tablets_only_the_new_rows_and_a_bad_one_changes_nothing(
     let error = follower.deploy(&RULES.replace("bucket.crew", "bucket.crow")).await.unwrap_err().to_string();
     assert_has(&error, "nothing was deployed");
     assert_has(&error, ".yaml:4:");
+    let error = follower.deploy(&RULES.replace("jobs", "jbos")).await.unwrap_err().to_string();
+    assert_has(&error, "line 4: public.jbos does not exist");
     assert_has(&follower.deploy(RULES).await.unwrap(), "Sync config 1 is active, and is the same");
     assert_has(&follower.deploy(&rules_with_notices()).await.unwrap(), "Sync config 2 is active.");
     device.sync(follower, &postgres).await;
@@ -100,6 +102,10 @@ async fn explain_says_why_a_user_has_a_row_and_how_their_connections_ended() {
     assert_has(
         &refused(node, &["explain", "--table", "jobs; DROP TABLE jobs", "--key", "1"]).await,
         "DROP TABLE",
+    );
+    assert_has(
+        &refused(node, &["explain", "--user", "ada", "--subscribe", "nope"]).await,
+        "no stream `nope`",
     );
     assert_eq!(postgres.sql("SELECT count(*) FROM jobs").unwrap().trim(), "400");
 }

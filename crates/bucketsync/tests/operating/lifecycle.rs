@@ -123,6 +123,21 @@ async fn a_broken_file_stops_the_start_unless_the_config_says_to_keep_serving() 
     assert!(node.wait_ready().await.is_err());
     assert_has(&node.log(), "sync-config.yaml:4:");
 
+    // It compiles, but would take every job off every tablet.
+    fs::write(cluster.sync_config_path(), RULES.replace("jobs", "jbos")).unwrap();
+    node.restart().unwrap();
+    // It is refused, or else held back, depending on whether the source's catalog has been read by then.
+    let is_stopped = async || {
+        let is_held = node.status().await.ok()?["source"]["deploy"]["error"]
+            .as_str()
+            .is_some_and(|why| why.contains("jbos"));
+        (is_held || node.log().contains("was not deployed: line 4")).then_some(())
+    };
+    wait_for("the misspelt table to be noticed", is_stopped).await.unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
+
+    fs::write(cluster.sync_config_path(), "bucket_definitions: [").unwrap();
     let config = fs::read_to_string(cluster.config_path()).unwrap();
     fs::write(cluster.config_path(), config.replace(r#""path""#, r#""exit_on_error": false, "path""#))
         .unwrap();

@@ -37,7 +37,7 @@ pub async fn run(
         loop {
             let newest = rules.borrow_and_update().clone();
             if let Some(plan) = newest.newest_plan() {
-                board.findings(match validate(&options, plan).await {
+                board.findings(match validate(&options, Some(plan)).await {
                     Ok(findings) => findings.iter().map(ToString::to_string).collect(),
                     Err(error) => vec![format!("the source could not be checked: {error}")],
                 });

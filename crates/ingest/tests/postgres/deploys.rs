@@ -152,6 +152,7 @@ async fn a_bad_config_is_refused_and_changes_nothing() {
     for (config, complaint) in [
         (BY_LIST.replace("SELECT *", "SELEKT *"), "SELEKT"),
         (BY_LIST.replace('*', "id, doubled"), "column doubled of public.items is generated"),
+        (BY_LIST.replace("items", "itmes"), "public.itmes does not exist"),
         ("#".repeat(2 << 20), "over 1 MiB"),
     ] {
         let refusal = rig.ask(Request::Deploy { config }).await;
@@ -160,8 +161,10 @@ async fn a_bad_config_is_refused_and_changes_nothing() {
     let status = rig.handle().status();
     assert_eq!((status.config_version, status.deploy), (1, None));
 
-    let warnings = rig.begin_deploy(&BY_LIST.replace("items", "itmes")).await.warnings;
-    assert!(warnings.iter().any(|warning| warning.contains("public.itmes does not exist")), "{warnings:?}");
+    // A config that only adds takes nothing from tablets, so its table may come later.
+    let warnings =
+        rig.begin_deploy(&format!("{BY_LIST}  soon:\n    data: [SELECT * FROM soon]\n")).await.warnings;
+    assert!(warnings.iter().any(|warning| warning.contains("public.soon does not exist")), "{warnings:?}");
 }
 
 #[tokio::test]
