@@ -15,6 +15,9 @@ use crate::node::Node;
 use crate::raft::{LogEntry, Payload};
 use crate::tasks::until;
 
+/// Seconds for which a committed entry may wait with nothing being applied.
+const STALL_SECONDS: u32 = 10;
+
 pub struct Applier {
     machine: Arc<dyn Machine>,
     /// Entries before this have been given to the machine, or skipped.
@@ -120,6 +123,24 @@ pub async fn run(node: Arc<Node>) {
         };
         if let Err(error) = node.host.workers.run(apply).await {
             return node.tasks.fail(format!("cannot apply the log: {error}"));
+        }
+    }
+}
+
+/// A node whose disk or machine hangs still answers heartbeats. It must not keep its readers, nor the lead.
+pub async fn watch_for_stall(node: Arc<Node>) {
+    let (mut last, mut seconds) = (0, 0);
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let end = node.applier.end();
+        let is_stuck = std::mem::replace(&mut last, end) == end && end < node.log.progress().committed;
+        seconds = if is_stuck && node.log.contents() != Contents::Void { seconds + 1 } else { 0 };
+        if seconds == STALL_SECONDS {
+            tracing::warn!(index = end, "nothing has been applied for {STALL_SECONDS} s");
+        }
+        if seconds >= STALL_SECONDS {
+            node.barrier.set_in_touch(false);
+            let _ = crate::leader::hand_over(node.clone()).await;
         }
     }
 }

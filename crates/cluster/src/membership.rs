@@ -144,9 +144,12 @@ pub async fn recover(node: Arc<Node>) -> Result<(), Error> {
     if let Some((leader, _)) = survey.leader() {
         return Err(Error::refused(format!("there is nothing to recover from: {leader} leads a majority")));
     }
+    if survey.convener(&node.seeds).is_ok() {
+        return Err(Error::refused("there is nothing to recover from: every voter is present"));
+    }
     let own = node.report();
-    if !own.is_whole || own.machine_end == 0 && own.last.is_none() {
-        return Err(Error::refused("this node does not hold a voter's data"));
+    if node.notes.lock().name.is_none() || !own.is_whole || own.machine_end == 0 && own.last.is_none() {
+        return Err(Error::refused("this node is not a voter, or does not hold a voter's data"));
     }
     if let Some((name, _)) = survey.most_advanced().filter(|(_, best)| best.rank() > own.rank()) {
         return Err(Error::refused(format!("{name} holds more of the log; recover on that node")));

@@ -82,6 +82,7 @@ pub fn start(
             .spawn(peer::serve(network, credentials, tasks.clone(), move |ip| Caller::new(node.clone(), ip)));
     }
     tasks.spawn(apply::run(node.clone()));
+    tasks.spawn(apply::watch_for_stall(node.clone()));
     tasks.spawn(trim::run(node.clone()));
     tasks.spawn(barrier::run_rounds(node.clone()));
     tasks.spawn(barrier::keep_in_touch(node.clone()));

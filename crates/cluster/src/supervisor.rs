@@ -115,10 +115,10 @@ async fn plan(node: &Arc<Node>, stint: u64, fenced_at: Instant, kept: Option<&Ti
         Some(Plan::Sit { name, ticket: ticket.clone(), sponsor: sponsor.clone(), invitation: None })
     };
 
-    if node.is_alone() || *node.order.borrow() == Some(Order::Recover) {
-        let Some(name) = node.notes.lock().name.clone() else {
-            return Ok(Plan::Wait("this node to be reachable under a voter's name".into()));
-        };
+    let own_name = node.notes.lock().name.clone();
+    if let Some(name) =
+        own_name.clone().filter(|_| node.is_alone() || *node.order.borrow() == Some(Order::Recover))
+    {
         node.order.send_replace(None);
         return convene(node, &survey, membership_of([&name]), name, Vec::new()).await;
     }
@@ -148,7 +148,7 @@ async fn plan(node: &Arc<Node>, stint: u64, fenced_at: Instant, kept: Option<&Ti
     let own = node.report();
     if survey.member_name(node.process, &report.membership).is_none() {
         // Becoming a read replica gives up a voter's data, so be sure that no member's name is this node's.
-        let is_unsure = own.can_lead() && node.notes.lock().name.is_none();
+        let is_unsure = own.can_lead() && own_name.is_none();
         let unreached = survey.silent.iter().find(|(name, _)| report.membership.has_member(name));
         return Ok(match unreached.filter(|_| is_unsure) {
             Some((_, reason)) => Plan::Wait(format!("a member that may be this node ({reason})")),

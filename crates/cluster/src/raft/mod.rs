@@ -55,7 +55,7 @@ pub fn config() -> openraft::Config {
         // Fencing makes it safe for a voter to come back with less than it acknowledged.
         allow_log_reversion: Some(true),
         // A leader that is heard but cannot hear must fall silent, or no other can be elected.
-        quorum_loss_probe_interval: Some(2000),
+        quorum_loss_probe_interval: Some(1000),
         backoff: Some("20ms 40ms ...250ms".into()),
         max_payload_entries: 4096,
         snapshot_policy: SnapshotPolicy::Never,

@@ -1,6 +1,7 @@
 //! Appending, reading and asking, when little goes wrong.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bucketsync_cluster::{Cluster, Entry, Error, MAX_ENTRY_BYTES, Role};
 use bytes::Bytes;
@@ -120,6 +121,27 @@ async fn handing_over_moves_the_lead_and_ends_the_handle() {
     assert_ne!(nodes.leader().await.0, old);
     nodes.write(5).await;
     nodes.agree().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_machine_hangs_gives_up_its_readers_and_the_lead() {
+    let mut nodes = Nodes::started(3, 0).await;
+    let (old, handle) = nodes.leader().await;
+    nodes.nodes[old].list.hangs.store(true, Ordering::SeqCst);
+    assert_eq!(handle.append(entry(1)).await, Err(Error::NotLeader));
+    assert!(!*nodes.at(old).in_touch().borrow());
+    nodes.written.push(entry(1));
+    nodes.write(5).await;
+    nodes.nodes[old].list.hangs.store(false, Ordering::SeqCst);
+    nodes.agree().await;
+}
+
+#[tokio::test]
+async fn a_sole_voter_keeps_its_leadership_while_idle() {
+    let nodes = alone();
+    let (_, leader) = nodes.leader().await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    leader.append(entry(1)).await.unwrap();
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketsync_cluster::{Cluster, Entry, Leader, Machine, Options, Peering, Role, Tuning};
@@ -19,13 +20,15 @@ type Items = Vec<(u64, Bytes, Bytes)>;
 pub struct List {
     items: Mutex<Items>,
     durable: Mutex<u64>,
+    /// `apply` does not return while this is set.
+    pub hangs: AtomicBool,
 }
 
 impl List {
     fn crash(&self) -> Arc<Self> {
         let durable = self.durable();
         let items = self.items.lock().iter().filter(|item| item.0 <= durable).cloned().collect();
-        Arc::new(Self { items: Mutex::new(items), durable: Mutex::new(durable) })
+        Arc::new(Self { items: Mutex::new(items), durable: Mutex::new(durable), ..Self::default() })
     }
 
     pub fn entries(&self) -> Vec<Entry> {
@@ -37,6 +40,9 @@ impl List {
 
 impl Machine for List {
     fn apply(&self, index: u64, entry: &Entry) -> io::Result<()> {
+        while self.hangs.load(Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         if index > self.applied() {
             self.items.lock().push((index, entry.shared.clone(), entry.voters_only.clone()));
         }
