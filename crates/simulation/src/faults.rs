@@ -17,8 +17,10 @@ use crate::world::World;
 
 type Strike = fn(&mut Faults, &mut World, usize);
 
+type Sequel = Box<dyn FnOnce(&mut Faults, &mut World)>;
+
 /// Each is given a victim, which is often the leader.
-const KINDS: [(&str, Strike); 21] = [
+const KINDS: [(&str, Strike); 23] = [
     ("fault: kill", |_, world, node| kill(world, node)),
     ("fault: power cut", |_, world, node| power_cut(world, node)),
     ("fault: power cut everywhere", |_, world, _| {
@@ -50,6 +52,8 @@ const KINDS: [(&str, Strike); 21] = [
         faults.block(world, |from, to, _| (sides >> from ^ sides >> to) & 1 == 1);
     }),
     ("fault: random links down", |faults, world, _| faults.block(world, |_, _, rng| rng.random_bool(0.25))),
+    ("fault: deposed leader meets amnesiac", Faults::strand_with_amnesiac),
+    ("fault: amnesiacs in turn", Faults::forget_in_turn),
     ("fault: delay and noise", bad_weather),
     ("fault: clock jump", |_, world, node| {
         world.nodes[node].time_owed += 1000 * world.rng.random_range(100..60_000)
@@ -84,6 +88,8 @@ pub struct Faults {
     next_at: u64,
     heal_at: u64,
     command: Option<Command>,
+    /// The later steps of a fault that has several, each with its time.
+    sequels: Vec<(u64, Sequel)>,
 }
 
 impl Faults {
@@ -99,12 +105,16 @@ impl Faults {
             next_at: rng.random_range(0..3000),
             heal_at: 0,
             command: None,
+            sequels: Vec::new(),
         }
     }
 
     pub fn step(&mut self, world: &mut World) {
         let _span = tracing::info_span!("", ms = world.now).entered();
         self.follow_command(world);
+        if let Some(due) = self.sequels.iter().position(|(at, _)| *at <= world.now) {
+            self.sequels.remove(due).1(self, world);
+        }
         if world.now >= self.heal_at {
             self.heal(world);
         }
@@ -126,6 +136,11 @@ impl Faults {
             world.count(name);
             strike(self, world, node);
         }
+    }
+
+    /// Whether an operator has declared nodes lost. They must not come back until the recovery is over.
+    pub fn is_recovering(&self) -> bool {
+        self.command.as_ref().is_some_and(|command| !command.lost.is_empty())
     }
 
     /// Ends every fault.
@@ -169,6 +184,34 @@ impl Faults {
         self.heal_later(world);
     }
 
+    /// Cuts the leader off until another has just been elected, and then gives it the company of a voter
+    /// that has forgotten that election.
+    fn strand_with_amnesiac(&mut self, world: &mut World, node: usize) {
+        let leader = world.leader().unwrap_or(node);
+        let amnesiac = (leader + world.rng.random_range(1..3)) % world.nodes.len();
+        let disks = world.nodes[amnesiac].disks.copy();
+        self.block(world, |from, to, _| from == leader || to == leader);
+        let sequel = move |faults: &mut Faults, world: &mut World| {
+            if faults.command.is_none() {
+                world.replace_disks(amnesiac, disks);
+                faults.block(world, |from, to, _| {
+                    [leader, amnesiac].contains(&from) != [leader, amnesiac].contains(&to)
+                });
+            }
+        };
+        self.sequels.push((world.now + world.rng.random_range(800..1500), Box::new(sequel)));
+    }
+
+    /// Empties one node after another, and then kills the leader, too quickly for each to have caught up.
+    fn forget_in_turn(&mut self, world: &mut World, node: usize) {
+        let (leader, count, mut at) = (world.leader().unwrap_or(node), world.nodes.len(), world.now);
+        for victim in (1..count).map(|step| (leader + step) % count).take(world.rng.random_range(1..5)) {
+            self.sequels.push((at, Box::new(move |_, world| world.replace_disks(victim, Disks::empty()))));
+            at += if count < 5 { 0 } else { 1000 } + world.rng.random_range(20..200);
+        }
+        self.sequels.push((at, Box::new(move |_, world| kill(world, leader))));
+    }
+
     fn change_voters(&mut self, world: &mut World, node: usize) {
         let Some(voters) = self.voters_before_command(world) else { return };
         let others = (0..world.nodes.len())
@@ -209,7 +252,7 @@ impl Faults {
 
     /// As the manual advises, the operator keeps `--peers` current and drops backups of other voter sets.
     fn voters_before_command(&self, world: &mut World) -> Option<Vec<String>> {
-        world.around.peers.as_ref().filter(|_| self.command.is_none())?;
+        world.around.peers.as_ref().filter(|_| self.command.is_none() && self.sequels.is_empty())?;
         let voters = world.nodes[world.leader()?].process.as_ref()?.status().voters;
         world.nodes.iter_mut().for_each(|node| node.backup = None);
         world.around.peers = Some(voters.clone());

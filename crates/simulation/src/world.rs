@@ -98,17 +98,18 @@ impl World {
 
     pub fn run(mut self) -> Outcome {
         let mut faults = Faults::new(&mut self.rng);
-        while self.now < STORM && !self.is_condemned() {
+        while (self.now < STORM || faults.is_recovering()) && !self.is_condemned() {
             faults.step(&mut self);
             self.tick();
         }
         faults.end(&mut self);
-        while !self.is_condemned() && !self.has_recovered() {
+        let calm_since = self.now;
+        while !self.is_condemned() && !self.has_recovered(calm_since) {
             self.tick();
             if self.now.is_multiple_of(1000) {
                 self.follow_advice();
             }
-            if self.now > STORM + CALM {
+            if self.now > calm_since + CALM {
                 let statuses: Vec<_> = self.processes().map(|(_, process)| process.status()).collect();
                 tracing::error!("{statuses:#?}");
                 self.condemn("the cluster has not recovered");
@@ -153,13 +154,13 @@ impl World {
     }
 
     /// Whether, some time into the calm, every node is serving and every tablet has verified new data.
-    fn has_recovered(&self) -> bool {
+    fn has_recovered(&self, calm_since: u64) -> bool {
         let serving = self.processes().filter(|(_, process)| process.workload.is_ready());
         let incarnations: Vec<_> =
             serving.map(|(_, process)| process.workload.cluster.incarnation()).collect();
         incarnations.len() == self.nodes.len()
             && BTreeSet::from_iter(incarnations).len() == 1
-            && self.tablets.iter().all(|tablet| tablet.verified_at > STORM + 4000)
+            && self.tablets.iter().all(|tablet| tablet.verified_at > calm_since + 4000)
     }
 
     fn tick(&mut self) {
