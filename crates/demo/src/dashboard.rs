@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bucketsync_fleet::{Fleet, Writer};
 use bucketsync_testkit::{Cluster, Node};
 use futures::future::join_all;
-use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -19,7 +19,7 @@ pub struct Dashboard {
 impl Dashboard {
     pub fn new() -> Self {
         let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
-        let display = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::Abandon);
+        let display = ProgressBar::no_length().with_style(style);
         Self { display, previous: (Instant::now(), 0), next_print: Instant::now() }
     }
 
@@ -45,6 +45,13 @@ impl Dashboard {
         let (then, before) = std::mem::replace(&mut self.previous, (Instant::now(), changes));
         let rate = (changes - before) as f64 / then.elapsed().as_secs_f64();
         format!("Postgres  {} changes, {}/s", HumanCount(changes), HumanCount(rate as u64))
+    }
+}
+
+impl Drop for Dashboard {
+    fn drop(&mut self) {
+        // Leaves the last figures on the screen. One more redraw would be misplaced by the echo of Ctrl-C.
+        self.display.set_draw_target(ProgressDrawTarget::hidden());
     }
 }
 
