@@ -8,6 +8,7 @@ use crate::Store;
 use crate::bucket::hash_name;
 use crate::error::{Error, Result};
 use crate::state::State;
+use crate::store::SLOTS_PER_LOCK;
 
 /// What a tail holds for an op beside its row.
 const TAIL_OP_BYTES: usize = 96;
@@ -35,6 +36,11 @@ impl Store {
         let batch = Batch::decode(entry)?;
         let hashed = |op: Result<_, _>| op.map(|op: Op| (hash_name(op.bucket), op));
         let ops = batch.ops().map(hashed).collect::<Result<Vec<_>, _>>()?;
+
+        for ops in ops.chunks(SLOTS_PER_LOCK) {
+            let buckets = &self.state.read().buckets;
+            buckets.warm(&ops.iter().filter_map(|(hash, _)| buckets.guess(*hash)).collect::<Vec<_>>());
+        }
 
         let mut state = self.state.write();
         if index <= state.timeline.applied {

@@ -89,6 +89,7 @@ impl Flusher {
         let from = self.unsealed.len().saturating_sub(SLOTS_PER_LOCK);
         let slots = &self.unsealed[from..];
         let state = store.state.read();
+        state.buckets.warm(slots);
         let tail = |&slot: &Slot| {
             let (start, ops) = state.buckets[slot].tail_between(OpId::ZERO, cut)?;
             Some((slot, start, ops.to_vec()))
@@ -195,6 +196,7 @@ fn save(store: &Store, extent: Extent, slots: &[Slot], cut: OpId) -> Result<Exte
     for frame in slots.chunks(16 * SLOTS_PER_LOCK) {
         for slots in frame.chunks(SLOTS_PER_LOCK) {
             let state = store.state.read();
+            state.buckets.warm(slots);
             for &slot in slots {
                 let bucket = state.buckets.get(slot).filter(|bucket| !bucket.pages.is_empty());
                 if bucket.is_some() || extent.len > 0 {

@@ -1,5 +1,6 @@
 //! Buckets by name and by slot. A slot is a bucket's number in pages and in the manifest.
 
+use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
@@ -41,6 +42,28 @@ impl Table {
         let half = hash as u32;
         let matches = |&(other, slot): &(u32, Slot)| other == half && *self[slot].name == *name;
         self.by_name.find(spread(half), matches).map(|&(_, slot)| slot)
+    }
+
+    /// The slot of the bucket that probably has this hash. It reads no bucket.
+    pub fn guess(&self, hash: u64) -> Option<Slot> {
+        let half = hash as u32;
+        self.by_name.find(spread(half), |&(other, _)| other == half).map(|&(_, slot)| slot)
+    }
+
+    /// Pulls buckets into the processor's cache. Nothing here waits for the bucket before, so the misses
+    /// overlap, which they cannot in a loop that allocates or counts references.
+    pub fn warm(&self, slots: &[Slot]) {
+        let buckets = || slots.iter().filter_map(|&slot| self.get(slot));
+        for bucket in buckets() {
+            black_box((bucket.heads.newest.last_op, bucket.weight.row_bytes, bucket.horizons.stripped));
+        }
+        for bucket in buckets() {
+            black_box((bucket.name.bytes().next(), bucket.sealed_through()));
+            black_box(bucket.tail.as_ref().map(|tail| tail.ops.len()));
+        }
+        for tail in buckets().filter_map(|bucket| bucket.tail.as_ref()) {
+            black_box(tail.ops.last().map(|(entry, _)| entry.id));
+        }
     }
 
     pub fn find_or_add(&mut self, hash: u64, name: &str) -> Slot {

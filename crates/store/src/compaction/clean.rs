@@ -77,7 +77,9 @@ fn move_pages(
         let PageRef { segment: at, offset: from, len, .. } = pages[index];
         ((at, from, len as usize) == (segment, offset, header.page_len())).then_some(index)
     };
+    let slots: Vec<_> = pages.iter().map(|(_, header, _)| header.slot).collect();
     let state = store.state.read();
+    state.buckets.warm(&slots);
     let live: Vec<_> =
         pages.iter().filter(|(offset, header, _)| listed(&state, *offset, header).is_some()).collect();
     drop(state);

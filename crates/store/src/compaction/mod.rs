@@ -189,6 +189,7 @@ impl Compactor {
         report: &mut Report,
     ) -> Result<Vec<Slot>> {
         let (mut rewrites, mut unfinished) = (Vec::new(), Vec::new());
+        store.state.read().buckets.warm(slots);
         for &slot in slots {
             let Some(job) = plan(store, slot, policy) else { continue };
             if job.is_held_back {
