@@ -71,6 +71,18 @@ fn a_commit_that_failed_is_tried_again_though_no_entry_follows() {
 }
 
 #[test]
+fn a_compaction_that_failed_is_tried_again_though_its_bucket_stays_quiet() {
+    let (mut source, replica) = world(50, Replica::tiny_pages());
+    write(&mut source, &replica, (0..500).map(|nth| Key::Item(nth % 50)));
+    let names = (1..100).map(|number| replica.folder().join(format!("segment-{number}")));
+    let taken: Vec<_> = names.filter(|name| fs::create_dir(name).is_ok()).collect();
+    assert!(replica.store.compact_step().is_err());
+    taken.iter().for_each(|name| fs::remove_dir(name).unwrap());
+    replica.settle();
+    assert_eq!(replica.store.stats().ops_stripped, 500);
+}
+
+#[test]
 fn a_store_that_cannot_flush_stops_taking_entries() {
     let flush_bytes = 10_000;
     let (mut source, replica) = world(1, Options { flush_bytes, ..Options::default() });

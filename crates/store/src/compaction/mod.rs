@@ -48,7 +48,7 @@ pub struct Report {
 pub(crate) struct Compactor {
     builder: PageBuilder,
     writer: SegmentWriter,
-    /// Buckets that readers held back, and the flush after which they are tried again.
+    /// Buckets that readers or a failure held back, and the flush after which they are tried again.
     deferred: Vec<Slot>,
     deferred_at: u64,
     /// The fold eras of the last look at all heads. Only time makes a quiet bucket worth folding.
@@ -122,7 +122,8 @@ impl Compactor {
         drop(state);
 
         let mut report = Report::default();
-        self.compact_buckets(store, &slots, &policy, &mut report)?;
+        self.compact_buckets(store, &slots, &policy, &mut report)
+            .inspect_err(|_| self.deferred.extend(&slots))?;
         let mut worked = report.buckets > 0 || !store.state.read().compaction_queue.is_empty();
         // Cleaning goes ahead of the queue. A bucket that waits only makes its rewrite pay better, while dead
         // space would grow for as long as the queue is never empty.
