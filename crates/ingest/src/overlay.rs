@@ -33,6 +33,11 @@ impl Probe {
     pub fn found(key: Key, value: Slice, applied: EntryNumber) -> Self {
         Self { key, found: Some((value, applied)) }
     }
+
+    /// For a key that the caller knows no entry to have written.
+    pub fn absent(key: Key) -> Self {
+        Self::found(key, Slice::default(), EntryNumber::MAX)
+    }
 }
 
 impl From<Key> for Probe {
@@ -41,7 +46,6 @@ impl From<Key> for Probe {
     }
 }
 
-#[derive(Default)]
 struct Written {
     keys: Vec<Key>,
     bytes: usize,
@@ -55,13 +59,15 @@ pub struct Overlay {
     /// The entries after `evicted_through`, but for the open one.
     sealed: VecDeque<Written>,
     sealed_bytes: usize,
-    open: Written,
+    /// In the order written.
+    open: Vec<(Key, Slice)>,
+    open_bytes: usize,
 }
 
 impl Overlay {
     pub fn new(index: Arc<RowIndex>) -> Self {
         let (values, sealed, open) = Default::default();
-        Self { index, values, evicted_through: 0, sealed, sealed_bytes: 0, open }
+        Self { index, values, evicted_through: 0, sealed, sealed_bytes: 0, open, open_bytes: 0 }
     }
 
     /// Empty if there is no value.
@@ -74,30 +80,34 @@ impl Overlay {
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
-        let entry = self.last_sealed() + 1;
-        self.open.bytes += BYTES_PER_KEY + value.len();
-        if self.values.insert(key, (value.into(), entry)).is_none_or(|(_, earlier)| earlier != entry) {
-            self.open.keys.push(key);
-        }
+        let value = Slice::from(value);
+        self.open_bytes += BYTES_PER_KEY + value.len();
+        self.values.insert(key, (value.clone(), self.last_sealed() + 1));
+        self.open.push((key, value));
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.open.bytes
+        self.open_bytes
     }
 
     pub fn last_sealed(&self) -> EntryNumber {
         self.evicted_through + self.sealed.len() as u64
     }
 
-    /// Ends the open entry, and returns the last value of each key that it wrote.
+    /// Ends the open entry, and returns the last value of each key that it wrote. They are in key order, in
+    /// which they compress better and every voter inserts them faster.
     pub fn seal(&mut self, applied: EntryNumber) -> Changes {
         let mut changes = Changes::default();
-        for key in &self.open.keys {
-            changes.put(&key.to_bytes(), &self.values[key].0);
+        let mut keys = Vec::with_capacity(self.open.len());
+        self.open.sort_by_key(|(key, _)| *key);
+        for (key, value) in self.open.chunk_by(|a, b| a.0 == b.0).flat_map(<[_]>::last) {
+            changes.put(&key.to_bytes(), value);
+            keys.push(*key);
         }
-        self.open.bytes += BYTES_PER_KEY;
-        self.sealed_bytes += self.open.bytes;
-        self.sealed.push_back(std::mem::take(&mut self.open));
+        self.open.clear();
+        let bytes = std::mem::take(&mut self.open_bytes) + BYTES_PER_KEY;
+        self.sealed_bytes += bytes;
+        self.sealed.push_back(Written { keys, bytes });
 
         while self.sealed_bytes > RETAINED_BYTES && self.evicted_through < applied {
             let Some(oldest) = self.sealed.pop_front() else { break };

@@ -98,7 +98,13 @@ impl Preparer {
         }
     }
 
-    pub fn rows(&self, tuples: Vec<Tuple>, layout: &Layout) -> bucketsync_source::Result<Rows> {
+    /// `are_new` says that the only rows with a record are those that the stream has touched.
+    pub fn rows(
+        &self,
+        tuples: Vec<Tuple>,
+        layout: &Layout,
+        are_new: bool,
+    ) -> bucketsync_source::Result<Rows> {
         let (mut outputs, mut scratch) = (Outputs::default(), Scratch::default());
         let applied = *self.applied.borrow();
         let rows = tuples.iter().map(|tuple| {
@@ -108,7 +114,8 @@ impl Preparer {
                 return Ok((key, Err(tuple.clone())));
             }
             let evaluated = layout.evaluate(key, &fields, &mut scratch, &mut outputs);
-            Ok((key, Ok(PreparedRow { probe: self.probe(key, applied), evaluated })))
+            let probe = if are_new { Probe::absent(key) } else { self.probe(key, applied) };
+            Ok((key, Ok(PreparedRow { probe, evaluated })))
         });
         Ok(Rows { rows: rows.collect::<bucketsync_source::Result<_>>()?, outputs })
     }

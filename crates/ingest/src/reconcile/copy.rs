@@ -81,6 +81,7 @@ impl Task {
             let index = self.preparer.index.clone();
             let is_counted = readable.as_ref().is_some_and(|readable| !readable.layout.has_key());
             let has_records = tokio::task::block_in_place(|| index.records(*id).next().is_some());
+            // A first copy has nothing to compare with, or to remove.
             let mut seen = (has_records || is_counted).then(|| Seen::new(index.directory(), RUN_KEYS));
             if let Some(readable) = readable {
                 self.copy(&snapshot, readable, &mut seen).await?;
@@ -95,12 +96,13 @@ impl Task {
     }
 
     async fn copy(&self, snapshot: &Snapshot, table: &Readable, seen: &mut Option<Seen>) -> Result {
+        let are_new = seen.is_none();
         let chunks = futures::stream::try_unfold(snapshot.copy(&table.description), async |mut copy| {
             Ok::<_, Stop>(copy.next().await?.map(|chunk| (chunk, copy)))
         });
         let prepared = chunks.map_ok(|tuples| {
             let (preparer, layout) = (self.preparer.clone(), table.layout.clone());
-            let worker = tokio::task::spawn_blocking(move || preparer.rows(tuples, &layout));
+            let worker = tokio::task::spawn_blocking(move || preparer.rows(tuples, &layout, are_new));
             async { Ok(joined(worker.await)??) }
         });
         let mut prepared = std::pin::pin!(prepared.try_buffered(self.options.workers));
