@@ -5,16 +5,22 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Bound;
 use std::path::Path;
 
 use bucketsync_model::codec::Malformed;
 use fjall::config::{CompressionPolicy, HashRatioPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvPair, PersistMode, Slice,
+    Snapshot,
+};
+use lsm_tree::Guard;
 
 use super::IndexError;
 
 const POINTER: &str = "current";
-const MEMTABLE_BYTES: u64 = 32 << 20;
+/// It takes half as much again in memory, and up to five are alive at once.
+const MEMTABLE_BYTES: u64 = 16 << 20;
 /// fjall's least. Reopening replays the journals, so this bounds the time that it takes.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
@@ -63,6 +69,19 @@ impl Generation {
             }
         }
         Ok(())
+    }
+
+    /// The keys in `range` as of `snapshot`, which may be dropped at once.
+    ///
+    /// fjall's own iterators keep their snapshot open, and with it every memtable that fills meanwhile: 600 MB
+    /// during the TRUNCATE of 5 million rows. The tree's hold only the tables and memtables that they began with.
+    pub fn scan(
+        &self,
+        snapshot: &Snapshot,
+        range: (Bound<Slice>, Bound<Slice>),
+    ) -> impl Iterator<Item = Result<KvPair, IndexError>> + use<> {
+        let entries = self.rows.tree.range::<Slice, _>(range, snapshot.seqno(), None);
+        entries.map(|entry| Ok(entry.into_inner().map_err(fjall::Error::from)?))
     }
 
     fn open(directory: &Path, number: u64, cache_bytes: u64) -> Result<Self, IndexError> {

@@ -7,6 +7,7 @@ mod format;
 mod generation;
 
 use std::io::{self, BufWriter, Read, Write};
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -134,14 +135,16 @@ impl RowIndex {
 
     /// Writes a snapshot while entries go on being applied, and returns the index that it holds.
     pub fn export(&self, out: &mut dyn Write) -> Result<u64, IndexError> {
-        let Generation { database, rows, .. } = self.current.read().clone();
-        let snapshot = database.snapshot();
-        let index = read_applied(snapshot.get(&rows, APPLIED_KEY)?)?;
+        let current = self.current.read().clone();
+        let snapshot = current.database.snapshot();
+        let index = read_applied(snapshot.get(&current.rows, APPLIED_KEY)?)?;
+        let entries = current.scan(&snapshot, (Bound::Unbounded, Bound::Excluded(APPLIED_KEY.into())));
+        drop(snapshot);
         let mut out = BufWriter::new(out);
         write_block(&mut out, &applied_value(index))?;
         let mut block = Changes::default();
-        for entry in snapshot.range(&rows, ..APPLIED_KEY) {
-            let (key, value) = entry.into_inner()?;
+        for entry in entries {
+            let (key, value) = entry?;
             block.put(&key, &value);
             if block.len() >= EXPORT_BLOCK_BYTES {
                 write_block(&mut out, &std::mem::take(&mut block).finish())?;
@@ -209,9 +212,10 @@ impl RowIndex {
         &self,
         table: TableId,
     ) -> impl Iterator<Item = Result<(Key, Slice), IndexError>> + use<> {
-        let keys = table.records();
-        self.current.read().rows.range(keys.start().to_bytes()..=keys.end().to_bytes()).map(|entry| {
-            let (key, value) = entry.into_inner()?;
+        let (current, keys) = (self.current.read(), table.records());
+        let bound = |key: &Key| Bound::Included(key.to_bytes().into());
+        current.scan(&current.database.snapshot(), (bound(keys.start()), bound(keys.end()))).map(|entry| {
+            let (key, value) = entry?;
             Ok((Key::from_bytes(&key)?, value))
         })
     }

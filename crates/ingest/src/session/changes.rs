@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bucketsync_source::{Field, Lsn, Message, Oid};
 
+use super::feed::is_boundary;
 use super::relations::Reading;
 use super::{Session, protocol};
 use crate::key::{Key, TableId};
@@ -45,7 +46,7 @@ impl Session<'_> {
             // Short transactions must not wait for their checkpoint until a long one is over.
             if unread.next == 0
                 && self.engine.ledger.is_consistent()
-                && !matches!(messages.last(), Some((Message::Commit { .. } | Message::Idle { .. }, _)))
+                && !messages.last().is_some_and(|(last, _)| is_boundary(last))
             {
                 self.engine.ledger.seal().await?;
             }

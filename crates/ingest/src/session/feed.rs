@@ -1,5 +1,6 @@
 //! Takes the stream through the workers, and delivers it in order.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -11,6 +12,9 @@ use crate::Deposed;
 use crate::prepare::{Changes, Layouts, Preparer};
 use crate::stop::{Result, joined};
 
+/// A few milliseconds of work, and about a megabyte once prepared.
+const CHUNK_MESSAGES: usize = 1024;
+
 pub async fn run(
     stream: Stream,
     preparer: Preparer,
@@ -18,9 +22,8 @@ pub async fn run(
     workers: usize,
     out: mpsc::Sender<Changes>,
 ) -> Result<Infallible> {
-    let chunks = futures::stream::unfold((stream, Vec::new()), async |(mut stream, mut unfinished)| {
-        let chunk = stream.next().await.map(|batch| recut(&mut unfinished, batch));
-        Some((chunk, (stream, unfinished)))
+    let chunks = futures::stream::unfold(Chunks { stream, arrived: VecDeque::new() }, async |mut chunks| {
+        Some((chunks.next().await, chunks))
     });
     let prepared = chunks.err_into().map_ok(|messages| {
         let (preparer, layouts) = (preparer.clone(), layouts.clone());
@@ -37,12 +40,25 @@ pub async fn run(
     unreachable!("the stream ends only with an error")
 }
 
-/// Makes a chunk that ends between transactions, where a checkpoint can go, or else has no commit in it at all.
-/// The rest of an unfinished transaction is sure to follow, so holding its start back delays nothing.
-fn recut(unfinished: &mut Vec<Message>, mut batch: Vec<Message>) -> Vec<Message> {
-    let boundary =
-        batch.iter().rposition(|message| matches!(message, Message::Commit { .. } | Message::Idle { .. }));
-    let tail = batch.split_off(boundary.map_or(batch.len(), |last| last + 1));
-    batch.splice(..0, std::mem::replace(unfinished, tail));
-    batch
+struct Chunks {
+    stream: Stream,
+    arrived: VecDeque<Message>,
+}
+
+impl Chunks {
+    /// A chunk ends between transactions, where a checkpoint can go, or else has no commit in it at all. The
+    /// rest of an unfinished transaction is sure to follow, so waiting for one more batch delays nothing.
+    async fn next(&mut self) -> bucketsync_source::Result<Vec<Message>> {
+        if self.arrived.len() < CHUNK_MESSAGES && !self.arrived.iter().any(is_boundary) {
+            self.arrived.extend(self.stream.next().await?);
+        }
+        let most = self.arrived.len().min(CHUNK_MESSAGES);
+        let len = self.arrived.range(..most).rposition(is_boundary).map_or(most, |last| last + 1);
+        Ok(self.arrived.drain(..len).collect())
+    }
+}
+
+/// Whether the stream is between transactions after this message.
+pub fn is_boundary(message: &Message) -> bool {
+    matches!(message, Message::Commit { .. } | Message::Idle { .. })
 }
