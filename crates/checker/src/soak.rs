@@ -55,10 +55,13 @@ impl Soak {
         let mut random = StdRng::seed_from_u64(seed);
         for count in 0..self.faults {
             // Until then, the judge holds that no tablet downloads anything twice.
-            if count == self.faults / 3 {
+            let is_folding = count >= self.faults / 3;
+            if is_folding {
                 rig.recorder.start_folding();
             }
-            let fault = Fault::random(&mut random, rig.cluster.nodes().len());
+            let suits = |fault: &Fault| is_folding || !matches!(fault, Fault::ClockJump { .. });
+            let mut faults = std::iter::repeat_with(|| Fault::random(&mut random, rig.cluster.nodes().len()));
+            let fault = faults.find(suits).expect("the faults never end");
             println!("{:4} {fault:?}", count + 1);
             rig.inflict(fault).await?;
         }

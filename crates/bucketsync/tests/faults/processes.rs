@@ -1,6 +1,6 @@
-//! Nodes that are killed, paused or cut off.
+//! Nodes that are killed, paused, cut off, out of power or wrong about the time.
 
-use bucketsync_checker::Fault::{CutOff, Drain, Kill, Pause};
+use bucketsync_checker::Fault::{ClockJump, CutOff, Drain, Kill, Pause, PowerLoss};
 use bucketsync_checker::Victims::{All, Leader, LeaderAndFollower};
 use bucketsync_checker::{Fault, Setup, Victims};
 use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
@@ -42,6 +42,27 @@ async fn kills_and_pauses_under_the_fieldline_load_and_folding() {
     fleet.judge(&database, Duration::from_secs(120)).await.unwrap();
     assert!(fleet.tally().wrong.is_empty(), "{:#?}", fleet.tally().wrong);
     assert!(finish(rig).await.resets() > 0, "no tablet was away for longer than the history");
+}
+
+/// Postgres could make good a lost checkpoint, but the tablets that had it would be reset.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_loss_takes_nothing_that_was_published() {
+    for voters in [1, 3] {
+        let mut rig = Setup { voters, ..setup() }.start().await.unwrap();
+        assert!(Rig::cut_power(rig.cluster.node(0), &mut rig.random).unwrap() > 0, "nothing was unsynced");
+        rig.heal().await.unwrap();
+        inflict(&mut rig, [All, Leader, All, All].map(PowerLoss)).await;
+        assert_eq!(finish(rig).await.resets(), 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_may_jump_either_way() {
+    let mut rig = setup().start().await.unwrap();
+    rig.recorder.start_folding();
+    let jumps = |victims| [9, -9].map(|hours| ClockJump { victims, hours });
+    inflict(&mut rig, [Leader, Victims::Node(1), All].into_iter().flat_map(jumps)).await;
+    finish(rig).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

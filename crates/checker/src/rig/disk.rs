@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
 const SECTOR: usize = 512;
+const UNSYNCED: &str = "user.unsynced";
 
 /// A part of a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +81,24 @@ impl Damage {
             }
         }?)
     }
+}
+
+/// Cuts each file off at or after its first unsynced write, which the shim noted. Every file of a node is written
+/// from front to back. Creations and renames all survive. Returns the bytes that were dropped.
+pub fn drop_unsynced(data_dir: &Path, random: &mut impl Rng) -> Result<u64> {
+    let (mut files, mut dropped) = (Vec::new(), 0);
+    list(data_dir, &mut files)?;
+    for (length, path) in files {
+        let mut noted = [0; 8];
+        if rustix::fs::getxattr(&path, UNSYNCED, &mut noted).is_ok() {
+            let synced = u64::from_ne_bytes(noted).min(length);
+            let kept = if random.random() { synced } else { random.random_range(synced..=length) };
+            File::options().write(true).open(&path)?.set_len(kept)?;
+            rustix::fs::removexattr(&path, UNSYNCED)?;
+            dropped += length - kept;
+        }
+    }
+    Ok(dropped)
 }
 
 /// Replaces `to` with a copy of `from`.

@@ -7,7 +7,7 @@ use bucketsync_testkit::{Node, wait_for};
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use super::{Damage, DiskTrouble, Part, Rig};
+use super::{Damage, DiskTrouble, Part, Rig, disk};
 
 /// Drops the slot as soon as its reader has been ended. The reader may be back first, so this is tried until it works.
 const DROP_SLOT: &str = "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_type = 'logical';
@@ -25,7 +25,14 @@ pub enum Victims {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill(Victims),
+    /// Killed, and without the writes that it had not synced.
+    PowerLoss(Victims),
     Pause(Victims),
+    /// History is folded by its age, so this may reset tablets.
+    ClockJump {
+        victims: Victims,
+        hours: i8,
+    },
     Drain(Victims),
     CutOff {
         victims: Victims,
@@ -53,7 +60,7 @@ impl Fault {
         let some = [one, one, one, Victims::LeaderAndFollower, Victims::All][random.random_range(0..5)];
         let (part, damage) = (Part::ALL[random.random_range(0..3)], Damage::ALL[random.random_range(0..3)]);
         let (outgoing, incoming) = [(true, true), (true, false), (false, true)][random.random_range(0..3)];
-        match random.random_range(0..24) {
+        match random.random_range(0..28) {
             0..4 => Self::Kill(some),
             4..7 => Self::Pause(some),
             7 => Self::Drain(one),
@@ -67,14 +74,18 @@ impl Fault {
             20 => Self::CrashPostgres,
             21 => Self::FreezePostgres,
             22 => Self::FailOverPostgres,
-            _ => Self::LoseSlot,
+            23 => Self::LoseSlot,
+            24 => Self::ClockJump { victims: one, hours: random.random_range(-9..=9) },
+            _ => Self::PowerLoss(some),
         }
     }
 
     fn victims(self) -> Option<Victims> {
         match self {
             Self::Kill(victims)
+            | Self::PowerLoss(victims)
             | Self::Pause(victims)
+            | Self::ClockJump { victims, .. }
             | Self::Drain(victims)
             | Self::CutOff { victims, .. }
             | Self::EmptyDisk(victims)
@@ -96,6 +107,10 @@ impl Rig {
         let outcome = async {
             let Some(victims) = fault.victims() else { return self.strike_postgres(fault, length).await };
             let victims = self.pick(victims).await?;
+            if matches!(fault, Fault::Kill(_) | Fault::PowerLoss(_)) {
+                // So that all fail at one moment.
+                victims.iter().try_for_each(|node| node.pause())?;
+            }
             for node in &victims {
                 self.strike(node, fault, &mut random).await?;
             }
@@ -107,6 +122,12 @@ impl Rig {
         };
         outcome.await.with_context(|| format!("during {fault:?}{}", self.evidence()))?;
         self.heal().await.with_context(|| format!("after {fault:?}"))
+    }
+
+    /// Returns the bytes that the node had written and now loses.
+    pub fn cut_power(node: &Node, random: &mut StdRng) -> Result<u64> {
+        node.kill();
+        disk::drop_unsynced(&node.data_dir(), random)
     }
 
     pub async fn drop_slot(&self) -> Result<()> {
@@ -124,7 +145,9 @@ impl Rig {
 
     async fn strike(&self, node: &Node, fault: Fault, random: &mut StdRng) -> Result<()> {
         match fault {
+            Fault::PowerLoss(_) => Self::cut_power(node, random).map(drop),
             Fault::Pause(_) => node.pause(),
+            Fault::ClockJump { hours, .. } => self.shim.shift_clock(node, i64::from(hours) * 3600),
             Fault::Drain(_) => node.stop().await.map(drop),
             Fault::CutOff { outgoing, incoming, .. } => self.cut_off(node, outgoing, incoming),
             Fault::EmptyDisk(_) => node.wipe(),

@@ -117,7 +117,7 @@ impl Rig {
         Ok(())
     }
 
-    /// Ends partitions and disk trouble, but starts no node.
+    /// Ends partitions, clock jumps and disk trouble, but starts no node.
     pub fn reconnect(&self) -> Result<()> {
         self.shim.clear()
     }

@@ -1,19 +1,29 @@
-// Preloaded into a node, to make its disk and its network fail on request. $FAULT_SHIM_DIR holds the switches:
+// Preloaded into a node, to make its disk, network and clock fail on request. $FAULT_SHIM_DIR holds the switches:
 //
 //   full, unsyncable   A symbolic link to a directory. Writes, or syncs, of files below it fail.
 //   partition          While it exists, so may files named PID-PORT: that process cannot reach that port.
+//   clock-PID          A symbolic link to a number. That process's wall clock is ahead by so many seconds.
+//
+// It also notes where each file's unsynced writes begin, in the extended attribute `user.unsynced`.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
+#include <time.h>
 #include <unistd.h>
+
+#define UNSYNCED "user.unsynced"
+#define AT_CURSOR -1
 
 static const char *switch_path(char path[PATH_MAX], const char *name) {
     snprintf(path, PATH_MAX, "%s/%s", getenv("FAULT_SHIM_DIR"), name);
@@ -43,8 +53,32 @@ static int send_error(int fd) {
     return is_cut((struct sockaddr *)&peer) ? EHOSTUNREACH : 0;
 }
 
-static int write_error(int fd) { return is_below("full", fd) ? ENOSPC : send_error(fd); }
-static int sync_error(int fd) { return is_below("unsyncable", fd) ? EIO : 0; }
+static int write_error(int fd, int64_t at) {
+    struct stat file;
+    if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return send_error(fd);
+    if (is_below("full", fd)) return ENOSPC;
+    if (at == AT_CURSOR) at = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
+    fsetxattr(fd, UNSYNCED, &at, sizeof at, XATTR_CREATE);
+    return 0;
+}
+
+static int sync_error(int fd) {
+    if (is_below("unsyncable", fd)) return EIO;
+    fremovexattr(fd, UNSYNCED);
+    return 0;
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int result = real(clock, now);
+    if (clock == CLOCK_REALTIME) {
+        char path[PATH_MAX], name[32], seconds[32] = "";
+        snprintf(name, sizeof name, "clock-%d", getpid());
+        if (readlink(switch_path(path, name), seconds, sizeof seconds - 1) > 0) now->tv_sec += atol(seconds);
+    }
+    return result;
+}
 
 #define INTERCEPT(type, name, parameters, arguments, error)  \
     type name parameters {                                   \
@@ -54,9 +88,11 @@ static int sync_error(int fd) { return is_below("unsyncable", fd) ? EIO : 0; }
         return code ? (errno = code, -1) : real arguments;   \
     }
 
-INTERCEPT(ssize_t, write, (int fd, const void *data, size_t size), (fd, data, size), write_error(fd))
-INTERCEPT(ssize_t, writev, (int fd, const struct iovec *parts, int count), (fd, parts, count), write_error(fd))
-INTERCEPT(ssize_t, pwrite64, (int fd, const void *data, size_t size, off64_t at), (fd, data, size, at), write_error(fd))
+INTERCEPT(ssize_t, write, (int fd, const void *data, size_t size), (fd, data, size), write_error(fd, AT_CURSOR))
+INTERCEPT(ssize_t, writev, (int fd, const struct iovec *parts, int count), (fd, parts, count),
+          write_error(fd, AT_CURSOR))
+INTERCEPT(ssize_t, pwrite64, (int fd, const void *data, size_t size, off64_t at), (fd, data, size, at),
+          write_error(fd, at))
 INTERCEPT(ssize_t, send, (int fd, const void *data, size_t size, int flags), (fd, data, size, flags), send_error(fd))
 INTERCEPT(int, fsync, (int fd), (fd), sync_error(fd))
 INTERCEPT(int, fdatasync, (int fd), (fd), sync_error(fd))

@@ -1,4 +1,4 @@
-//! The switches of `shim.c`, which makes a node's disk and network fail without privileges. It needs glibc.
+//! The switches of `shim.c`, which makes a node's disk, network and clock fail without privileges. It needs glibc.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -56,6 +56,11 @@ impl Shim {
         let process = from.process_id().context("a node that is down cannot be cut off")?;
         fs::write(self.switches.join(format!("{process}-{}", to.peer_address().port())), "")?;
         Ok(fs::write(self.switches.join("partition"), "")?)
+    }
+
+    pub fn shift_clock(&self, node: &Node, seconds: i64) -> Result<()> {
+        let process = node.process_id().context("a node that is down has no clock")?;
+        Ok(symlink(seconds.to_string(), self.switches.join(format!("clock-{process}")))?)
     }
 
     pub fn clear(&self) -> Result<()> {
