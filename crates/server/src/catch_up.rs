@@ -160,4 +160,15 @@ mod tests {
         let mut steps: Vec<_> = (0..10).map(|number| pool.run(began, 0, move || number)).collect();
         assert_eq!(steps.remove(5).await, Ok(5));
     }
+
+    #[test]
+    fn only_a_queue_that_is_later_than_a_retry_is_overloaded() {
+        let shifts = [0, 0].map(|backlog| Shift { backlog, wake: Condvar::new() });
+        let no_threads = CatchUps(Arc::new(Pool { queue: Mutex::default(), shifts }));
+        let long_ago = Instant::now() - 2 * MAX_LATENESS;
+        let _old_download = no_threads.run(long_ago, 0, || ());
+        assert!(!no_threads.is_overloaded(), "its step has only just been queued");
+        no_threads.0.queue.lock().steps.insert((long_ago, 0), Box::new(|| ()));
+        assert!(no_threads.is_overloaded());
+    }
 }
