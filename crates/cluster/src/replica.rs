@@ -49,7 +49,7 @@ pub async fn follow(node: &Arc<Node>, survey: &Survey) -> io::Result<()> {
             tokio::select! {
                 biased;
                 () = supervisor::interruption(node) => {}
-                () = promotion(node) => {}
+                () = reason_to_move(node, feeder) => {}
                 Err(error) = pull_from(node, feeder, first, || pull(true)) => {
                     tracing::info!(feeder, %error, "lost the feed");
                 }
@@ -117,15 +117,23 @@ async fn pull_from(
     }
 }
 
-/// Resolves when the leader has made this node a member. Asking also keeps it known to the voters.
-async fn promotion(node: &Node) {
+/// Resolves when the leader has made this node a member, or is its feeder while another voter has room.
+/// Asking also keeps this node known to the voters.
+async fn reason_to_move(node: &Node, feeder: &str) {
     loop {
         let survey = Survey::take(node, Reach::Members).await;
-        if survey
-            .leader()
-            .is_some_and(|(_, leader)| survey.member_name(node.process, &leader.membership).is_some())
+        let has_room = |report: &Report| {
+            let is_connected = matches!(report.activity, Activity::Seated { connected: true, .. });
+            is_connected
+                && report.status.role == Role::Follower
+                && report.downstream.len() < FAN_OUT
+                && report.first <= node.log.range().end
+        };
+        if let Some((name, leader)) = survey.leader()
+            && (survey.member_name(node.process, &leader.membership).is_some()
+                || name == feeder && survey.reports.values().any(has_room))
         {
-            return;
+            return sleep(RETRY).await;
         }
         sleep(CHECK_IN).await;
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::AppendError;
-use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, Snapshot};
+use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, Snapshot, TokioInstant};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -42,6 +43,8 @@ pub struct Seat {
     invitation: Option<Invitation>,
     /// The leader, once it has said that this node needs a copy.
     behind: watch::Sender<Option<String>>,
+    /// Raft forgets this when its role changes, and an election should not cut off read replicas.
+    heard: Mutex<Option<TokioInstant>>,
 }
 
 /// Runs Raft until the seat must be left. `ticket` is then updated to cover all that the node has promised.
@@ -57,8 +60,14 @@ pub async fn occupy(
     let raft = Raft::new(id_of(name), config.into(), dialer, store.clone(), commits)
         .await
         .map_err(io::Error::other)?;
-    let seat =
-        Arc::new(Seat { raft, floor, ticket: ticket.clone(), invitation, behind: watch::Sender::new(None) });
+    let seat = Arc::new(Seat {
+        raft,
+        floor,
+        ticket: ticket.clone(),
+        invitation,
+        behind: watch::Sender::new(None),
+        heard: Mutex::default(),
+    });
     node.phase.send_replace(Phase::Seated(seat.clone()));
 
     let mut behind = seat.behind.subscribe();
@@ -121,15 +130,15 @@ impl Seat {
     /// How long ago this node heard from its leader or, as leader, from a majority.
     fn silence(&self) -> Duration {
         self.metrics(|metrics| {
-            let heard = match metrics.state {
-                // A sole voter is its own majority, and Raft records no acknowledgements for it.
-                ServerState::Leader if metrics.membership_config.voter_ids().eq([metrics.id]) => {
-                    return Duration::ZERO;
-                }
-                ServerState::Leader => metrics.last_quorum_acked,
-                _ => metrics.last_leader_contact,
-            };
-            heard.map_or(Duration::MAX, |heard| heard.into_inner().elapsed())
+            // A sole voter is its own majority, and Raft records no acknowledgements for it.
+            if metrics.state == ServerState::Leader && metrics.membership_config.voter_ids().eq([metrics.id])
+            {
+                return Duration::ZERO;
+            }
+            let latest = [metrics.last_quorum_acked, metrics.last_leader_contact].into_iter().flatten();
+            let mut heard = self.heard.lock();
+            *heard = latest.map(|at| at.into_inner()).chain(*heard).max();
+            heard.map_or(Duration::MAX, |heard| heard.elapsed())
         })
     }
 

@@ -23,6 +23,20 @@ async fn a_late_replica_is_filled_by_a_copy_without_the_voters_part() {
 }
 
 #[tokio::test]
+async fn a_replica_leaves_a_feeder_that_becomes_the_leader() {
+    let mut nodes = Nodes::started(2, 1).await;
+    for _ in 0..2 {
+        let (leader, handle) = nodes.leader().await;
+        let follower = Some(nodes.nodes[1 - leader].name.clone());
+        eventually("the replica to move", || (nodes.at(2).status().upstream == follower).then_some(())).await;
+        nodes.at(leader).hand_over().await.unwrap();
+        handle.ended().await;
+        nodes.write(5).await;
+        nodes.agree().await;
+    }
+}
+
+#[tokio::test]
 async fn replicas_spread_away_from_the_leader_and_outlive_their_feeder() {
     let mut nodes = Nodes::new(3, 10);
     (0..3).for_each(|at| nodes.start(at));
