@@ -83,7 +83,7 @@ impl Engine {
         Ok(DeployReply { version, started: true, warnings })
     }
 
-    /// Switches to the pending config. Every table must be complete.
+    /// Switches to the pending config. Every table that it reads must be complete.
     pub fn activate(&mut self) {
         let Some(catalog) = self.ledger.state_mut().configs.activate() else { return };
         let (version, board) = (catalog.version, self.board.clone());

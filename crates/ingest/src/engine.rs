@@ -129,6 +129,7 @@ impl Engine {
             tracing::warn!(reason, "no checkpoints can be published");
         }
         self.board.update(|status| {
+            status.counters.reconnects = self.ledger.counters.reconnects;
             (status.phase, status.stopped_because, status.copy) =
                 (Phase::Stopped, Some(reason.clone()), None);
         });

@@ -6,10 +6,10 @@
 use bucketsync_model::Era;
 use bucketsync_source::{SlotName, Source};
 
-use crate::Reply;
 use crate::engine::Engine;
 use crate::ledger::now_ms;
 use crate::stop::{Result, Stop};
+use crate::{Refusal, Reply};
 
 /// An era counts as full this many ids before its end. Far fewer are used between two looks.
 const SPARE_IDS: u64 = 1 << 24;
@@ -30,6 +30,12 @@ impl Engine {
     /// Opens an era if this one is full, old or unwanted.
     pub async fn tend_eras(&mut self, source: &Source, slot: &SlotName) -> Result {
         let (now, state) = (now_ms(), self.ledger.state());
+        if let Some(table) = state.under_repair() {
+            for responder in self.era_requests.drain(..) {
+                let why = format!("nothing can be published until {} has been copied", table.name);
+                _ = responder.send(Err(Refusal::Unavailable(why)));
+            }
+        }
         let is_old = now.abs_diff(state.era_opened_ms) >= self.options.era_length.as_millis() as u64;
         let paid = state.eras_paid_ms.max(now) + REQUEST_COST_MS;
         let is_granted = !self.era_requests.is_empty() && paid <= now + REQUEST_BURST * REQUEST_COST_MS;

@@ -95,6 +95,14 @@ impl Rules {
             .flat_map(|(_, target)| target)
     }
 
+    /// Whether the pending config cannot become active until this table has been copied.
+    pub fn delays_deploy(&self, table: &Tracked) -> bool {
+        let mut definitions = self.pending_plan().into_iter().flat_map(Plan::definitions);
+        // A partition that has left no longer has the names under which it was read.
+        table.need.is_some()
+            && (table.description.is_none() || definitions.any(|it| reads(it, table.names())))
+    }
+
     /// How urgent it is if what we hold of this table is wrong.
     pub fn urgency_of_fault(&self, table: &Tracked) -> Urgency {
         if self.readers(table.names()).any(|reader| reader.is_active) {

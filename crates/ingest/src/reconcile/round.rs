@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bucketsync_source::{Field, Lsn, Snapshot, TableName};
 use foldhash::{HashMap, HashSet};
-use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,7 +16,7 @@ use crate::CopyStatus;
 use crate::key::{Key, TableId};
 use crate::layout::Layout;
 use crate::session::Session;
-use crate::state::Urgency;
+use crate::state::{Tracked, Urgency};
 use crate::stop::Result;
 
 /// The stream must not pass the cut before we know where it is, so it waits while the snapshot is taken. That
@@ -118,6 +117,8 @@ impl Round {
 pub struct Retry {
     /// How many in a row have lost the race with the stream.
     overtaken: u32,
+    /// The highest of any table when the last round began.
+    urgency: Option<Urgency>,
     failures: u32,
     failure: Option<String>,
     not_before: Option<Instant>,
@@ -145,28 +146,28 @@ impl Retry {
 
 impl Session<'_> {
     pub async fn tend_round(&mut self) -> Result {
-        self.retry.not_before.take_if(|time| *time <= Instant::now());
         let state = self.engine.ledger.state();
+        let urgency = state.tables.values().filter_map(Tracked::urgency).max();
+        self.retry.not_before.take_if(|time| *time <= Instant::now() || urgency > self.retry.urgency);
         if let Some(round) = &mut self.round {
             if round.alarm().is_some_and(|time| time <= Instant::now()) {
                 round.stage = Stage::Overdue;
             }
-            // A repair holds checkpoints back, so it goes ahead of work that does not.
-            let is_repair = |table: &RoundTable| {
-                state.tables.get(&table.id).and_then(|it| it.urgency()) == Some(Urgency::Repair)
-            };
-            let is_in_the_way =
-                state.under_repair().is_some() && !round.tables.front().is_some_and(is_repair);
-            match &round.verification {
-                Some(verification) if verification.is_abandoned() || state.under_repair().is_some() => {}
-                None if is_in_the_way => {}
-                _ => return Ok(()),
+            // A repair holds checkpoints back, so one that comes up elsewhere goes first.
+            let is_current =
+                |id| round.verification.is_none() && round.tables.front().is_some_and(|it| it.id == id);
+            let is_in_the_way = self.retry.urgency < Some(Urgency::Repair)
+                && state
+                    .tables
+                    .iter()
+                    .any(|(&id, table)| table.urgency() == Some(Urgency::Repair) && !is_current(id));
+            if !is_in_the_way && !round.verification.as_ref().is_some_and(Verification::is_abandoned) {
+                return Ok(());
             }
             self.abandon_round();
         }
         self.engine.verifications.retain(|verification| !verification.is_abandoned());
-        let is_needed = self.engine.ledger.state().tables.values().any(|table| table.need.is_some());
-        if !is_needed && self.engine.verifications.is_empty() {
+        if urgency.is_none() && self.engine.verifications.is_empty() {
             self.retry = Retry::default();
         } else if self.retry.not_before.is_none() {
             self.refresh_catalog().await?;
@@ -175,13 +176,20 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Takes the most urgent tables. One that cannot be read fails its whole round, so while rounds fail, every
+    /// second one takes what a pending config needs instead: deploying may be the operator's way out.
     fn start_round(&mut self) {
         let (state, rules) = (self.engine.ledger.state(), &self.engine.rules);
-        let most_urgent =
-            state.tables.values().filter_map(|table| table.need.as_ref()).max_by_key(|need| need.urgency);
-        let verification = if most_urgent.is_none() { self.engine.verifications.pop_front() } else { None };
-        let chosen = state.tables.iter().filter(|(_, table)| table.need.is_some() || verification.is_some());
-        let chosen = chosen.sorted_by_key(|(_, table)| std::cmp::Reverse(table.urgency()));
+        let urgency = state.tables.values().filter_map(Tracked::urgency).max();
+        let is_for_deploy =
+            self.retry.failures % 2 == 1 && state.tables.values().any(|it| rules.delays_deploy(it));
+        let verification = if urgency.is_none() { self.engine.verifications.pop_front() } else { None };
+        let chosen = state.tables.iter().filter(|(_, table)| match is_for_deploy {
+            true => rules.delays_deploy(table),
+            false => table.urgency() == urgency,
+        });
+        let need = chosen.clone().find_map(|(_, table)| table.need.as_ref());
+        self.retry.urgency = urgency;
         let tables: VecDeque<_> = chosen
             .map(|(&id, table)| RoundTable {
                 id,
@@ -220,7 +228,7 @@ impl Session<'_> {
             rows_copied: 0,
             rows_estimated: None,
             snapshot,
-            reason: most_urgent.map_or("the buckets are being verified", |need| &need.reason).to_owned(),
+            reason: need.map_or("the buckets are being verified", |need| &need.reason).to_owned(),
             steps,
             _task: AbortOnDropHandle::new(tokio::spawn(task.run(arrived))),
         });

@@ -129,7 +129,7 @@ impl<'e> Session<'e> {
         self.engine.tend_eras(&self.source, &self.slot).await?;
         self.follow_rules().await?;
         let state = self.engine.ledger.state();
-        let is_complete = state.tables.values().all(|table| table.need.is_none());
+        let is_complete = !state.tables.values().any(|table| self.engine.rules.delays_deploy(table));
         if state.configs.pending.is_some() && is_complete && self.deploy_obstacle.is_none() {
             self.engine.activate();
             self.follow_rules().await?;

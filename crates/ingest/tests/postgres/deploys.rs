@@ -141,6 +141,38 @@ async fn a_table_that_no_config_read_for_a_while_is_copied_afresh() {
 }
 
 #[tokio::test]
+async fn a_table_that_cannot_be_read_holds_up_only_the_configs_that_read_it() {
+    let schema = format!(
+        "{ITEMS} {} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync;
+         CREATE TABLE secrets (id int PRIMARY KEY); CREATE PUBLICATION powersync FOR TABLE items, secrets;",
+        insert_items(1, 10)
+    );
+    let mut rig = Rig::new(&schema);
+    rig.options.source.user = "sync".into();
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+
+    // A repair gets past a deploy that keeps failing.
+    let with_secrets = format!("{BY_LIST}  secrets:\n    data: [SELECT * FROM secrets]\n");
+    let version = rig.begin_deploy(&with_secrets).await.version;
+    rig.status_until("the copy to fail", |status| status.deploy.iter().any(|it| it.error.is_some())).await;
+    rig.sql("ALTER TABLE items ADD n int DEFAULT 7; UPDATE items SET list = 'a' WHERE id = 1;");
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    rig.sql("GRANT SELECT ON secrets TO sync");
+    rig.active(version).await;
+
+    // And a deploy gets past a repair that keeps failing.
+    rig.sql(
+        "REVOKE SELECT ON secrets FROM sync; ALTER TABLE secrets ADD n int; DELETE FROM items WHERE id = 2;",
+    );
+    rig.stopped_because("permission denied").await;
+    assert!(matches!(rig.ask(Request::OpenEra).await, Err(Refusal::Unavailable(_))));
+    rig.deploy(&format!("{BY_LIST}{EVERYTHING}")).await;
+    rig.assert_serves("everything", ALL_ITEMS).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
 async fn a_bad_config_is_refused_and_changes_nothing() {
     let rig = with_items(10).await;
     rig.sql(

@@ -22,7 +22,7 @@ const SCHEMA: &str = "
 const STAMP: &str = "
     UPDATE stamp SET number = number + 1,
         items = (SELECT coalesce(sum(id * id * ascii(list)), 0) FROM items),
-        bodies = (SELECT coalesce(sum(id * (length(body) + ascii(body))), 0) FROM items),
+        bodies = (SELECT coalesce(sum(id * (octet_length(body) + ascii(body))), 0) FROM items),
         tallies = (SELECT coalesce(sum(id * id * ascii(list)), 0) FROM (SELECT DISTINCT * FROM tallies) t);";
 
 /// A definition changes with `variant`, and `bodies` alone reads the large column.
@@ -123,12 +123,12 @@ async fn every_checkpoint_is_a_prefix_of_the_sources_commits() {
             }
             2 => _ = rig.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ~ '^bucketsync'"),
             // It fails if the slot has been taken again already.
-            3 => _ = rig.postgres.sql(
+            3 => _ = rig.try_sql(
                 "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01), pg_drop_replication_slot(slot_name)
                  FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary",
             ),
             4 | 5 => _ = rig.begin_deploy(&config(variant, random.random())).await,
-            6 => _ = rig.postgres.sql("VACUUM FULL items"),
+            6 => _ = rig.try_sql("VACUUM FULL items"),
             _ => assert_eq!(rig.verify(false).await.differences, []),
         }
     }

@@ -11,6 +11,7 @@ use bucketsync_source::{ConnectOptions, SslMode};
 use bucketsync_testkit::{Postgres, wait_for};
 use itertools::Itertools;
 use serde_json::Value;
+use tokio_postgres::SimpleQueryMessage;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::log::Disks;
@@ -44,6 +45,24 @@ pub fn insert_items(first: u32, last: u32) -> String {
     )
 }
 
+/// Runs each statement on its own, and returns the first column of each row as a line. Starting `psql` instead,
+/// from a process as large as this one, would take most of the tests' time.
+fn run_sql(postgres: &Postgres, script: &str) -> Result<String, tokio_postgres::Error> {
+    let run = async || {
+        let (client, mut lines) = (postgres.client().await.unwrap(), Vec::new());
+        for statement in script.split(';') {
+            for message in client.simple_query(statement).await? {
+                if let SimpleQueryMessage::Row(row) = message {
+                    lines.extend(row.try_get(0).ok().flatten().map(str::to_owned));
+                }
+            }
+        }
+        Ok(lines.join("\n"))
+    };
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::scope(|scope| scope.spawn(|| runtime().block_on(run())).join().unwrap())
+}
+
 struct Term {
     handle: Handle,
     cancel: CancellationToken,
@@ -64,9 +83,9 @@ impl Rig {
     /// With a leader that has no config yet. All tables are published, unless `schema` makes the publication.
     pub fn new(schema: &str) -> Self {
         let postgres = Postgres::start().unwrap();
-        postgres.sql(schema).unwrap();
+        run_sql(&postgres, schema).unwrap();
         if !schema.contains("CREATE PUBLICATION") {
-            postgres.sql("CREATE PUBLICATION powersync FOR ALL TABLES").unwrap();
+            run_sql(&postgres, "CREATE PUBLICATION powersync FOR ALL TABLES").unwrap();
         }
         let source = ConnectOptions {
             ssl_mode: SslMode::Disable,
@@ -127,7 +146,11 @@ impl Rig {
     }
 
     pub fn sql(&self, script: &str) -> String {
-        self.postgres.sql(script).unwrap()
+        self.try_sql(script).unwrap()
+    }
+
+    pub fn try_sql(&self, script: &str) -> Result<String, tokio_postgres::Error> {
+        run_sql(&self.postgres, script)
     }
 
     pub fn handle(&self) -> Handle {
