@@ -15,9 +15,10 @@ pub fn measure_copy(replica: &Replica, compact: bool) -> Result<()> {
     let copy = home.path().join("current");
     fs::create_dir(&copy)?;
     for file in replica.files() {
-        let name = file.file_name().context("a file has a name")?;
+        let name = file.strip_prefix(replica.folder())?;
+        fs::create_dir_all(copy.join(name).parent().context("a file has a folder")?)?;
         // A store never writes to a segment that it found on opening.
-        if name.to_string_lossy().starts_with("segment") {
+        if name.to_string_lossy().starts_with("segment") || name.to_string_lossy().contains("tables/") {
             fs::hard_link(&file, copy.join(name))?;
         } else {
             fs::copy(&file, copy.join(name))?;
