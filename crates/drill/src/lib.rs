@@ -4,9 +4,6 @@
 //! apply its log and compact independently, and [`Reader`]s sync from them. Each checkpoint that a reader
 //! completes is compared, row by row, with the source at that checkpoint.
 
-#[cfg(feature = "fjall")]
-extern crate bucketsync_store_fjall as bucketsync_store;
-
 mod reader;
 mod replica;
 mod source;

@@ -63,13 +63,7 @@ impl Replica {
     }
 
     pub fn files(&self) -> Vec<PathBuf> {
-        let (mut paths, mut files) = (vec![self.folder()], Vec::new());
-        while let Some(path) = paths.pop() {
-            match std::fs::read_dir(&path) {
-                Ok(entries) => paths.extend(entries.flatten().map(|entry| entry.path())),
-                Err(_) => files.push(path),
-            }
-        }
-        files
+        let entries = std::fs::read_dir(self.folder()).expect("the store has a folder");
+        entries.flatten().map(|entry| entry.path()).collect()
     }
 }

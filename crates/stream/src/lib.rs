@@ -6,9 +6,6 @@
 //!
 //! The caller must have passed the read barrier before it opens a session.
 
-#[cfg(feature = "fjall")]
-extern crate bucketsync_store_fjall as bucketsync_store;
-
 mod access;
 mod buckets;
 mod error;

@@ -1,14 +1,10 @@
 //! Full-size benchmarks of the store and of compaction. Each checks its answers, and fails on a wrong one.
 //! Data goes to the temporary folder, which `TMPDIR` sets.
 
-#[cfg(feature = "fjall")]
-extern crate bucketsync_store_fjall as bucketsync_store;
-
 mod downloads;
 mod hot_bucket;
 mod many_buckets;
 mod meter;
-mod one_bucket;
 mod process;
 
 use std::path::PathBuf;
@@ -30,8 +26,6 @@ enum Command {
     HotBucket(hot_bucket::Size),
     /// Overwrites many small buckets, and reports disk, writes, catch-ups and a restart.
     ManyBuckets(many_buckets::Size),
-    /// Overwrites one large bucket, and reports what that and compacting it cost.
-    OneBucket(one_bucket::Size),
     /// Opens a store and compacts it, in a process that does nothing else.
     #[command(hide = true)]
     Alone {
@@ -46,7 +40,6 @@ fn main() -> anyhow::Result<()> {
         Command::Downloads(size) => downloads::run(&size),
         Command::HotBucket(size) => hot_bucket::run(&size),
         Command::ManyBuckets(size) => many_buckets::run(&size),
-        Command::OneBucket(size) => one_bucket::run(&size),
         Command::Alone { home, compact } => process::alone(&home, compact),
     }
 }

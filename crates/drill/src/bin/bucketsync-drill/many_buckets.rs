@@ -139,9 +139,7 @@ fn sync_all(
     for reader in readers {
         if cache == Cache::Dropped {
             for file in replica.files() {
-                // fjall may be merging, and have deleted it.
-                let Ok(file) = File::open(file) else { continue };
-                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+                rustix::fs::fadvise(File::open(file)?, 0, None, rustix::fs::Advice::DontNeed)?;
             }
         }
         reader.tablet.take_counters();

@@ -15,10 +15,9 @@ pub fn measure_copy(replica: &Replica, compact: bool) -> Result<()> {
     let copy = home.path().join("current");
     fs::create_dir(&copy)?;
     for file in replica.files() {
-        let name = file.strip_prefix(replica.folder())?;
-        fs::create_dir_all(copy.join(name).parent().context("a file has a folder")?)?;
+        let name = file.file_name().context("a file has a name")?;
         // A store never writes to a segment that it found on opening.
-        if name.to_string_lossy().starts_with("segment") || name.to_string_lossy().contains("tables/") {
+        if name.to_string_lossy().starts_with("segment") {
             fs::hard_link(&file, copy.join(name))?;
         } else {
             fs::copy(&file, copy.join(name))?;
