@@ -21,6 +21,11 @@ fn crc(bytes: &[u8]) -> [u8; 4] {
     crc32fast::hash(bytes).to_le_bytes()
 }
 
+/// The size that `value` would take, found without copying it.
+pub fn body_size(value: &impl Serialize) -> io::Result<usize> {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).map_err(io::Error::other)
+}
+
 /// Adds one record to `out`.
 pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
     let start = out.len();
