@@ -189,6 +189,19 @@ impl Report {
                 figures.add("tablets_reached_per_change", received / written);
                 figures.cpu(section);
             }
+            Phase::Compacting | Phase::Compacted => {
+                figures.group = if phase == Phase::Compacting { "compacting" } else { "compacted" };
+                figures.add("seconds", section.seconds);
+                figures.live(section);
+                figures.cpu(section);
+            }
+            Phase::Transaction => {
+                figures.group = "transaction";
+                figures.count("rows", section.changes);
+                figures.add("catch_up_s", section.catch_up);
+                figures.add("peak_growth_mb", section.server_growth.map(|bytes| bytes as f64 / 1e6));
+                figures.cpu(section);
+            }
             Phase::Writes => {
                 figures.group = "writes";
                 figures.count("changes", section.changes);

@@ -23,6 +23,8 @@ use crate::{Arrival, Database, Device, Fleet, Habits, Pace, Service, Writer, Wri
 const VISITORS: usize = 64;
 /// Changes that the wave held up still count as its own.
 const WAVE_TAIL: Duration = Duration::from_secs(1);
+/// How often memory is read when its peak is wanted.
+const MEMORY_SAMPLES: Duration = Duration::from_millis(50);
 /// Files that a process needs besides one for each tablet.
 const SPARE_FILES: u64 = 200;
 
@@ -56,6 +58,31 @@ impl Bench {
         Ok(())
     }
 
+    /// Changes every synced row in one transaction, and finds the servers' peak memory until they have served it.
+    pub async fn transaction(&mut self) -> Result<()> {
+        let (meter, start) = (self.meter.clone(), self.meter.read().await);
+        let mut peak = start.memory;
+        let sample = async {
+            loop {
+                sleep(MEMORY_SAMPLES).await;
+                peak = peak.max(meter.read().await.memory);
+            }
+        };
+        let serve = async {
+            let (rows, fence) = self.database.update_everything().await?;
+            anyhow::Ok((rows, lag(fence, self.scout(Phase::Transaction, fence).await?)))
+        };
+        let (changes, catch_up) = tokio::select! {
+            served = serve => served?,
+            never = sample => never,
+        };
+        let server_growth = peak.zip(start.memory).map(|(peak, start)| (peak - start) as i64);
+        let section =
+            Section { changes, catch_up: Some(catch_up), server_growth, ..self.since(&start).await };
+        self.report.add(Phase::Transaction, &section);
+        Ok(())
+    }
+
     /// Brings tablets up to date, a few at a time, and judges their rows.
     pub async fn sync(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
         let start = self.meter.read().await;
@@ -78,12 +105,17 @@ impl Bench {
         Ok(devices)
     }
 
+    /// Connects up-to-date tablets, 2,000 a second.
+    pub async fn attend(&self, devices: Vec<Device>) -> Result<Fleet> {
+        let over = Duration::from_secs_f64(devices.len() as f64 / 2000.0);
+        let fleet = self.connect(devices, Habits::default(), Arrival::now(over))?;
+        fleet.wait_arrived(over + self.patience).await.map(|()| fleet)
+    }
+
     /// Connects up-to-date tablets, and sees how much the servers grow.
     pub async fn idle(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
         let start = self.meter.read().await;
-        let over = Duration::from_secs_f64(devices.len() as f64 / 2000.0);
-        let fleet = self.connect(devices, Habits::default(), Arrival::now(over))?;
-        fleet.wait_arrived(over + self.patience).await?;
+        let fleet = self.attend(devices).await?;
         sleep(Duration::from_secs(2)).await;
         let section = Section { tablets: fleet.connected() as u64, ..self.since(&start).await };
         self.report.add(Phase::Idle, &section);

@@ -27,6 +27,12 @@ pub enum Phase {
     /// Every tablet is connected.
     Steady,
     Burst,
+    /// Every tablet is connected, and the servers compact a long history.
+    Compacting,
+    /// The same, once they have finished.
+    Compacted,
+    /// Every synced row is changed in one transaction.
+    Transaction,
     /// A timed writer in a process of its own.
     Writes,
 }

@@ -84,10 +84,10 @@ impl Launched {
         servers.metrics_token = None;
     }
 
-    pub async fn fold(&self) -> Result<()> {
-        try_join_all(self.cluster.nodes().iter().map(|node| node.admin(&["compact", "--fold-all"])))
-            .await
-            .map(drop)
+    /// Runs `bucketsync compact` with these flags on every node.
+    pub async fn compact(&self, flags: &[&str]) -> Result<()> {
+        let args = [&["compact"], flags].concat();
+        try_join_all(self.cluster.nodes().iter().map(|node| node.admin(&args))).await.map(drop)
     }
 
     /// Never returns while all nodes run.

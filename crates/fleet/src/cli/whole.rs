@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bucketsync_fleet::bench::{Bench, Phase, Section};
 use bucketsync_fleet::{Class, Device, Layout, Pace, Shape, Stretch, Writer};
 use clap::{Args, ValueEnum};
@@ -24,6 +24,10 @@ enum Part {
     Reconnect,
     Ingest,
     Wave,
+    /// Commit-to-tablet waits before, during and after the compaction of a backlog. Needs --launch
+    Compaction,
+    /// One transaction that changes every synced row
+    Transaction,
 }
 
 #[derive(Args)]
@@ -49,7 +53,7 @@ pub struct Whole {
     /// How many nights' changes the tablets that were away have missed
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
     away_nights: u32,
-    /// The size of the backlog by which ingest is measured [default: 500000, or 500 with big rows]
+    /// The size of the backlog for `ingest` and `compaction` [default: 500000, or 500 with big rows]
     #[arg(long, value_name = "CHANGES")]
     backlog: Option<u64>,
     /// The writer's connections
@@ -77,6 +81,10 @@ pub struct Whole {
 
 impl Whole {
     pub async fn run(mut self) -> Result<()> {
+        ensure!(
+            !(self.only.contains(&Part::Compaction) && self.only.contains(&Part::Wave)),
+            "`compaction` and `wave` need a run each"
+        );
         let Some(nodes) = self.launch.launch else {
             ensure!(
                 !self.servers.url.is_empty(),
@@ -118,7 +126,7 @@ impl Whole {
             devices = step("reconnecting", bench.reconnect(devices, Duration::from_secs(3))).await?;
         }
         if wanted(Part::Ingest) {
-            let changes = self.backlog.unwrap_or(if layout.shape == Shape::BigRows { 500 } else { 500_000 });
+            let changes = self.backlog(&layout);
             let pace = Pace::Backlog { changes };
             step(
                 format!("a backlog of {changes} changes"),
@@ -126,9 +134,14 @@ impl Whole {
             )
             .await?;
         }
+        if wanted(Part::Transaction) {
+            step("one transaction of every row", bench.transaction()).await?;
+        }
         if wanted(Part::Wave) {
             let devices = self.fall_behind(bench, devices, launched).await?;
             self.wave(bench, devices).await
+        } else if wanted(Part::Compaction) {
+            self.compaction(bench, devices, launched.context("`compaction` needs --launch")?).await
         } else {
             devices.retain(|device| device.tablet().mode() == bucketsync_client::Mode::Full);
             step("judging", bench.sync(devices)).await.map(drop)
@@ -154,7 +167,7 @@ impl Whole {
         if let Some(command) = &self.fold_command {
             step("compacting", shell(command)).await?;
         } else if let Some(launched) = launched {
-            step("folding", launched.fold()).await?;
+            step("folding", launched.compact(&["--fold-all"])).await?;
         }
         let overnight =
             step(format!("syncing {} tablets for the night", overnight.len()), bench.sync(overnight)).await?;
@@ -170,7 +183,7 @@ impl Whole {
 
     async fn wave(&self, bench: &mut Bench, devices: Vec<Device>) -> Result<()> {
         let database = bench.database.clone();
-        let rate = self.rate.unwrap_or_else(|| usual_rate(database.layout()));
+        let rate = self.rate(database.layout());
         let writer = Writer::start(&database, Pace::steady(rate), self.connections).await?;
         let what = format!("a wave of {} tablets under {rate:.0} changes/s", devices.len());
         let fleet =
@@ -195,10 +208,34 @@ impl Whole {
         }
         Ok(())
     }
-}
 
-fn usual_rate(layout: &Layout) -> f64 {
-    if layout.shape == Shape::BigRows { 10.0 } else { (layout.tablets as f64 / 12.0).max(100.0) }
+    /// Lets a backlog pile up uncompacted, and compacts it under connected tablets and steady writes.
+    async fn compaction(&self, bench: &mut Bench, devices: Vec<Device>, launched: &Launched) -> Result<()> {
+        let database = bench.database.clone();
+        launched.compact(&["--pause"]).await?;
+        self.history(bench, self.backlog(database.layout())).await?;
+        let devices = step(format!("syncing {} tablets", devices.len()), bench.sync(devices)).await?;
+        let fleet = bench.attend(devices).await?;
+        let writer =
+            Writer::start(&database, Pace::steady(self.rate(database.layout())), self.connections).await?;
+        bench.watch(Phase::Sync, &fleet, sleep(HEAD_START)).await;
+        bench.watch(Phase::Steady, &fleet, sleep(self.steady_seconds)).await;
+        let compacted =
+            step("compacting", bench.watch(Phase::Compacting, &fleet, launched.compact(&[]))).await;
+        bench.watch(Phase::Compacted, &fleet, sleep(self.steady_seconds)).await;
+        writer.stop().await.and(compacted)?;
+        step("judging", bench.settle(Phase::Compacted, &fleet)).await
+    }
+
+    fn backlog(&self, layout: &Layout) -> u64 {
+        self.backlog.unwrap_or(if layout.shape == Shape::BigRows { 500 } else { 500_000 })
+    }
+
+    fn rate(&self, layout: &Layout) -> f64 {
+        let usual =
+            if layout.shape == Shape::BigRows { 10.0 } else { (layout.tablets as f64 / 12.0).max(100.0) };
+        self.rate.unwrap_or(usual)
+    }
 }
 
 async fn shell(command: &str) -> Result<()> {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
-use super::layout::Layout;
+use super::layout::{Layout, Table};
 use super::load;
 use crate::clock;
 
@@ -64,6 +64,20 @@ impl Database {
             ensure!(Instant::now() < deadline, "a writer is still running, or died: let a `write` finish");
             pause().await;
         }
+    }
+
+    /// Changes every synced row in one transaction. Returns how many there were, and the new fence.
+    pub async fn update_everything(&self) -> Result<(u64, u64)> {
+        let mut client = self.connect().await?;
+        self.lower_fence(&client).await?;
+        let (transaction, mut rows) = (client.transaction().await?, 0);
+        for table in Table::ALL {
+            rows += transaction
+                .execute(&format!("UPDATE {} SET reading = -1 - reading", table.name()), &[])
+                .await?;
+        }
+        transaction.commit().await?;
+        Ok((rows, self.raise_fence(&client).await?))
     }
 
     /// Marks the data as changing, until `client` raises the fence. Returns how many writers have run.
