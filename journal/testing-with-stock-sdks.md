@@ -52,3 +52,8 @@ changed the URL. All seven ended with Postgres's rows; the one that we inspected
 
 That run also corrected the migration guide, which said to drop the slot that is no longer active. One of
 bucketsync's own slots is never active.
+
+## What it costs
+
+On a shared 32-core machine with a load average above 100, the SDK tests took 231 s. Pinned to two of its cores, of
+which they got less than one, they took 487 s and 322 CPU seconds, and all passed.

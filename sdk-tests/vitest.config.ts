@@ -6,6 +6,8 @@ export default defineConfig({
     globalSetup: 'support/build-page.ts',
     // Each file runs a Postgres, three nodes and a browser.
     maxWorkers: Math.ceil(availableParallelism() / 4),
+    // RSocket's client prints this whenever a link is cut.
+    onConsoleLog: (text) => !text.startsWith('Trying to close for the second time'),
     // Only a hang should reach these, however busy the machine.
     testTimeout: 180_000,
     hookTimeout: 120_000,
