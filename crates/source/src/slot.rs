@@ -151,10 +151,12 @@ impl Source {
             "FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid
              WHERE slot_name = '{slot}' AND active_pid IS NOT NULL"
         );
-        let ended = self.query(&format!("SELECT pg_terminate_backend(pid) {holder} AND {condition}")).await?;
         // Postgres can do the waiting, but in steps of 100 ms, which every change of leader would pay.
         let deadline = tokio::time::Instant::now() + RELEASE_WAIT;
         loop {
+            // Each time: a holder whose client has stopped reading blocks on its farewell until it is told again.
+            let ended =
+                self.query(&format!("SELECT pg_terminate_backend(pid) {holder} AND {condition}")).await?;
             let rows =
                 self.query(&format!("SELECT active_pid, coalesce(application_name, '') {holder}")).await?;
             let Some(row) = rows.first() else { return Ok(Fence::Free) };

@@ -23,6 +23,21 @@ async fn only_a_later_term_fences_the_holder() {
 }
 
 #[tokio::test]
+async fn a_holder_whose_socket_is_full_is_fenced_too() {
+    let db = Db::start(TABLE).await;
+    let _unread = db.try_stream(db.create_slot().await.position()).await.unwrap();
+    let fill = "SELECT pg_logical_emit_message(true, 'x', repeat('x', 100000)) FROM generate_series(1, 200);
+        SELECT pg_sleep(0.2)";
+    let is_blocked = async || {
+        db.sql(fill);
+        (db.sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event ~* 'WalSenderWrite'") == "1")
+            .then_some(())
+    };
+    wait_for("the socket to fill", is_blocked).await.unwrap();
+    assert_eq!(db.source.fence(&db.slot, 10).await.unwrap(), Fence::Free);
+}
+
+#[tokio::test]
 async fn the_era_mark_only_rises_survives_a_crash_and_holds_no_wal() {
     let mut db = Db::start(TABLE).await;
     assert_eq!(db.source.era_mark(&db.slot).await.unwrap(), None);
