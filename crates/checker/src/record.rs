@@ -96,8 +96,10 @@ pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<Entry>> + use<>> 
 /// Writes on a thread of its own, so that a slow disk does not show as a gap between checkpoints.
 pub(crate) struct Writer {
     began: Instant,
-    open: Mutex<Option<(mpsc::Sender<Entry>, JoinHandle<io::Result<()>>)>>,
+    open: Mutex<Option<Open>>,
 }
+
+type Open = (mpsc::Sender<Entry>, JoinHandle<io::Result<()>>);
 
 impl Writer {
     pub fn create(path: &Path, source: State) -> Result<Self> {

@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use super::*;
 
 type Record = Vec<Entry>;
+type Plant = fn(&mut Record);
 
 /// Each bug, the promise that it breaks, and how it is planted.
 #[rustfmt::skip]
-const BUGS: &[(&str, Promise, fn(&mut Record))] = &[
+const BUGS: &[(&str, Promise, Plant)] = &[
     ("an update is lost, and its checksum kept", Promise::ExactRows, |record| {
         edit_rows(record, "checker_items", |op, row| if row["stamp"] != 0 { op["op"] = "MOVE".into() })
     }),
@@ -160,7 +161,7 @@ async fn the_judge_finds_each_planted_bug() {
     run_for(&rig, 400).await;
     let (_, path, _dir) = rig.finish_with_record().await.unwrap();
     let sound: Record = record::read(&path).unwrap().map(Result::unwrap).collect();
-    let judge_after = |plant: fn(&mut Record)| {
+    let judge_after = |plant: Plant| {
         let mut record = sound.clone();
         plant(&mut record);
         judge(|| Ok(record.iter().cloned().map(Ok)))
