@@ -56,7 +56,7 @@ impl Report {
 
     /// Orders logs from least to most advanced.
     pub fn rank(&self) -> (u64, Option<LogId>) {
-        (self.lineage.generation_before(self.last.next_index()), self.last)
+        (self.lineage.generation_of(self.last), self.last)
     }
 
     /// Whether the node holds a voter's data from another cluster, which is never overwritten.
@@ -247,7 +247,9 @@ impl Survey {
                 standing_of(voter).is_some_and(|each| each.is_met_by(candidate.last))
                     && self.reports[voter].last <= candidate.last
             };
-            would_vote(name) && candidate.membership.is_quorum(would_vote)
+            candidate.membership.voters().contains(name)
+                && would_vote(name)
+                && candidate.membership.is_quorum(would_vote)
         };
         self.leader().is_none() && self.all_of(&voters).is_ok() && !self.reports.iter().any(could_win)
     }

@@ -77,7 +77,7 @@ pub async fn convene(
         restart_log_at_machine(node, highest_term).await?;
     }
     let end = node.log.range().end;
-    let lineage = node.log.manifest().lineage.extended(node.tasks.random(), end);
+    let lineage = node.log.manifest().lineage.extended(node.tasks.random(), node.log.last_id());
     let mark = log_id(highest_term + 1, end);
     let payload = if voters == node.log.membership() { Payload::Blank } else { Payload::Membership(voters) };
     node.log.relabel(lineage.clone(), Contents::Whole).await?;
@@ -114,14 +114,19 @@ async fn restart_log_at_machine(node: &Arc<Node>, term: u64) -> io::Result<()> {
 pub async fn conform(node: &Node, lineage: &Lineage, wanted: Contents) -> io::Result<bool> {
     let _still = node.applier.pause().await;
     let manifest = node.log.manifest();
-    let fork = manifest.lineage.fork(lineage).unwrap_or(u64::MAX);
-    let has_diverged = node.applier.machine_end().max(manifest.first()) > fork;
-    if has_diverged || ![Contents::Whole, wanted].contains(&manifest.contents) {
+    let sound = match manifest.lineage.fork(lineage) {
+        None => Some(u64::MAX),
+        // Only the log tells which entries the machine holds, so it must cover them all.
+        Some(fork) => {
+            node.log.end_of_prefix(|id| fork.keeps(id)).filter(|&end| end >= node.applier.machine_end())
+        }
+    };
+    let Some(sound) = sound.filter(|_| [Contents::Whole, wanted].contains(&manifest.contents)) else {
         return Ok(false);
-    }
+    };
     // A read replica takes all of its log to be committed, which a former voter's may not be.
     let is_demoted = manifest.contents != wanted;
-    let end = if is_demoted { fork.min(node.log.progress().committed) } else { fork };
+    let end = if is_demoted { sound.min(node.log.progress().committed) } else { sound };
     node.log.truncate(end).await?;
     node.applier.rewind_to(end);
     node.log.relabel(lineage.clone(), wanted).await?;

@@ -74,6 +74,11 @@ impl Index {
         self.memberships.last().unwrap_or(&self.manifest.base.last_membership)
     }
 
+    pub fn end_of_prefix(&self, test: impl Fn(LogId) -> bool) -> Option<u64> {
+        let passed = self.slots.partition_point(|slot| test(slot.entry.log_id)) as u64;
+        self.manifest.base.last_log_id.is_none_or(&test).then_some(self.manifest.first() + passed)
+    }
+
     /// The weight of the entries from `index` on.
     pub fn weight_from(&self, index: u64) -> u64 {
         self.slot(index.max(self.manifest.first())).map_or(0, |slot| self.weight - slot.before)

@@ -7,13 +7,13 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Disk;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, LineageV1};
 use crate::raft::Position;
 use crate::record;
 
 const NAME: &str = "manifest";
 const DRAFT: &str = "manifest.new";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// What the log and the machine hold of each entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,10 @@ impl Manifest {
         let bytes = super::segments::read_all(&*disk.open(NAME)?)?;
         match record::decode::<u32>(&bytes) {
             Ok((VERSION, size)) => Ok(record::decode(&bytes[size..]).ok().map(|(manifest, _)| manifest)),
+            Ok((1, size)) => {
+                let old = record::decode::<(Position, LineageV1, Contents)>(&bytes[size..]).ok();
+                Ok(old.map(|((base, lineage, contents), _)| Self { base, lineage: lineage.into(), contents }))
+            }
             Ok((version, _)) => {
                 Err(io::Error::other(format!("the log has format {version}, and this build reads {VERSION}")))
             }

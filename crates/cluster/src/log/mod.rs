@@ -126,6 +126,11 @@ impl Log {
         self.index.lock().position(end)
     }
 
+    /// The end of the entries that pass `test`, which must hold for a prefix. `None` if a trimmed one fails.
+    pub fn end_of_prefix(&self, test: impl Fn(LogId) -> bool) -> Option<u64> {
+        self.index.lock().end_of_prefix(test)
+    }
+
     /// About how many bytes the entries from `start` up to `end` take.
     pub fn weight_between(&self, start: u64, end: u64) -> u64 {
         let index = self.index.lock();

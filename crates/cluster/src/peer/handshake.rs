@@ -16,7 +16,7 @@ use super::tls::{Binding, Tls};
 use crate::host::Socket;
 
 const MAGIC: &[u8; 10] = b"bucketsync";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const LANES: [Lane; 4] = [Lane::Control, Lane::Log, Lane::Ask, Lane::Copy];
 
 /// The magic, the version, whether TLS is on, the lane, and a nonce.

@@ -26,7 +26,7 @@ pub fn report(process: u64, end: u64) -> Report {
     Report {
         process,
         activity: Activity::Fenced { stint: process },
-        lineage: if end > 0 { Lineage::default().extended(1, 0) } else { Lineage::default() },
+        lineage: if end > 0 { Lineage::default().extended(1, None) } else { Lineage::default() },
         first: 0,
         last: end.checked_sub(1).map(|index| log_id(1, index)),
         machine_end: end,
@@ -64,7 +64,11 @@ fn founding_and_cold_starts_need_every_voter() {
 
 #[test]
 fn a_later_incarnation_outranks_a_longer_log() {
-    assert_eq!(convener(&[9, 9, 6], |reports| reports[2].lineage = reports[2].lineage.extended(2, 5)), "c");
+    assert_eq!(
+        convener(&[9, 9, 6], |reports| reports[2].lineage =
+            reports[2].lineage.extended(2, Some(log_id(1, 4)))),
+        "c"
+    );
 }
 
 #[test]
@@ -77,7 +81,7 @@ fn a_voter_that_could_not_lead_does_not_convene() {
 fn what_only_an_operator_can_settle_is_left_alone() {
     assert!(convener(&[0, 0, 0], |reports| reports[1].machine_end = 5).contains("will not start afresh"));
     assert!(convener(&[0, 0, 0], |reports| reports[1].process = 1).contains("the same node"));
-    let foreign = |reports: &mut [Report]| reports[2].lineage = Lineage::default().extended(2, 0);
+    let foreign = |reports: &mut [Report]| reports[2].lineage = Lineage::default().extended(2, None);
     assert!(convener(&[9, 9, 9], foreign).contains("different clusters"));
 }
 
