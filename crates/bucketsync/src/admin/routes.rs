@@ -232,6 +232,8 @@ async fn change_voters(State(node): Shared, Json(change): Json<VotersChange>) ->
     })?;
     // The change stands either way. The barrier only keeps the reply from showing the old voters.
     let _ = cluster.barrier().await;
+    // A recovery is a cold start, and the caller's next move is to wait for the readiness probe.
+    node.refresh_readiness();
     Ok(Json(cluster.status().voters))
 }
 

@@ -72,17 +72,25 @@ impl bucketsync_server::Backend for Backend {
     }
 }
 
-/// Keeps [`Node::readiness`] current.
-pub async fn track_readiness(node: &Node) {
-    loop {
-        let now = may_serve(&node.cluster, &node.machine.store);
-        if *node.readiness.borrow() != now {
+impl Node {
+    /// Brings [`Node::readiness`] up to date at once.
+    pub fn refresh_readiness(&self) {
+        self.readiness.send_if_modified(|shown| {
+            let now = may_serve(&self.cluster, &self.machine.store);
             match &now {
-                Ok(()) => info!(address = %node.address, "ready for tablets"),
+                _ if *shown == now => return false,
+                Ok(()) => info!(address = %self.address, "ready for tablets"),
                 Err(reason) => info!("not ready: {reason}"),
             }
-            let _previous = node.readiness.send_replace(now);
-        }
+            *shown = now;
+            true
+        });
+    }
+}
+
+pub async fn track_readiness(node: &Node) {
+    loop {
+        node.refresh_readiness();
         tokio::time::sleep(READINESS_POLL).await;
     }
 }
