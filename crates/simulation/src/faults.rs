@@ -20,7 +20,7 @@ type Strike = fn(&mut Faults, &mut World, usize);
 type Sequel = Box<dyn FnOnce(&mut Faults, &mut World)>;
 
 /// Each is given a victim, which is often the leader.
-const KINDS: [(&str, Strike); 23] = [
+const KINDS: [(&str, Strike); 24] = [
     ("fault: kill", |_, world, node| kill(world, node)),
     ("fault: power cut", |_, world, node| power_cut(world, node)),
     ("fault: power cut everywhere", |_, world, _| {
@@ -53,6 +53,7 @@ const KINDS: [(&str, Strike); 23] = [
     }),
     ("fault: random links down", |faults, world, _| faults.block(world, |_, _, rng| rng.random_bool(0.25))),
     ("fault: deposed leader meets amnesiac", Faults::strand_with_amnesiac),
+    ("fault: only a deposed leader remembers", Faults::revive_deposed),
     ("fault: amnesiacs in turn", Faults::forget_in_turn),
     ("fault: delay and noise", bad_weather),
     ("fault: clock jump", |_, world, node| {
@@ -200,6 +201,22 @@ impl Faults {
             }
         };
         self.sequels.push((world.now + world.rng.random_range(800..1500), Box::new(sequel)));
+    }
+
+    /// Cuts the leader off until another has just been elected, and then empties every other voter. The
+    /// cold start revives entries that were never committed, where read replicas have applied others.
+    fn revive_deposed(&mut self, world: &mut World, node: usize) {
+        let leader = world.leader().unwrap_or(node);
+        self.block(world, |from, to, _| from == leader || to == leader);
+        let sequel = move |_: &mut Faults, world: &mut World| {
+            let voters = world.around.peers.clone().unwrap_or_default();
+            for node in (0..world.nodes.len()).filter(|&node| node != leader) {
+                if voters.contains(&address(node).to_string()) {
+                    world.replace_disks(node, Disks::empty());
+                }
+            }
+        };
+        self.sequels.push((world.now + world.rng.random_range(800..1100), Box::new(sequel)));
     }
 
     /// Empties one node after another, and then kills the leader, too quickly for each to have caught up.
