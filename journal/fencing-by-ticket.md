@@ -30,8 +30,8 @@ where the most advanced voter writes the mark itself.
 - **All log damage is one case.** A torn tail and a flipped bit both cut the log at the first bad record, which is a
   rollback. There is no code that tells them apart.
 - **A cold start is a new Raft group.** Terms and indexes can repeat after a rollback, so every message names its
-  incarnation, and each node keeps the list of incarnations with their first indexes. Where two lists part, the logs may
-  differ. That one comparison also handles a replica that is ahead of rolled-back voters, and voters that return after a recovery.
+  incarnation, and each node keeps the list of incarnations, with the last entry that each inherited. A node keeps only
+  what that entry covers. That one comparison also handles a replica that is ahead of rolled-back voters, and voters that return after a recovery.
 - **One rule needs a clock.** With five voters, a candidate can hold a forgotten vote and still be outside the majority that
   commits the mark. So votes expire after 0.5 s, and a voter among more than three waits 1 s before it asks for a ticket.
 
@@ -42,6 +42,10 @@ otherwise: 101 to 127 ms from start to in touch, over ten restarts with a machin
 
 ## Wrong guesses
 
+- I first recorded only the index at which an incarnation began, reasoning that below it Raft's guarantees held. They do not.
+  A deposed leader had uncommitted entries up to 275. Its successor committed its own at 270, a replica applied it, and then
+  both other voters lost their disks. The cold start revived the deposed leader's entries, and the replica, whose log was short
+  enough to look sound, skipped one of them. The simulation found this once in about 6,500 seeds. Terms are now compared too.
 - I took a sole voter to need no company. But a node whose `--peers` lists only itself may have been emptied after the
   cluster grew, and it would at once found a second cluster. It now listens for 1 s, in which the leader's calls reveal the
   others. If it is also cut off, nothing can save it, so the manual says to update `--peers`.

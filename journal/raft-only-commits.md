@@ -62,3 +62,6 @@ a fifth of a core on the leader and a twentieth elsewhere, and sends a third few
   All 25 tests on real sockets passed. The simulation's first run failed 21 seeds of 100.
 - Outside Raft, a hung disk no longer stops heartbeats, so a leader could hold the whole cluster still. A node that applies
   nothing for 10 s now gives up the lead.
+- I took a runtime of its own to be enough to protect heartbeats. But copying and checksumming a 64 MB entry ran on that
+  runtime. With six test clusters on two busy cores, 10 runs of 12 failed. With messages over 4 MB encoded and decoded
+  on other threads, and written a megabyte at a time, none of 12 did.

@@ -1,0 +1,64 @@
+# A runtime for each simulated node
+
+## The problem
+
+Fencing fails only when several rare things meet: a deposed leader, a lost disk, a replica one entry ahead. Tests on real
+sockets cannot aim that finely or repeat what they hit. All 25 of them passed on their first run, on code that had the
+bugs listed below.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| turmoil | Not tried. We needed a paused process, drifting clocks and a power cut in the middle of our own file operations, so most of the harness would have been ours anyway. |
+| One paused tokio runtime for all nodes | Not tried. Killing a node must stop the tasks that openraft spawns, and all nodes would share one clock. |
+| **One paused runtime for each node, stepped 4 ms at a time** | A kill drops it, a pause skips its steps, and drift is a different step. |
+
+A seed costs about 0.6 CPU seconds in a release build, for about 35 simulated seconds.
+
+## Making it repeat
+
+Two things were random that I had not expected to be.
+
+- tokio's `watch` wakes receivers in an order drawn from the runtime's own generator. Seeding that needs `tokio_unstable`.
+- A runtime that is dropped cancels its tasks in an order that seems to follow their ids, which count up across the whole
+  process. Sockets then closed in another order and drew other delays. A seed repeated in a fresh process, but not as the second run in one.
+  Each socket now has its own dice, and a test compares runs made both ways.
+
+## What it found
+
+| Bug | How often |
+| --- | --- |
+| A sole voter gave up the lead after 1.5 s | 21 seeds of the first 100 |
+| A removed voter looked electable, so nobody stood down for a cold start | 1 of 400 |
+| A voter rolled back past a change of voters could not name the leader to copy from | 1 of 1,500 |
+| A learner looked electable, so a sole voter with a damaged log waited in silence | 1 of about 6,500 |
+| **A replica skipped an entry after a cold start from a deposed leader's log** | 1 of about 6,500 |
+
+One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
+and got two clusters. The manual now says that they must stay off until it is done.
+
+## What it would miss
+
+Each bug here was planted alone, and run on seeds from 0.
+
+| Planted bug | Seeds that failed |
+| --- | --- |
+| The leader appends before it has applied earlier entries | 163 of 200 |
+| A barrier trusts the leader's commit index unconfirmed | 76 of 200 |
+| No fsync of the log; none of its directory | 32 of 200; 14 of 200 |
+| A cold start takes any log, not the most advanced | 24 of 200 |
+| A machine that has diverged is kept | 22 of 200 |
+| A damaged or half-imported machine is not marked on disk | 15 of 200 |
+| The log is trimmed past what the machine has flushed | 11 of 200 |
+| A refused append is skipped | 8 of 200 |
+| A barrier ignores the incarnation | 1 of 200 |
+| A restarted voter votes for any log | 2 of 200, then 8 of 400 |
+| A voter is admitted without a commit | 0 of 200, then 11 of 400 |
+| Lineages are compared by index alone | 5 of 300 |
+| Barriers rely on the leader's lease | 0 of 400 |
+| A restarted voter among five does not wait for its old vote to expire | 0 of 400 |
+
+Independent random faults almost never tested admission, the heart of the design. The second figures came after adding
+faults with several timed steps, such as giving a leader that has just been deposed the company of a voter that has forgotten
+it. The last two rows are gaps: those two safeguards rest on argument alone.
