@@ -34,6 +34,10 @@ Two things were random that I had not expected to be.
 | A voter rolled back past a change of voters could not name the leader to copy from | 1 of 1,500 |
 | A learner looked electable, so a sole voter with a damaged log waited in silence | 1 of about 6,500 |
 | **A replica skipped an entry after a cold start from a deposed leader's log** | 1 of about 6,500 |
+| A sole voter that was replaced and then emptied founded a second cluster, as the leader no longer called it | 1 of 12,000 |
+
+The last came from a run of 10,000 seeds whose other 9,999 passed: 71,000 leaderships, 44,000 incarnations, 43,000 copies and 5.1
+million checkpoints compared with the source, in ten minutes on 22 threads.
 
 One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
 and got two clusters. The manual now says that they must stay off until it is done.

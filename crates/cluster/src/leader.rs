@@ -146,11 +146,12 @@ async fn lead(node: &Arc<Node>, seat: &Arc<Seat>, term: u64) {
         }
     };
     tokio::select! {
-        biased;
-        () = ended.cancelled() => {}
-        () = cut_off => {}
-        _ = propose_in_order(seat, first, queue) => {}
-    }
+           biased;
+           () = ended.cancelled() => {}
+           () = cut_off => {}
+    never = membership::call_on_outsiders(node) => match never {},
+           _ = propose_in_order(seat, first, queue) => {}
+       }
 }
 
 async fn propose_in_order(

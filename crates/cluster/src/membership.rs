@@ -20,6 +20,8 @@ pub const MAX_VOTERS: usize = 7;
 const POLL: Duration = Duration::from_millis(100);
 /// A new voter may take any time to fill, but may not be unreachable for longer than this.
 const ABSENCE: Duration = Duration::from_secs(15);
+/// Well within the time for which a sole voter listens before it starts.
+const CALL_INTERVAL: Duration = Duration::from_millis(300);
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +138,19 @@ pub async fn finish_change(node: Arc<Node>, seat: Arc<Seat>) {
         if seat.raft.is_initialized().await.is_err() {
             return;
         }
+    }
+}
+
+/// On the leader, keeps calling the nodes that Raft does not. One of them may have been emptied, with a
+/// `--peers` that lists only itself, and would otherwise found a second cluster.
+pub async fn call_on_outsiders(node: &Node) -> std::convert::Infallible {
+    loop {
+        let membership = node.log.membership();
+        let mut outsiders: BTreeSet<String> =
+            node.callers.current().into_keys().chain(node.seeds.clone()).collect();
+        outsiders.retain(|name| !membership.has_member(name));
+        futures::future::join_all(outsiders.iter().map(|name| survey::ask(node, name))).await;
+        sleep(CALL_INTERVAL).await;
     }
 }
 

@@ -60,6 +60,19 @@ async fn a_single_node_grows_to_five_voters() {
 }
 
 #[tokio::test]
+async fn a_first_voter_that_was_replaced_and_emptied_does_not_found_a_second_cluster() {
+    let mut nodes = Nodes::started(1, 1).await;
+    nodes.write(5).await;
+    nodes.at(0).replace_voter(&nodes.nodes[0].name, &nodes.nodes[1].name).await.unwrap();
+    nodes.becomes(0, Role::Replica).await;
+    nodes.kill(0).await;
+    nodes.wipe(0);
+    nodes.start(0);
+    nodes.agree().await;
+    assert_eq!(nodes.at(0).status().role, Role::Replica);
+}
+
+#[tokio::test]
 async fn changes_that_would_harm_the_cluster_are_refused() {
     let mut nodes = Nodes::started(3, 1).await;
     let [leader, dead, other] = nodes.by_role().await;
