@@ -71,18 +71,19 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
 }
 
 /// Reads and checks every stored byte from time to time, so that damage is found while peers still have a
-/// good copy. [`watch`] acts on what it finds.
-pub async fn scrub(node: &Node) {
+/// good copy. [`watch`] acts on what it finds in the store. Returns only when the node must stop.
+pub async fn scrub(node: &Node) -> Result<()> {
     loop {
         sleep(node.config.tuning.scrub_interval).await;
-        let store = node.machine.store.clone();
+        let (store, index) = (node.machine.store.clone(), node.machine.index.clone());
+        blocking(move || index.scrub()).await.map_err(|error| index_failed(node, error))?;
         if blocking(move || store.scrub()).await.is_ok() {
-            info!("a scrub of the bucket store found no damage");
+            info!("a scrub found no damage");
         }
     }
 }
 
-/// Ingest met a failure of the row index. If it is damage, the next start will repair it.
+/// The row index has failed. If it is damaged, the next start will repair it.
 pub fn index_failed(node: &Node, error: IndexError) -> Error {
     let why = error.to_string();
     if !error.is_damage() {

@@ -176,7 +176,7 @@ async fn run(node: &Arc<Node>) -> Result<()> {
             freshness::track(node).map(Ok),
             admin::record_history(node).map(Ok),
             repair::watch(node),
-            repair::scrub(node).map(Ok),
+            repair::scrub(node),
         )
     };
     let stop_ingest = CancellationToken::new();

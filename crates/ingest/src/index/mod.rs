@@ -6,6 +6,7 @@
 mod format;
 mod generation;
 
+use std::fs;
 use std::io::{self, BufWriter, Read, Write};
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,8 @@ use crate::key::{Key, TableId};
 
 const CACHE_BYTES: u64 = 128 << 20;
 const EXPORT_BLOCK_BYTES: usize = 1 << 20;
+/// A file that asks the next open for a scrub.
+const SUSPECT: &str = "suspect";
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
@@ -85,14 +88,25 @@ impl RowIndex {
         let applied = read_applied(current.rows.get(APPLIED_KEY)?)?;
         // What a killed process left in the page cache is not durable yet.
         current.database.persist(PersistMode::SyncData)?;
-        Ok(Arc::new(Self {
+        let index = Self {
             directory: directory.into(),
             cache_bytes,
             current: RwLock::new(current),
             writing: Mutex::new(()),
             applied: applied.into(),
             durable: applied.into(),
-        }))
+        };
+        if directory.join(SUSPECT).exists() {
+            index.scrub()?;
+            fs::remove_file(directory.join(SUSPECT))?;
+        }
+        Ok(Arc::new(index))
+    }
+
+    /// When its background compaction meets damage, fjall fails every write without saying why, and then opens
+    /// as if nothing were wrong. Only a scrub tells that from a disk that was merely full.
+    fn suspect_damage(&self) {
+        let _ = fs::write(self.directory.join(SUSPECT), "");
     }
 
     /// Applies the `voters_only` part of a log entry, which may be empty. Skips an index already applied.
@@ -110,7 +124,7 @@ impl RowIndex {
             }
         }
         batch.insert(rows, APPLIED_KEY, applied_value(index));
-        batch.commit()?;
+        batch.commit().inspect_err(|_| self.suspect_damage())?;
         self.applied.store(index, Ordering::Release);
         Ok(())
     }
@@ -127,10 +141,19 @@ impl RowIndex {
     pub fn flush(&self) -> Result<(), IndexError> {
         let _writing = self.writing.lock();
         if self.durable() != self.applied() {
-            self.current.read().database.persist(PersistMode::SyncData)?;
+            self.current
+                .read()
+                .database
+                .persist(PersistMode::SyncData)
+                .inspect_err(|_| self.suspect_damage())?;
             self.durable.store(self.applied(), Ordering::Release);
         }
         Ok(())
+    }
+
+    /// Reads and checks every row.
+    pub fn scrub(&self) -> Result<(), IndexError> {
+        self.export(&mut io::sink()).map(drop)
     }
 
     /// Writes a snapshot while entries go on being applied, and returns the index that it holds.
@@ -248,6 +271,35 @@ mod tests {
 
     fn contents(index: &RowIndex) -> (u64, Vec<(Key, Slice)>) {
         (index.applied(), index.records(TableId(1)).map(Result::unwrap).collect())
+    }
+
+    #[test]
+    fn damage_that_only_a_background_compaction_met_is_reported_by_the_next_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let (index, mut snapshot) = (RowIndex::open(directory.path()).unwrap(), Vec::new());
+        put(&index, 0..30_000, &[7; 60]);
+        index.export(&mut snapshot).unwrap();
+        index.import(&mut snapshot.as_slice()).unwrap();
+        drop(index);
+        let tables = fs::read_dir(directory.path().join("1/keyspaces/1/tables")).unwrap();
+        let table = tables.map(|entry| entry.unwrap().path()).next().unwrap();
+        let mut bytes = fs::read(&table).unwrap();
+        bytes[100_000] ^= 1;
+        fs::write(table, bytes).unwrap();
+
+        let index = RowIndex::open(directory.path()).unwrap();
+        assert!(index.scrub().unwrap_err().is_damage());
+        let mut changes = Changes::default();
+        changes.put(&key(5).to_bytes(), b"overlaps the damaged table");
+        let changes = changes.finish();
+        let fails = |_| {
+            let _ = index.current.read().rows.rotate_memtable();
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            index.apply(index.applied() + 1, &changes).is_err()
+        };
+        assert!((0..6000).any(fails));
+        drop(index);
+        assert!(RowIndex::open(directory.path()).err().unwrap().is_damage());
     }
 
     #[test]
