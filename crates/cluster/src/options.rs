@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// The settings of one node.
 #[derive(Clone)]
@@ -44,6 +45,8 @@ pub struct Tuning {
     /// Applied entries are kept up to this size, so that a peer that was away needs no copy. Up to 16
     /// times as much is kept for a peer that is known to be catching up.
     pub retain_bytes: u64,
+    /// However small the log is, applied entries go after one to two times this, so that deleted rows do.
+    pub retain_time: Duration,
     /// The machine is flushed when a restart would have to replay more of the log than this.
     pub replay_bytes: u64,
     /// The newest entries stay in memory up to this size.
@@ -59,6 +62,7 @@ impl Default for Tuning {
         Self {
             segment_bytes: 32 << 20,
             retain_bytes: 512 << 20,
+            retain_time: Duration::from_secs(6 * 3600),
             replay_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             batch_bytes: 2 << 20,

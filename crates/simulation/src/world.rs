@@ -60,6 +60,7 @@ impl World {
         let tuning = Tuning {
             segment_bytes: kilobytes(&[2, 16], &mut rng),
             retain_bytes: kilobytes(&[8, 64, 4096], &mut rng),
+            retain_time: Duration::from_secs(if seed.is_multiple_of(4) { 2 } else { 3600 }),
             replay_bytes: kilobytes(&[8, 128], &mut rng),
             cache_bytes: kilobytes(&[0, 32], &mut rng),
             batch_bytes: kilobytes(&[4, 64], &mut rng) as usize,

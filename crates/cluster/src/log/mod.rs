@@ -281,6 +281,15 @@ impl Log {
         .await
     }
 
+    /// Puts later entries in a new file, so that trimming can remove all earlier ones from the disk.
+    pub async fn seal(self: &Arc<Self>) -> io::Result<()> {
+        self.write(|_, files| {
+            files.is_sealed = true;
+            Ok(())
+        })
+        .await
+    }
+
     /// Records whose the log is, and what it holds.
     pub async fn relabel(self: &Arc<Self>, lineage: Lineage, contents: Contents) -> io::Result<()> {
         self.write(move |log, _| {

@@ -42,6 +42,8 @@ pub struct Segments {
     disk: Arc<dyn Disk>,
     segments: VecDeque<Segment>,
     segment_bytes: u64,
+    /// The next append begins a new file.
+    pub is_sealed: bool,
 }
 
 fn name_of(first: u64) -> String {
@@ -113,13 +115,15 @@ impl Segments {
             disk.remove(&name_of(first))?;
         }
         disk.sync()?;
-        Ok(Self { disk, segments, segment_bytes })
+        Ok(Self { disk, segments, segment_bytes, is_sealed: false })
     }
 
     /// Writes entries that follow the last one, with one sync for them all.
     pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<Vec<Place>> {
         let Some(entry) = entries.first() else { return Ok(Vec::new()) };
-        if self.segments.back().is_none_or(|last| last.size >= self.segment_bytes) {
+        if std::mem::take(&mut self.is_sealed)
+            || self.segments.back().is_none_or(|last| last.size >= self.segment_bytes)
+        {
             let first = entry.log_id.index;
             self.segments.push_back(Segment { first, file: self.disk.open(&name_of(first))?, size: 0 });
             self.disk.sync()?;

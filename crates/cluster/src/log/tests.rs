@@ -15,6 +15,7 @@ use crate::raft::log_id;
 const TINY: Tuning = Tuning {
     segment_bytes: 300,
     retain_bytes: 0,
+    retain_time: std::time::Duration::ZERO,
     replay_bytes: 0,
     cache_bytes: 0,
     batch_bytes: 4096,

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use bucketsync_cluster::{Cluster, Entry, Error, MAX_ENTRY_BYTES, Role};
+use bucketsync_cluster::{Cluster, Entry, Error, MAX_ENTRY_BYTES, Role, Tuning};
 use bytes::Bytes;
 use rand::RngCore;
 
-use crate::harness::{List, Nodes, entry, eventually};
+use crate::harness::{List, Node, Nodes, entry, eventually};
 
 fn alone() -> Nodes {
     let mut nodes = Nodes::new(1, 0);
@@ -140,8 +141,26 @@ async fn a_leader_whose_machine_hangs_gives_up_its_readers_and_the_lead() {
 async fn a_sole_voter_keeps_its_leadership_while_idle() {
     let nodes = alone();
     let (_, leader) = nodes.leader().await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     leader.append(entry(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn old_entries_leave_the_disk_however_small_the_log_is() {
+    let mut nodes = Nodes::new(3, 1);
+    nodes.tuning = Tuning { retain_time: Duration::from_millis(500), ..Tuning::default() };
+    (0..4).for_each(|at| nodes.start(at));
+    nodes.write(3).await;
+    nodes.agree().await;
+    let first_file = |node: &Node| node.options.dir.join(format!("{:020}.log", 0));
+    for _ in 0..300 {
+        if !nodes.nodes.iter().any(|node| first_file(node).exists()) {
+            return nodes.agree().await;
+        }
+        nodes.write(1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the first log file is still there");
 }
 
 #[tokio::test]

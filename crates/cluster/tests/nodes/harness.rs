@@ -81,6 +81,7 @@ impl Machine for List {
 pub const SMALL: Tuning = Tuning {
     segment_bytes: 8 << 10,
     retain_bytes: 32 << 10,
+    retain_time: Duration::from_secs(3600),
     replay_bytes: 16 << 10,
     cache_bytes: 4 << 10,
     batch_bytes: 4 << 10,
@@ -119,6 +120,7 @@ pub struct Nodes {
     pub nodes: Vec<Node>,
     /// What every node should hold.
     pub written: Vec<Entry>,
+    pub tuning: Tuning,
     _dir: TempDir,
 }
 
@@ -143,7 +145,12 @@ impl Nodes {
                 Options { peering: Some(peering), ..Options::new(dir.path().join(listen.to_string())) };
             Node { name: listen.to_string(), options, list: Arc::default(), cluster: None }
         };
-        Self { nodes: addresses.into_iter().map(node).collect(), written: Vec::new(), _dir: dir }
+        Self {
+            nodes: addresses.into_iter().map(node).collect(),
+            written: Vec::new(),
+            tuning: SMALL,
+            _dir: dir,
+        }
     }
 
     pub async fn started(voters: usize, replicas: usize) -> Self {
@@ -159,7 +166,8 @@ impl Nodes {
 
     pub fn start(&mut self, at: usize) {
         let node = &mut self.nodes[at];
-        node.cluster = Some(Cluster::start_tuned(node.options.clone(), SMALL, node.list.clone()).unwrap());
+        node.cluster =
+            Some(Cluster::start_tuned(node.options.clone(), self.tuning, node.list.clone()).unwrap());
     }
 
     /// Stops a node, and takes from its machine what a crash would.
