@@ -42,6 +42,10 @@ million checkpoints compared with the source, in ten minutes on 22 threads.
 One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
 and got two clusters. The manual now says that they must stay off until it is done.
 
+Two seeds of a later 1,400 also got two clusters, and the product cannot prevent it. A node was emptied, had a stale `--peers` that
+listed only itself, and was cut off from the real voters. The manual gives that as a limit, and the harness's operator now keeps
+`--peers` current after every change, where it had missed changes whose command failed or ended during another fault.
+
 ## What it would miss
 
 Each bug here was planted alone, and run on seeds from 0.

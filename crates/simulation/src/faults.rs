@@ -277,7 +277,7 @@ impl Faults {
     }
 
     fn follow_command(&mut self, world: &mut World) {
-        let Some(command) = &mut self.command else { return };
+        let Some(command) = &mut self.command else { return update_peers(world) };
         for &node in &command.lost {
             world.nodes[node].idle_until = world.now + 500;
             world.around.judge.lock().excuse_loss();
@@ -290,6 +290,17 @@ impl Faults {
             world.count(success);
             self.voters_before_command(world);
         }
+    }
+}
+
+/// A change may take effect after its command has failed. An emptied node whose `--peers` is out of date,
+/// and which is also cut off, has no way to know of the cluster: the manual gives that as a limit.
+fn update_peers(world: &mut World) {
+    if world.now.is_multiple_of(20)
+        && world.around.peers.is_some()
+        && let Some(process) = world.leader().and_then(|leader| world.nodes[leader].process.as_ref())
+    {
+        world.around.peers = Some(process.status().voters);
     }
 }
 
