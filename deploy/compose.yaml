@@ -8,7 +8,7 @@ x-node: &node
   ulimits: { nofile: 200000 }
   depends_on:
     postgres: { condition: service_healthy }
-  command: [serve, --peer-listen, "0.0.0.0:7000", --peers, "node1:7000,node2:7000,node3:7000"]
+  command: [serve, --peer-listen, "0.0.0.0:7000", --peers, "voter-a:7000,voter-b:7000,voter-c:7000"]
   environment:
     BUCKETSYNC_CLUSTER_SECRET: ${BUCKETSYNC_CLUSTER_SECRET:?}
     PS_ADMIN_TOKEN: ${BUCKETSYNC_ADMIN_TOKEN:?}
@@ -24,17 +24,17 @@ services:
       POSTGRES_PASSWORD: ${PS_SOURCE_PASSWORD:?}
     volumes: ["postgres:/var/lib/postgresql/data", "./config/schema.sql:/docker-entrypoint-initdb.d/schema.sql:ro"]
     healthcheck: { test: [CMD, pg_isready, --host, localhost], interval: 2s, retries: 30 }
-  node1:
+  voter-a:
     <<: *node
     ports: ["127.0.0.1:8081:8080"]
-    volumes: ["node1:/data", "./config:/config:ro"]
-  node2:
+    volumes: ["voter-a:/data", "./config:/config:ro"]
+  voter-b:
     <<: *node
     ports: ["127.0.0.1:8082:8080"]
-    volumes: ["node2:/data", "./config:/config:ro"]
-  node3:
+    volumes: ["voter-b:/data", "./config:/config:ro"]
+  voter-c:
     <<: *node
     ports: ["127.0.0.1:8083:8080"]
-    volumes: ["node3:/data", "./config:/config:ro"]
+    volumes: ["voter-c:/data", "./config:/config:ro"]
 
-volumes: { postgres: {}, node1: {}, node2: {}, node3: {} }
+volumes: { postgres: {}, voter-a: {}, voter-b: {}, voter-c: {} }
