@@ -39,7 +39,7 @@ expired WebSocket stream.
 | Failure | Cause |
 | --- | --- |
 | The browser example never caught up | The server's. A lone voter took itself for cut off after a quiet second, and gave up the lead over a thousand times. The example is the only test here that runs one node. |
-| Progress ended at 100.08% (4 tests) | `count` estimates the MOVEs that end lines, and was 2 short in about 2,500. An exact figure would need the bucket read before its checkpoint is sent. We kept the estimate, and the test now requires at least 100% and a figure that rounds to it. |
+| Progress ended at 100.08% (4 tests) | The server's. `count` estimated the MOVEs that ended lines, and was 2 short in about 2,500. See [an exact count](an-exact-count.md). |
 | The client behind nginx never recovered from a killed leader | The test's. Chromium kept using an idle connection to the dead node's nginx. Moving a device now cuts its connections. |
 | The web SDK over WebSocket outlasted a 25 s limit on a link that is cut every 700 kB | That limit was set for this run only, and the suite's own is 60 s. WebSocket carries no compression, and the SDK drops queued lines at a cut: Node met 11 cuts over WebSocket, and 5 over HTTP. |
 

@@ -120,9 +120,7 @@ describe.each(CLIENTS)('$name', (client) => {
       );
       expect(fractions.some((fraction) => fraction > 0 && fraction < 1)).toBe(true);
       expect(fractions).toEqual(fractions.toSorted((a, b) => a - b));
-      // The server's count is exact for rows, and an estimate for the MOVE that may end each line.
-      expect(fractions.at(-1)).toBeGreaterThanOrEqual(1);
-      expect(Math.round(100 * fractions.at(-1)!)).toBe(100);
+      expect(fractions.at(-1)).toBe(1);
     },
   );
 });

@@ -46,6 +46,27 @@ fn a_tablet_gets_only_the_net_change_whatever_has_been_compacted() {
 }
 
 #[test]
+fn a_fresh_tablet_gets_as_many_ops_as_the_count_says() {
+    let (mut source, replica, _) = world(100, Replica::tiny_pages());
+    let fresh_download = |source: &Source| {
+        replica.catch_up(source);
+        let ops = Reader::new(0, Mode::Full).sync(&replica.hub, source).unwrap();
+        assert_eq!(ops.ops(), replica.store.head(&source.list_bucket(0)).fresh_op_count());
+        (ops.puts, ops.moves)
+    };
+    assert_eq!(fresh_download(&source), (100, 0));
+    a_nights_work(&mut source);
+    assert_eq!(fresh_download(&source), (99, 1));
+    source.next_era();
+    replica.catch_up(&source);
+    replica.store.compact(true).unwrap();
+    assert_eq!(fresh_download(&source), (99, 1));
+    (0..100).filter(|&id| id != 5).for_each(|id| source.delete(Key::Item(id)));
+    source.publish();
+    assert_eq!(fresh_download(&source), (0, 1));
+}
+
+#[test]
 fn compaction_sends_a_connected_tablet_nothing() {
     let (mut source, replica, mut reader) = world(100, Replica::tiny_pages());
     a_nights_work(&mut source);

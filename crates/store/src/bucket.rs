@@ -46,6 +46,16 @@ pub struct Head {
 }
 
 impl Head {
+    /// Whether the checksum holds more than the live rows, so that a fresh download must end with a MOVE.
+    pub(crate) fn has_history(&self) -> bool {
+        self.checksum != self.digest.checksum()
+    }
+
+    /// How many ops a tablet that holds nothing is sent, however its node has compacted the bucket.
+    pub fn fresh_op_count(&self) -> u64 {
+        u64::from(self.live_rows) + u64::from(self.has_history())
+    }
+
     fn after(mut self, op: &Op) -> Result<Self, Malformed> {
         if let Some(old) = op.change.replaces() {
             if old.id > self.last_op || self.live_rows == 0 || self.live_bytes < old.size.into() {

@@ -2,7 +2,7 @@
 
 use bucketsync_model::WireId;
 use bucketsync_rules::Reference;
-use bucketsync_store::{Changes, Head, LINE_BYTES, Position, Snapshot};
+use bucketsync_store::{Changes, Position, Snapshot};
 use bucketsync_wire::{BucketEntry, BucketPosition, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
@@ -115,7 +115,7 @@ impl Buckets {
             buckets.map(|Bucket { watched: Watched { key, head }, priority, reasons, .. }| BucketEntry {
                 bucket: key.name(),
                 checksum: head.checksum,
-                count: fresh_op_count(head),
+                count: head.fresh_op_count(),
                 priority: *priority,
                 subscriptions: &self.reasons[*reasons as usize],
                 live: self
@@ -130,9 +130,4 @@ impl Buckets {
         self.all.shrink_to_fit();
         self.all.iter_mut().for_each(|bucket| (bucket.is_listed, bucket.is_changed) = (true, false));
     }
-}
-
-/// What a fresh tablet is sent: the live rows, and about one MOVE for each full line of them.
-fn fresh_op_count(head: &Head) -> u64 {
-    u64::from(head.live_rows) + head.live_bytes / (2 * LINE_BYTES as u64)
 }

@@ -205,7 +205,9 @@ impl Cursor {
             unreachable!("a claim is resolved before any line")
         };
         let left_out = line.entries().fold(end.sum - held, |sum, entry| sum - entry.checksum);
-        if left_out != Checksum(0) || tag != Era(0) || last_sent != Some(end) {
+        // A fresh tablet was promised this MOVE in `Head::fresh_op_count`.
+        let is_promised = self.began == OpId::ZERO && self.head.has_history();
+        if line.has_more || is_promised || left_out != Checksum(0) || last_sent != Some(end) {
             line.closing = Some((end.id.tagged(tag), left_out));
         }
         line.after = self.position().id;

@@ -21,7 +21,7 @@ pub enum SentOp<'a> {
         checksum: Checksum,
         row: Row<'a>,
     },
-    /// Carries the checksums of all that the line leaves out, and the tablet's next position.
+    /// Takes the tablet to the bucket's head, with the checksums of all that the last line leaves out.
     Move {
         id: WireId,
         checksum: Checksum,
@@ -42,12 +42,19 @@ pub struct Line {
     pub(super) pages: Vec<Page>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
+    /// The tablet's next position, and the checksums of all that the line leaves out. The last line sends
+    /// them as a MOVE. Any other adds them to its last op, so that the number of ops, which is what clients
+    /// show progress by, does not depend on where lines are cut.
     pub(super) closing: Option<(WireId, Checksum)>,
 }
 
 impl Line {
     pub fn op_count(&self) -> usize {
-        usize::from(self.resets) + self.picks.len() + usize::from(self.closing.is_some())
+        usize::from(self.resets) + self.picks.len() + usize::from(self.closing_move().is_some())
+    }
+
+    fn closing_move(&self) -> Option<(WireId, Checksum)> {
+        self.closing.filter(|_| !self.has_more)
     }
 
     pub(super) fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
@@ -69,19 +76,24 @@ impl Line {
         if self.resets {
             visit(SentOp::Clear);
         }
-        for &(page, index) in &self.picks {
+        for (at, &(page, index)) in self.picks.iter().enumerate() {
             let page = &self.pages[page];
             let entry = &page.entries[index];
             let damaged = |reason| Error::Damaged(format!("op {}: {reason}", entry.id));
             let row = store.note(page.row(index).and_then(|bytes| Row::decode(bytes).map_err(damaged)))?;
-            let (id, checksum) = (entry.id.wire(), entry.checksum);
+            let (id, checksum) = match self.closing {
+                Some((id, left_out)) if self.has_more && at + 1 == self.picks.len() => {
+                    (id, entry.checksum + left_out)
+                }
+                _ => (entry.id.wire(), entry.checksum),
+            };
             visit(if entry.is_remove() {
                 SentOp::Remove { id, checksum, row }
             } else {
                 SentOp::Put { id, checksum, row }
             });
         }
-        if let Some((id, checksum)) = self.closing {
+        if let Some((id, checksum)) = self.closing_move() {
             visit(SentOp::Move { id, checksum });
         }
         Ok(())
