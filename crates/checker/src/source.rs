@@ -203,7 +203,7 @@ pub async fn create(uri: &str, items: ItemId) -> Result<()> {
          INSERT INTO checker_members SELECT id, (number + n) % {TEAMS} FROM checker_users, generate_series(0, 1) n;
          INSERT INTO checker_items
              SELECT n, n % {TEAMS}, CASE WHEN n % 5 = 0 THEN n / 5 % {USERS} END, 0,
-                 rpad('', CASE WHEN n % 7 = 0 AND n <= 4000 THEN {TOASTED_NOTE_BYTES} ELSE 64 END, md5(n::text))
+                 rpad('', CASE WHEN n % 7 = 0 THEN {TOASTED_NOTE_BYTES} ELSE 64 END, md5(n::text))
              FROM generate_series(1, {items}) n;
          DO $$ BEGIN
              IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'powersync') THEN

@@ -13,22 +13,17 @@ mod voters;
 
 use std::time::Duration;
 
-use bucketsync_checker::{Fault, Rig, Setup, Verdict, Workload};
+use bucketsync_checker::{Fault, Rig, Setup, Verdict};
 use bucketsync_testkit::{Node, wait_for};
 use tokio::time::{Instant, sleep};
 
 /// Enough that a copy, or a transaction that changes them all, takes many log entries.
-const MANY_ITEMS: i32 = 40_000;
+const MANY_ITEMS: i32 = 60_000;
 /// Several election timeouts.
 const LONG_ENOUGH_TO_ELECT: Duration = Duration::from_secs(4);
 
 fn setup() -> Setup {
     Setup::new(env!("CARGO_BIN_EXE_bucketsync"))
-}
-
-/// Few tablets, since each downloads so much.
-fn large(items: i32) -> Setup {
-    Setup { items, workload: Workload { roaming_tablets: 2, ..Workload::default() }, ..setup() }
 }
 
 /// Also makes sure that the run gave the judge something to judge.

@@ -8,7 +8,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use super::*;
 
 const READERS: i32 = 3000;
-/// What `docs/protocol.md` lets stalled readers hold, and the page cache. Their rows come to over 10 GB.
+/// What `docs/protocol.md` lets stalled readers hold, and the page cache. Their rows come to about 30 GB.
 const MEMORY_LIMIT: f64 = ((512 + 256) << 20) as f64;
 
 /// Asks for everything, and reads only the status. `None` if the node refused.
@@ -30,7 +30,7 @@ async fn stalled_reader(node: &Node, token: &str) -> Option<TcpStream> {
 async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
-    let rig = Setup { voters: 1, ..large(MANY_ITEMS) }.start().await.unwrap();
+    let rig = Setup { voters: 1, items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     let node = rig.cluster.node(0);
     let memory = async || node.metric("process_resident_memory_bytes").await.unwrap();
     let before = memory().await;

@@ -43,7 +43,7 @@ async fn a_lost_slot_with_a_hundred_rows_changed_costs_a_hundred_ops() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repair_after_a_lost_slot_outlives_its_leader() {
-    let rig = large(MANY_ITEMS).start().await.unwrap();
+    let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     rig.cluster.nodes().iter().for_each(Node::kill);
     rig.drop_slot().await.unwrap();
     rig.recorder.sweep(usize::MAX).await;

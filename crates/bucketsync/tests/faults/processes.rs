@@ -90,13 +90,13 @@ async fn a_cut_off_node_fails_its_probe_and_lets_its_tablets_go() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_dies_in_it() {
-    let rig = large(MANY_ITEMS).start().await.unwrap();
+    let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     // A kill may come too late, so each is repeated until one has landed inside the transaction.
     for kills_all in [false, true] {
         let strike_inside = async || {
             rig.heal().await.unwrap();
             let strike = async {
-                let leader = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
+                let leader = leader_after(&rig, "bucketsync_applied_ops_total", 10_000.0).await;
                 rig.cluster
                     .nodes()
                     .iter()
@@ -115,7 +115,7 @@ async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_die
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_copy_outlives_its_leader_and_then_every_node() {
-    let rig = large(3 * MANY_ITEMS).launch().await.unwrap();
+    let rig = Setup { items: 3 * MANY_ITEMS, ..setup() }.launch().await.unwrap();
     let first = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
     first.kill();
     assert_eq!(rig.recorder.seen(), 0, "the copy was already over");
@@ -126,7 +126,7 @@ async fn the_first_copy_outlives_its_leader_and_then_every_node() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
-    let rig = Setup { voters: 1, ..large(MANY_ITEMS / 4) }.start().await.unwrap();
+    let rig = Setup { voters: 1, items: MANY_ITEMS / 3, ..setup() }.start().await.unwrap();
     let node = rig.cluster.node(0);
     rig.recorder.start_folding();
     let mut interrupted = 0;
