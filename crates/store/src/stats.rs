@@ -126,18 +126,9 @@ impl Store {
 
     /// The buckets with the most live bytes. It looks at every head: about 20 ms for two million.
     pub fn biggest_buckets(&self, count: usize) -> Vec<BucketStats> {
-        self.top_buckets(count, |bucket| bucket.heads.newest.live_bytes)
-    }
-
-    /// The buckets with the most ops since the last flush. It looks at every head too.
-    pub fn busiest_buckets(&self, count: usize) -> Vec<BucketStats> {
-        self.top_buckets(count, recent_ops)
-    }
-
-    fn top_buckets(&self, count: usize, measure: fn(&Bucket) -> u64) -> Vec<BucketStats> {
         let mut top: Vec<(u64, BucketStats)> = Vec::new();
         self.for_each_bucket(|_, _, bucket| {
-            let size = measure(bucket);
+            let size = bucket.heads.newest.live_bytes;
             let rank = top.partition_point(|(other, _)| *other >= size);
             if size > 0 && rank < count {
                 top.insert(rank, (size, BucketStats::of(bucket)));

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
 pub use self::node::Node;
@@ -44,11 +44,6 @@ impl ClusterBuilder {
     pub fn configure(mut self, edit: impl FnOnce(&mut Value)) -> Self {
         edit(&mut self.config);
         self
-    }
-
-    /// Reaches Postgres by another URL, such as a [`Proxy`](crate::Proxy)'s.
-    pub fn source_url(self, url: &str) -> Self {
-        self.configure(|config| config["replication"]["connections"][0]["uri"] = url.into())
     }
 
     /// Sets a variable for every node and admin command.
@@ -189,15 +184,6 @@ impl Cluster {
 
     pub fn sync_config_path(&self) -> PathBuf {
         self.shared.dir.path().join("sync-config.yaml")
-    }
-
-    /// Starts one more read replica, without waiting for it to be ready.
-    pub fn add_replica(&mut self) -> Result<&Node> {
-        ensure!(self.shared.peers.is_some(), "a lone node has no peer port for a replica to join");
-        let index = self.nodes.len();
-        self.nodes.push(Node::new(self.shared.clone(), index, Port::reserve()?)?);
-        self.nodes[index].start()?;
-        Ok(&self.nodes[index])
     }
 
     /// Waits for every node that is up.
