@@ -59,6 +59,11 @@ async fn run_for(rig: &Rig, commits: u64) {
     rig.recorder.wait_until_seen(rig.recorder.committed() + commits).await.unwrap();
 }
 
+/// A counter of the present leader's term.
+async fn leaders_count(rig: &Rig, counter: &str) -> f64 {
+    rig.cluster.leader().await.unwrap().metric(counter).await.unwrap()
+}
+
 /// Waits until the leader has made this much more of a counter's progress, and returns it.
 async fn leader_after<'a>(rig: &'a Rig, counter: &str, more: f64) -> &'a Node {
     let leader = rig.cluster.leader().await.unwrap();

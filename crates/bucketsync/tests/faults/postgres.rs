@@ -50,5 +50,7 @@ async fn a_repair_after_a_lost_slot_outlives_its_leader() {
     rig.cluster.nodes().iter().for_each(|node| node.start().unwrap());
     leader_after(&rig, "bucketsync_source_copied_rows_total", 1.0).await.kill();
     rig.recorder.advance().await.unwrap();
+    let copied = leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
+    assert!(copied > f64::from(MANY_ITEMS / 2), "the repair was already over");
     assert_eq!(finish(rig).await.resets(), 0);
 }
