@@ -2,7 +2,7 @@
 
 ## The problem
 
-Following the install guide by hand, we changed `todos` to `todoz` in the one stream and deployed it. The command
+Following the install guide, we changed `todos` to `todoz` in the one stream and deployed it. The command
 printed a warning and "Sync config 2 is active". The old definition was dropped and the new one was empty, so every
 tablet would have deleted its rows. Correcting the name gave the buckets a new prefix, which means a full download.
 

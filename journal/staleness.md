@@ -32,5 +32,5 @@ The figure is an upper bound with a heartbeat of one second, so on a healthy clu
 1.3 s while the heartbeat itself takes 7 to 18 ms. We expected a band on the status page, and got a slow sawtooth: the
 chart samples once a second too, and the two beat against each other. It is harmless, and the alert is set at 30 s.
 
-In a trial by hand, a table that we were not allowed to read stopped ingest while the node stayed ready. Staleness
+In a trial, a table that we were not allowed to read stopped ingest while the node stayed ready. Staleness
 followed the clock to 202 s, and `status` gave the reason.
