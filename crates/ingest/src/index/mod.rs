@@ -87,7 +87,7 @@ impl RowIndex {
         let current = Generation::open_current(directory, cache_bytes)?;
         let applied = read_applied(current.rows.get(APPLIED_KEY)?)?;
         // What a killed process left in the page cache is not durable yet.
-        current.database.persist(PersistMode::SyncData)?;
+        let synced = current.database.persist(PersistMode::SyncData);
         let index = Self {
             directory: directory.into(),
             cache_bytes,
@@ -96,8 +96,13 @@ impl RowIndex {
             applied: applied.into(),
             durable: applied.into(),
         };
-        if directory.join(SUSPECT).exists() {
+        // A compaction may have met damage already, and failed the sync.
+        let is_suspect = directory.join(SUSPECT).exists();
+        if is_suspect || synced.is_err() {
             index.scrub()?;
+        }
+        synced?;
+        if is_suspect {
             fs::remove_file(directory.join(SUSPECT))?;
         }
         Ok(Arc::new(index))
@@ -299,7 +304,8 @@ mod tests {
         };
         assert!((0..6000).any(fails));
         drop(index);
-        assert!(RowIndex::open(directory.path()).err().unwrap().is_damage());
+        let error = RowIndex::open(directory.path()).err().unwrap();
+        assert!(error.is_damage(), "{error}");
     }
 
     #[test]
