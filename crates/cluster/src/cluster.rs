@@ -232,6 +232,8 @@ impl Cluster {
         self.require_peers()?;
         add.into_iter().chain(remove).try_for_each(check_name)?;
         let change = Change { add: add.map(str::to_owned), remove: remove.map(str::to_owned) };
+        // Waits out an election, because the voter to be replaced may be a leader that has only just died.
+        let _ = self.barrier().await;
         self.call_leader(|| Request::Change(change.clone())).await.map(drop)
     }
 

@@ -23,6 +23,17 @@ async fn a_dead_voter_is_replaced_by_a_replica() {
 }
 
 #[tokio::test]
+async fn a_leader_is_replaced_the_moment_that_it_dies() {
+    let mut nodes = Nodes::started(3, 1).await;
+    let [leader, other, _] = nodes.by_role().await;
+    nodes.kill(leader).await;
+    nodes.at(other).replace_voter(&nodes.nodes[leader].name, &nodes.nodes[3].name).await.unwrap();
+    nodes.write(5).await;
+    nodes.agree().await;
+    assert!(!nodes.at(other).status().voters.contains(&nodes.nodes[leader].name));
+}
+
+#[tokio::test]
 async fn a_removed_leader_becomes_a_replica() {
     let mut nodes = Nodes::started(3, 0).await;
     let [leader, other, _] = nodes.by_role().await;
