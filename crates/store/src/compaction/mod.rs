@@ -47,7 +47,10 @@ pub struct Report {
 #[derive(Default)]
 pub(crate) struct Compactor {
     builder: PageBuilder,
+    /// Takes rewritten pages, which are those of busy buckets and soon die again.
     writer: SegmentWriter,
+    /// Takes the pages that outlived their segment. Kept apart, they are seldom moved twice.
+    cold_writer: SegmentWriter,
     /// Buckets that readers or a failure held back, and the flush after which they are tried again.
     deferred: Vec<Slot>,
     deferred_at: u64,
@@ -127,10 +130,10 @@ impl Compactor {
         let mut worked = report.buckets > 0 || !store.state.read().compaction_queue.is_empty();
         // Cleaning goes ahead of the queue. A bucket that waits only makes its rewrite pay better, while dead
         // space would grow for as long as the queue is never empty.
-        let emptiest = policy::segment_to_clean(&store.state.read(), &store.options);
-        if let Some(number) = emptiest {
+        let chosen = policy::segment_to_clean(&store.state.read(), &store.options);
+        if let Some(number) = chosen {
             worked = true;
-            clean::evacuate(store, &mut self.writer, number)?;
+            clean::evacuate(store, &mut self.cold_writer, number)?;
         }
         let is_due = u128::from(since_sweep) >= store.options.sweep_interval.as_millis();
         if let Some(mut sweep) = self.sweep.take().or_else(|| is_due.then(|| Sweep::begin(store, false))) {
@@ -167,13 +170,14 @@ impl Compactor {
         }
         if sweep.segments.is_none() {
             self.writer.close(store)?;
+            self.cold_writer.close(store)?;
             store.flusher.lock().writer.close(store)?;
             let state = store.state.read();
             let dirty = state.segments.iter().filter(|usage| usage.is_closed() && usage.dead_bytes() > 0);
             sweep.segments = Some(dirty.map(|usage| usage.segment.number).collect());
         }
         match sweep.segments.as_mut().and_then(Vec::pop) {
-            Some(number) => clean::evacuate(store, &mut self.writer, number).map(|()| true),
+            Some(number) => clean::evacuate(store, &mut self.cold_writer, number).map(|()| true),
             None => {
                 store.state.write().swept_ms = sweep.began_ms;
                 Ok(false)

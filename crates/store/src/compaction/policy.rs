@@ -88,12 +88,19 @@ impl Policy {
     }
 }
 
-/// The emptiest segment, once over a quarter of all segments' bytes are dead.
+/// The segment that best repays moving its live pages, once over a quarter of all segments' bytes are dead.
+///
+/// That is not the emptiest: a young segment is still emptying by itself, while the space in an old one
+/// stays lost until it is cleaned.
 pub(super) fn segment_to_clean(state: &State, options: &Options) -> Option<u32> {
     // One with nothing live is deleted by the next flush.
     let candidates = || state.segments.iter().filter(|usage| usage.is_closed() && usage.live_bytes > 0);
     let dead: u64 = candidates().map(|usage| usage.dead_bytes()).sum();
     let live: u64 = state.segments.iter().map(|usage| usage.live_bytes).sum();
-    let emptiest = candidates().min_by_key(|usage| usage.live_bytes * 1024 / usage.segment.len())?;
-    (dead > live / 3 + 8 * options.page_bytes as u64).then_some(emptiest.segment.number)
+    let newest = state.segments.iter().last()?.segment.number;
+    let best = candidates().max_by_key(|usage| {
+        let age = u64::from(newest - usage.segment.number) + 1;
+        age.isqrt() * 1024 * usage.dead_bytes() / usage.live_bytes
+    })?;
+    (dead > live / 3 + 8 * options.page_bytes as u64).then_some(best.segment.number)
 }
