@@ -27,11 +27,12 @@ use self::relations::Relations;
 use self::tidy::Tidy;
 use crate::connect::Link;
 use crate::engine::{Engine, wake_at};
+use crate::handle::Responder;
 use crate::prepare::{Changes, Preparer};
 use crate::reconcile::{Retry, Round};
 use crate::rules::Rules;
 use crate::stop::{Result, Stop, joined};
-use crate::{Deposed, Phase};
+use crate::{Deposed, Phase, Request};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
 const RETIREMENT: Duration = Duration::from_secs(2);
@@ -116,12 +117,20 @@ impl<'e> Session<'e> {
                 step = Round::next(&mut self.round) => self.take_step(step).await?,
                 keys = Tidy::next(&mut self.tidy) => self.tidy_up(keys).await?,
                 described = self.poll.next() => self.accept_catalog(described?)?,
-                Some((request, responder)) = self.engine.inbox.recv() => self.engine.serve(request, responder)?,
+                Some((request, responder)) = self.engine.inbox.recv() => self.serve(request, responder).await?,
                 Some(ended) = self.tasks.join_next() => return joined(ended)?,
                 changed = applied.changed() => changed.map_err(|_| Deposed)?,
                 () = wake_at(alarms.into_iter().flatten().min()) => {}
             }
         }
+    }
+
+    /// A config is judged by the catalog as it is now, since a migration may have run just before.
+    async fn serve(&mut self, request: Request, responder: Responder) -> Result {
+        let is_deploy = matches!(request, Request::Deploy { .. } | Request::OfferConfig { .. });
+        let refreshed = if is_deploy { self.refresh_catalog().await } else { Ok(()) };
+        self.engine.serve(request, responder)?;
+        refreshed
     }
 
     /// Starts whatever the state calls for. No row is read between a change of rules and the review of tables.
