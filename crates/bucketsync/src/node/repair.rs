@@ -83,6 +83,16 @@ pub async fn scrub(node: &Node) -> Result<()> {
     }
 }
 
+/// Takes deleted rows out of the row index's files as often as the store does out of its own. Returns only when
+/// the node must stop.
+pub async fn purge_index(node: &Node) -> Result<()> {
+    loop {
+        sleep(settings::store(&node.config).sweep_interval).await;
+        let index = node.machine.index.clone();
+        blocking(move || index.purge()).await.map_err(|error| index_failed(node, error))?;
+    }
+}
+
 /// The row index has failed. If it is damaged, the next start will repair it.
 pub fn index_failed(node: &Node, error: IndexError) -> Error {
     let why = error.to_string();

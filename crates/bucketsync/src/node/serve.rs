@@ -177,6 +177,7 @@ async fn run(node: &Arc<Node>) -> Result<()> {
             admin::record_history(node).map(Ok),
             repair::watch(node),
             repair::scrub(node),
+            repair::purge_index(node),
         )
     };
     let stop_ingest = CancellationToken::new();

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Bound;
 use std::path::Path;
+use std::time::Duration;
 
 use bucketsync_model::codec::Malformed;
 use fjall::config::{CompressionPolicy, HashRatioPolicy, PartitioningPolicy, PinningPolicy};
@@ -23,6 +24,10 @@ const POINTER: &str = "current";
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// fjall's least. Reopening replays the journals, so this bounds the time that it takes.
 const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// Above every key that is read or exported.
+const PADDING_KEY: &[u8] = b"\xff\xff";
+const PADDING_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub struct Generation {
@@ -51,13 +56,18 @@ impl Generation {
         Self::open(directory, self.number + 1, cache_bytes)
     }
 
-    pub fn make_current(&self, directory: &Path) -> Result<(), IndexError> {
+    /// Also reopens it. Until then fjall reads the filters of loaded tables through its cache, which may not fit them.
+    pub fn make_current(self, directory: &Path, cache_bytes: u64) -> Result<Self, IndexError> {
         self.database.persist(PersistMode::SyncAll)?;
+        let number = self.number;
+        drop(self);
+        let reopened = Self::open(directory, number, cache_bytes)?;
         let mut pointer = tempfile::NamedTempFile::new_in(directory)?;
-        write!(pointer, "{}", self.number)?;
+        write!(pointer, "{number}")?;
         pointer.as_file().sync_all()?;
         pointer.persist(directory.join(POINTER)).map_err(io::Error::from)?;
-        Ok(File::open(directory)?.sync_all()?)
+        File::open(directory)?.sync_all()?;
+        Ok(reopened)
     }
 
     pub fn remove_others(&self, directory: &Path) -> io::Result<()> {
@@ -82,6 +92,32 @@ impl Generation {
     ) -> impl Iterator<Item = Result<KvPair, IndexError>> + use<> {
         let entries = self.rows.tree.range::<Slice, _>(range, snapshot.seqno(), None);
         entries.map(|entry| Ok(entry.into_inner().map_err(fjall::Error::from)?))
+    }
+
+    /// Takes all that has been overwritten or removed off the disk.
+    pub fn purge(&self) -> fjall::Result<()> {
+        // fjall lets go of a journal only once it is full. The padding is random so that it does not compress.
+        let mut padding = vec![0; PADDING_BYTES];
+        rand::fill(padding.as_mut_slice());
+        for _ in 0..=JOURNAL_BYTES as usize / PADDING_BYTES {
+            self.rows.insert(PADDING_KEY, padding.as_slice())?;
+        }
+        // Old files and old versions are each let go at the flush after the one that made them obsolete.
+        (0..2).try_for_each(|_| self.flush_memtable())?;
+        self.rows.major_compact()?;
+        (0..2).try_for_each(|_| self.flush_memtable())
+    }
+
+    fn flush_memtable(&self) -> fjall::Result<()> {
+        // An empty memtable is not flushed.
+        self.rows.remove(PADDING_KEY)?;
+        self.rows.rotate_memtable()?;
+        while self.rows.sealed_memtable_count() > 0 {
+            // This fails if the flush has, where fjall's own wait would never return.
+            self.database.persist(PersistMode::Buffer)?;
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
     }
 
     fn open(directory: &Path, number: u64, cache_bytes: u64) -> Result<Self, IndexError> {

@@ -156,6 +156,12 @@ impl RowIndex {
         Ok(())
     }
 
+    /// Rewrites the files without the keys and large values of rows that have been deleted or changed. Entries go
+    /// on being applied meanwhile.
+    pub fn purge(&self) -> Result<(), IndexError> {
+        Ok(self.current.read().purge().inspect_err(|_| self.suspect_damage())?)
+    }
+
     /// Reads and checks every row.
     pub fn scrub(&self) -> Result<(), IndexError> {
         self.export(&mut io::sink()).map(drop)
@@ -209,7 +215,7 @@ impl RowIndex {
         }
         tables.write(APPLIED_KEY, applied)?;
         tables.finish()?;
-        next.make_current(&self.directory)?;
+        let next = next.make_current(&self.directory, self.cache_bytes)?;
         *self.current.write() = next;
         self.applied.store(index, Ordering::Release);
         self.durable.store(index, Ordering::Release);
@@ -306,6 +312,34 @@ mod tests {
         drop(index);
         let error = RowIndex::open(directory.path()).err().unwrap();
         assert!(error.is_damage(), "{error}");
+    }
+
+    #[test]
+    fn a_purge_takes_deleted_values_off_the_disk() {
+        fn holds(path: &Path, value: &[u8]) -> bool {
+            match fs::read_dir(path) {
+                Ok(entries) => entries.flatten().any(|entry| holds(&entry.path(), value)),
+                Err(_) => memchr::memmem::find(&fs::read(path).unwrap_or_default(), value).is_some(),
+            }
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let index = RowIndex::open(directory.path()).unwrap();
+        let on_disk = || {
+            ["in a table", "in the journal", "still live"].map(|it| holds(directory.path(), it.as_bytes()))
+        };
+        put(&index, 0..10, b"in a table");
+        index.purge().unwrap();
+        put(&index, 10..20, b"in the journal");
+        put(&index, 0..20, &[]);
+        put(&index, 20..30, b"still live");
+        index.flush().unwrap();
+        assert_eq!(on_disk(), [true; 3]);
+
+        let before = contents(&index);
+        index.purge().unwrap();
+        assert_eq!(on_disk(), [false, false, true]);
+        drop(index);
+        assert!(contents(&RowIndex::open(directory.path()).unwrap()) == before);
     }
 
     #[test]
