@@ -5,6 +5,7 @@
 
 mod format;
 mod generation;
+mod memtables;
 
 use std::fs;
 use std::io::{self, BufWriter, Read, Write};
@@ -21,6 +22,7 @@ use serde::Serialize;
 pub(crate) use self::format::Changes;
 use self::format::{APPLIED_KEY, applied_value, read_applied, read_block, read_changes, write_block};
 use self::generation::Generation;
+use self::memtables::Memtables;
 use crate::key::{Key, TableId};
 
 const CACHE_BYTES: u64 = 128 << 20;
@@ -71,7 +73,7 @@ pub struct RowIndex {
     cache_bytes: u64,
     current: RwLock<Generation>,
     /// Held while the map or the watermarks change.
-    writing: Mutex<()>,
+    writing: Mutex<Memtables>,
     applied: AtomicU64,
     durable: AtomicU64,
 }
@@ -92,7 +94,7 @@ impl RowIndex {
             directory: directory.into(),
             cache_bytes,
             current: RwLock::new(current),
-            writing: Mutex::new(()),
+            writing: Mutex::default(),
             applied: applied.into(),
             durable: applied.into(),
         };
@@ -116,11 +118,12 @@ impl RowIndex {
 
     /// Applies the `voters_only` part of a log entry, which may be empty. Skips an index already applied.
     pub fn apply(&self, index: u64, changes: &[u8]) -> Result<(), IndexError> {
-        let _writing = self.writing.lock();
+        let mut memtables = self.writing.lock();
         if index <= self.applied() {
             return Ok(());
         }
         let Generation { database, rows, .. } = &*self.current.read();
+        memtables.tend(rows);
         let mut batch = database.batch();
         for change in read_changes(changes)? {
             match change? {
