@@ -103,6 +103,6 @@ pub fn index_failed(node: &Node, error: IndexError) -> Error {
     } else if let Err(unmarked) = node.data_dir.mark_damaged(&why) {
         anyhow!("{why}; and the data directory cannot be written: {unmarked}")
     } else {
-        anyhow!("{why}; start this node again, and it will copy a peer's data")
+        anyhow!("this node's data is damaged; start it again, and it will copy a peer's: {why}")
     }
 }
