@@ -81,7 +81,9 @@ async fn damage_every_kind_of_file(part: Part) {
     let take_the_lead = async || {
         let leader = rig.cluster.leader().await.unwrap();
         if leader.index() != node.index() {
-            leader.stop().await.unwrap();
+            // A handover would always choose the same voter, whereas either may win an election.
+            leader.kill();
+            rig.recorder.advance().await.unwrap();
             rig.heal().await.unwrap();
         }
         leader.index() == node.index()

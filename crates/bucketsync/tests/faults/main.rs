@@ -26,8 +26,13 @@ fn setup() -> Setup {
     Setup::new(env!("CARGO_BIN_EXE_bucketsync"))
 }
 
-/// Also makes sure that the run gave the judge something to judge.
+/// Runs on for a few checkpoints, and makes sure that the judge had something to judge.
 async fn finish(rig: Rig) -> Verdict {
+    rig.recorder.set_writing(true).await;
+    rig.heal().await.unwrap();
+    for _ in 0..20 {
+        rig.recorder.advance().await.unwrap();
+    }
     let verdict = rig.finish().await.unwrap();
     println!("{verdict}");
     assert!(verdict.checkpoints > 20 && verdict.rows_compared > 10_000, "{verdict}");

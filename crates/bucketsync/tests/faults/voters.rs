@@ -1,5 +1,7 @@
 //! Changes of who votes, while tablets are served.
 
+use bucketsync_checker::Victims::{All, Leader};
+
 use super::*;
 
 async fn change(through: &Node, action: &str, nodes: &[&Node]) {
@@ -27,7 +29,6 @@ async fn voters_are_replaced_added_and_removed_until_none_of_the_first_is_left()
     let mut expected = [a, d, e].map(|node| node.peer_address().to_string());
     expected.sort();
     assert_eq!(voters, serde_json::json!(expected));
-    use bucketsync_checker::Victims::{All, Leader};
     inflict(&mut rig, [Fault::Kill(Leader), Fault::Kill(All)]).await;
     assert_eq!(finish(rig).await.resets(), 0);
 }
