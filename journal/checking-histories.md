@@ -1,0 +1,79 @@
+# Checking histories
+
+## The problem
+
+A tablet only adds up the numbers that it is sent, so most ways of being wrong pass its checksum. Comparing rows with
+Postgres after a run misses a state that was wrong for a while, and a checkpoint that went back. We wanted to judge
+every checkpoint of every tablet, with code that could not share a misreading with the server.
+
+## The choices
+
+These were settled by argument. Only the last option in each row was built.
+
+| Question | Options | Why |
+| --- | --- | --- |
+| Which commit is a checkpoint? | Search for a prefix that fits; ask the server for its LSN; a counter row that every transaction sets and every tablet syncs | A search is slow and lets a stale state pass as an earlier one. Asking trusts the server. The counter costs concurrency: the checker's transactions are serial, and overlap only with the Fieldline load's. |
+| Did a commit happen when the connection broke? | Record it as unknown and let the judge try both; send it again until it is known | Each transaction fails unless the counter reads what it should, so it commits once however often it is sent. The record has no doubt in it. |
+| What if a failover loses commits? | A tree of histories; a synchronous standby; treat the loss as one more commit | A synchronous standby would have skipped the hard case. As a commit it took about ten lines of the judge. |
+| How do disks, links and clocks fail on one machine? | Mounts, firewall rules and namespaces; a preloaded library | The first needs root, and affects whoever shares the machine. The library's partitions fail connections instead of dropping packets; a paused node stands in for silence. |
+
+The judge also compares its own replay of the transactions with a dump of Postgres, and refuses a record if they differ.
+
+## What it found
+
+| Finding | How it showed | The fix |
+| --- | --- | --- |
+| Restored disks forgot write checkpoints, and the numbers started over below ones that clients held. A client that waits for a lost number never asks again, and shows nothing new until its next write. | 100, 191 and 25 breaches in the three tests that roll back every copy of the log. Rows and checksums were right throughout. | After a cold start, every client counts as holding a number above all earlier ones. Giving a new number only to tablets with unknown positions would have missed one that was granted its number between two connections. |
+| A paused leader kept the slot for 2 s more under load. Told to end, its walsender blocked on sending the farewell to a full socket. | Gaps of 3.1 to 5.4 s for a pause at 25,000 changes/s, against 1.0 to 1.8 s for a kill. At 550 changes/s the socket never filled, and both took about 1 s. | Tell it again on each poll. A second signal ends it. |
+| A damaged version file, or a name of a missing file, in the row index stopped the node at every start. | Two of the first three soaks, and the test that damages each kind of file. | Both count as damage, so the node copies a peer. |
+| Damage that fjall's background compaction met in the row index failed every write, with no reason given, and the index then opened as if sound. A follower would have stopped again at each start. The daily scrub did not read the index. | By reading, since the fault tests' indexes are too small to be compacted. A unit test then showed it. | A failed write asks the next start for a scrub, and the daily scrub reads the index. |
+| A debug build could not start on a torn journal of the row index, because of an assertion in fjall. | The damage test. An earlier panic at the same stage, after `kill -9`, was probably the same; its log was lost. | That crate's debug assertions are off. A release build drops the torn end. |
+
+No run showed a wrong row, a torn transaction, a checkpoint that went back or a checksum mismatch.
+
+## Wrong guesses
+
+- We expected the faults in compaction and resuming, and wrote most of the judge for those. All five were at the edges.
+- The judge first refused to complete a checkpoint whose `count` was too low. A planted lost REMOVE was then reported
+  only as a low count, and the rows were never compared. A stock client ignores `count`, and now the model does too.
+- The rig looked for exited nodes and for ready ones in one loop, so a node that had panicked hid behind another that
+  was waiting for it, and showed as a timeout.
+
+## Runs
+
+All on one 32-core machine that was shared, with a load average of about 100 to 200. Release builds, on loopback.
+
+| Random faults | Nodes | Commits | Checkpoints judged | Downloads cut | Broken promises |
+| --- | --- | --- | --- | --- | --- |
+| 150, seed 4 | 3 voters, 1 replica | 32,267 | 64,588 | 4,736 | 0 |
+| 150, seed 5 | 5 voters, 1 replica | 29,955 | 83,598 | 5,261 | 0 |
+| 150, seed 3, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 63,987 | 132,623 | 10,684 | 0 |
+| 200, seed 6, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 30,780 | 55,781 | 4,550 | 0 |
+
+The first three came before power loss and clock jumps were among the faults, so their seeds now draw others. A fifth run
+stopped unjudged at its 173rd fault. A node met damage in its row index, apparently that of seven faults before, and
+exited to be repaired, in words that the rig did not recognise.
+
+The gap is the longest time in which no tablet got a newer checkpoint although Postgres had a newer commit.
+
+| The leader is | At about 550 changes/s | At 25,000 changes/s, with 1,000 tablets | The same, with a transaction open for 40 to 52 s |
+| --- | --- | --- | --- |
+| Killed | 0.79 to 1.07 s (10 times) | 0.87, 1.42 and 1.56 s | 3.96 s |
+| Paused | 0.87 to 1.00 s (4 times) | 0.96, 1.38 and 1.57 s | 4.26 s |
+| Drained | 0.07 to 0.20 s (6 times) | | |
+
+The 0.96 s was followed at once by a second gap of 1.20 s, with one checkpoint between them. The election takes about
+0.9 s. The rest is Postgres decoding again from its oldest open transaction. A killed voter took 7 to 16 s to be ready
+again at 25,000 changes/s.
+
+One transaction of 5 million inserts with 192-byte notes, after the run above, raised the leader's anonymous memory from
+919 to 1,061 MB, and the other nodes' by 82 to 130 MB, sampled about once a second. `verify` then passed. No tablet was
+connected; that a transaction is seen whole is tested at 40,000 rows.
+
+With 3,000 readers stalled in downloads of over 10 GB in all, a debug build grew by 191, 248 and 292 MB over three
+rounds of overwriting and folding every row.
+
+## Not measured
+
+The checker has not run on separate machines, so there is no figure for a real power loss, nor for delay and packet
+loss on real processes. The simulation covers those for the cluster, the store and the stream, but not for ingest.
