@@ -50,9 +50,10 @@ All on one 32-core machine that was shared, with a load average of about 100 to 
 | 150, seed 3, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 63,987 | 132,623 | 10,684 | 0 |
 | 200, seed 6, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 30,780 | 55,781 | 4,550 | 0 |
 
-The first three came before power loss and clock jumps were among the faults, so their seeds now draw others. A fifth run
-stopped unjudged at its 173rd fault. A node met damage in its row index, apparently that of seven faults before, and
-exited to be repaired, in words that the rig did not recognise.
+The first three came before power loss and clock jumps were among the faults, so their seeds now draw others. Two more runs
+stopped unjudged, at their 173rd and 96th faults. In each, a node met damage that its row index had been given several
+faults before, and exited to be repaired. The second time another voter was down, so the cluster rightly stopped.
+`verify` now reads the row index too, and the rig runs it after each damage.
 
 The gap is the longest time in which no tablet got a newer checkpoint although Postgres had a newer commit.
 

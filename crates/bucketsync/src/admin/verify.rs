@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::routes::{Answer, Refused, Shared};
-use crate::node::{LEDGER_LEASE, Node, Question, blocking};
+use crate::node::{LEDGER_LEASE, Node, Question, blocking, scrub_index};
 
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 /// A node reads all of its files.
@@ -86,7 +86,9 @@ pub async fn audit(node: &Node, checkpoint: OpId) -> Result<Vec<DefinitionTotal>
         machine.store.scrub()?;
         anyhow::Ok(totals)
     };
-    blocking(audit).await.map_err(|error| unavailable(&error))
+    let totals = blocking(audit).await.map_err(|error| unavailable(&error))?;
+    scrub_index(node).await.map_err(|error| unavailable(&error))?;
+    Ok(totals)
 }
 
 fn differences(expected: &[DefinitionTotal], found: &[DefinitionTotal]) -> Vec<String> {

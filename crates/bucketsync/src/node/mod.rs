@@ -32,6 +32,7 @@ pub use self::leader::Ingest;
 pub use self::ledger::LEDGER_LEASE;
 pub use self::machine::Machine;
 pub use self::peer::Question;
+pub use self::repair::scrub_index;
 pub use self::serve::{ServeOptions, serve};
 use crate::admin::{Biggest, History};
 

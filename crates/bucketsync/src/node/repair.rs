@@ -75,8 +75,8 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
 pub async fn scrub(node: &Node) -> Result<()> {
     loop {
         sleep(node.config.tuning.scrub_interval).await;
-        let (store, index) = (node.machine.store.clone(), node.machine.index.clone());
-        blocking(move || index.scrub()).await.map_err(|error| index_failed(node, error))?;
+        scrub_index(node).await?;
+        let store = node.machine.store.clone();
         if blocking(move || store.scrub()).await.is_ok() {
             info!("a scrub found no damage");
         }
@@ -91,6 +91,11 @@ pub async fn purge_index(node: &Node) -> Result<()> {
         let index = node.machine.index.clone();
         blocking(move || index.purge()).await.map_err(|error| index_failed(node, error))?;
     }
+}
+
+pub async fn scrub_index(node: &Node) -> Result<()> {
+    let index = node.machine.index.clone();
+    blocking(move || index.scrub()).await.map_err(|error| index_failed(node, error))
 }
 
 /// The row index has failed. If it is damaged, the next start will repair it.

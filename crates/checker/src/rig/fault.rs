@@ -118,6 +118,13 @@ impl Rig {
             if victims.len() == 1 && self.voters >= 3 {
                 self.recorder.advance().await?;
             }
+            if let (Fault::Damage(..), [node]) = (fault, &victims[..]) {
+                // Damage that lay unread would strike during some later fault, and make two at once.
+                self.heal().await?;
+                if node.admin(&["verify"]).await.is_err() {
+                    node.kill();
+                }
+            }
             Ok(())
         };
         outcome.await.with_context(|| format!("during {fault:?}{}", self.evidence()))?;
