@@ -41,7 +41,7 @@ No run showed a wrong row, a torn transaction, a checkpoint that went back or a 
 
 ## Runs
 
-All on one 32-core machine that was shared, with a load average of about 100 to 200. Release builds, on loopback.
+All on one 32-core machine that was shared, with a load average of about 40 to 200. Release builds, on loopback.
 
 | Random faults | Nodes | Commits | Checkpoints judged | Downloads cut | Broken promises |
 | --- | --- | --- | --- | --- | --- |
@@ -49,6 +49,7 @@ All on one 32-core machine that was shared, with a load average of about 100 to 
 | 150, seed 5 | 5 voters, 1 replica | 29,955 | 83,598 | 5,261 | 0 |
 | 150, seed 3, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 63,987 | 132,623 | 10,684 | 0 |
 | 200, seed 6, beside 2,000 Fieldline changes/s | 3 voters, 1 replica | 30,780 | 55,781 | 4,550 | 0 |
+| 100, seed 7, a debug build | 3 voters, 1 replica | 11,577 | 20,908 | 1,825 | 0 |
 
 The first three came before power loss and clock jumps were among the faults, so their seeds now draw others. Two more runs
 stopped unjudged, at their 173rd and 96th faults. In each, a node met damage that its row index had been given several

@@ -19,7 +19,7 @@ async fn a_lost_slot_with_a_hundred_rows_changed_costs_a_hundred_ops() {
     let rig = setup.start().await.unwrap();
     run_for(&rig, 100).await;
     rig.recorder.set_writing(false).await;
-    rig.recorder.wait_until_seen(rig.recorder.committed()).await.unwrap();
+    rig.recorder.wait_until_all_have(rig.recorder.committed()).await.unwrap();
     let appended =
         async || rig.cluster.leader().await.unwrap().status().await.unwrap()["source"]["counters"].clone();
 
@@ -28,7 +28,7 @@ async fn a_lost_slot_with_a_hundred_rows_changed_costs_a_hundred_ops() {
     rig.recorder.note("the slot is lost");
     let tick = rig.recorder.sweep(100).await;
     rig.cluster.nodes().iter().for_each(|node| node.start().unwrap());
-    rig.recorder.wait_until_seen(tick).await.unwrap();
+    rig.recorder.wait_until_all_have(tick).await.unwrap();
     let has_counted = async || Some(appended().await).filter(|counters| counters["checkpoints"] != 0);
     let counters = wait_for("the counters to catch up", has_counted).await.unwrap();
     rig.recorder.note("repaired");
@@ -44,13 +44,20 @@ async fn a_lost_slot_with_a_hundred_rows_changed_costs_a_hundred_ops() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repair_after_a_lost_slot_outlives_its_leader() {
     let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
-    rig.cluster.nodes().iter().for_each(Node::kill);
-    rig.drop_slot().await.unwrap();
-    rig.recorder.sweep(usize::MAX).await;
-    rig.cluster.nodes().iter().for_each(|node| node.start().unwrap());
-    leader_after(&rig, "bucketsync_source_copied_rows_total", 1.0).await.kill();
-    rig.recorder.advance().await.unwrap();
-    let copied = leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
-    assert!(copied > f64::from(MANY_ITEMS / 2), "the repair was already over");
+    let copied = async || leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
+    // The repair takes under a second, so this is repeated until a kill has left most of it to the next leader.
+    let strike_inside = async || {
+        rig.cluster.nodes().iter().for_each(Node::kill);
+        rig.drop_slot().await.unwrap();
+        rig.recorder.sweep(usize::MAX).await;
+        rig.cluster.nodes().iter().for_each(|node| node.start().unwrap());
+        wait_until("the repair to begin", async || copied().await > 0.0).await;
+        rig.cluster.leader().await.unwrap().kill();
+        rig.recorder.advance().await.unwrap();
+        let left_over = copied().await;
+        rig.heal().await.unwrap();
+        left_over > f64::from(MANY_ITEMS / 2)
+    };
+    wait_until("a kill inside the repair", strike_inside).await;
     assert_eq!(finish(rig).await.resets(), 0);
 }

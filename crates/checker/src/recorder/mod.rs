@@ -5,12 +5,13 @@ mod tablet;
 mod transactions;
 mod writer;
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucketsync_testkit::TokenSigner;
+use bucketsync_testkit::{TokenSigner, wait_for};
 use rand::prelude::*;
 use serde_json::json;
 use tokio::sync::{Mutex, watch};
@@ -19,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use self::tablet::{Habit, Tablet};
 use self::writer::Writer;
-use crate::record::{self, Event};
+use crate::record::{self, Event, TabletId};
 use crate::source::{self, Change, State, Tick};
 
 /// Only a hang should reach this, however busy the machine.
@@ -70,6 +71,8 @@ struct Run {
     record: record::Writer,
     progress: watch::Sender<Progress>,
     writer: Mutex<Writer>,
+    /// The tick of each tablet's last checkpoint.
+    ticks: parking_lot::Mutex<HashMap<TabletId, Tick>>,
 }
 
 impl Run {
@@ -108,6 +111,7 @@ impl Recorder {
                 ..Progress::default()
             }),
             writer: Mutex::new(Writer::new(state, StdRng::from_rng(&mut seeds))),
+            ticks: Default::default(),
             target,
         });
         let mut background = JoinSet::new();
@@ -159,6 +163,11 @@ impl Recorder {
     pub async fn wait_until_seen(&self, tick: Tick) -> Result<()> {
         let seen = timeout(PATIENCE, self.run.until(|progress| progress.seen >= tick)).await;
         seen.with_context(|| format!("no tablet got tick {tick}; they are stuck at {}", self.seen()))
+    }
+
+    pub async fn wait_until_all_have(&self, tick: Tick) -> Result<()> {
+        let have = || self.run.ticks.lock().values().filter(|theirs| **theirs >= tick).count();
+        wait_for("every tablet to catch up", async || (have() == self.next_tablet).then_some(())).await
     }
 
     /// Waits until a commit that has not begun yet has reached a tablet.

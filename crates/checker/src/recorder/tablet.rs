@@ -144,6 +144,7 @@ impl Tablet {
             self.tick = self.device.clock().map(|(tick, _)| tick);
             self.seen_write = self.device.target().and_then(|target| target.write_checkpoint);
             let tick = self.tick.unwrap_or(0);
+            self.run.ticks.lock().insert(self.id, tick);
             self.run.progress.send_if_modified(|progress| {
                 let is_newest = tick > progress.seen;
                 progress.seen = progress.seen.max(tick);
