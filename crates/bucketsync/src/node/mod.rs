@@ -15,7 +15,6 @@ mod peer;
 mod repair;
 mod serve;
 pub mod settings;
-mod warm_up;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

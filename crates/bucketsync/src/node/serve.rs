@@ -25,7 +25,7 @@ use tracing::{info, warn};
 
 use super::backend::{self, Backend};
 use super::data_dir::DataDir;
-use super::{Ingest, Node, freshness, leader, repair, settings, warm_up};
+use super::{Ingest, Node, freshness, leader, repair, settings};
 use crate::{admin, logging};
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
@@ -61,8 +61,6 @@ pub fn serve(ServeOptions { loaded, data_dir, listen, peering }: ServeOptions) -
     let control =
         runtime::Builder::new_multi_thread().thread_name("control").worker_threads(2).enable_all().build()?;
     let data_dir = DataDir::open(&data_dir)?;
-    // The row index is first, since every change waits for a read of it.
-    warm_up::start([data_dir.index(), data_dir.store()])?;
     let address = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, config.port).into());
     let listener = bind(&tablets, address).with_context(|| format!("cannot listen on {address}"))?;
     let node = {
