@@ -1,0 +1,38 @@
+# Looking for the worst shape
+
+## The problem
+
+Everything was tuned on Fieldline. Five other shapes were timed to find what that had hidden.
+[Performance](../docs/performance.md#other-shapes) has the table. Three figures stood out.
+
+## One-row transactions ingest at 82,000 a second, against 137,000
+
+This was the one gap where the node fell clearly behind the writer, by 3 to 4 s on a backlog of a million.
+
+On a shared machine at a load average of 80 to 120, the walsender was waiting to write in 137 of 200 samples and our
+receive buffer was always full, though none of our threads was busy. That pointed at hand-offs between stages. Ingest
+cuts the stream into chunks of 1,024 messages, and with a BEGIN and a COMMIT around each row that is only 341 rows. So
+chunks were made three times as long, and both builds ran alternately on a quiet machine:
+
+| Messages in a chunk | Changes/s |
+| --- | --- |
+| 1,024 | 87,063; 66,031; 85,272 |
+| 3,072 | 87,232; 85,886; 89,497 |
+
+The 66,031 was in a round whose virtual CPUs waited 86 s for the host. Without it the gain is under 5%, so the guess
+was wrong and the change was dropped. On the quiet machine the walsender is at 98 to 100% of a core, and no stage of ours
+is over a third of one. It makes three sends for each row. The full buffer had been our threads waiting for a CPU on the
+loaded machine: a profile taken there named the wrong bottleneck.
+
+Nothing was changed. Postgres decodes a slot on one core, and 82,000 transactions a second is over three times Fieldline's rate.
+
+## A reconnect with 998 buckets costs 3.1 ms
+
+That is 3.1 µs a bucket, against 7.1 µs with 40, so it grows slower than the work. The profile is flat: following and
+unfollowing buckets take 18%, and no other function over 8%. Nothing was changed.
+
+## Ten times the data costs ingest 13.7 times the CPU
+
+Not fixed, and not profiled at both sizes. The likely cause is that the small run's row index fits in its caches. The
+cost does not go on rising: a change costs 16 µs with 114,000 rows and 22 µs with 1.1 million, and one transaction over
+a database of 10.8 million rows cost 21 to 23 µs a row.
