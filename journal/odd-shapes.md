@@ -20,9 +20,10 @@ chunks were made three times as long, and both builds ran alternately on a quiet
 | 3,072 | 87,232; 85,886; 89,497 |
 
 The 66,031 was in a round whose virtual CPUs waited 86 s for the host. Without it the gain is under 5%, so the guess
-was wrong and the change was dropped. On the quiet machine the walsender is at 98 to 100% of a core, and no stage of ours
-is over a third of one. It makes three sends for each row. The full buffer had been our threads waiting for a CPU on the
-loaded machine: a profile taken there named the wrong bottleneck.
+was wrong and the change was dropped. On the quiet machine one Postgres process is at 98 to 100% of a core in all three
+runs, and no thread of ours is over a third of one. A look by process id on the shared machine, once it was calmer, found
+the walsender at 90%. It sends three messages for each row. The full buffer was probably our threads waiting for a CPU on
+the loaded machine: a profile taken there named the wrong bottleneck.
 
 Nothing was changed. Postgres decodes a slot on one core, and 82,000 transactions a second is over three times Fieldline's rate.
 

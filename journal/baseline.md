@@ -1,0 +1,51 @@
+# The baseline: classic compaction
+
+## What it is
+
+The tag `baseline` is commit `d289c8254af1cdd3984216a5f715853fddd1ce4f`. It sends a MOVE for each superseded op that
+compaction has reached, and one CLEAR for a prefix with no live row.
+
+**It was not written first.** The first whole version already had strip and fold. The baseline was made by taking them
+out of that version, in one commit, and `19e3d65` put them back. So it has the same pages, ingest, cluster and server
+as the system of that moment, and it was never tuned. It stands for the scheme, not for any other product.
+
+## How it was measured
+
+On a quiet 32-core AMD EPYC virtual machine, the two builds ran alternately, three times each. Both were driven by the
+newer commit's simulator, so that amplification is worked out in one way.
+
+```sh
+bucketsync-fleet bench --launch 3 --rate 2500 --backlog 2000000 --bucketsync THAT_BUILD/bucketsync
+THAT_BUILD/bucketsync-drill downloads
+```
+
+[Performance](../docs/performance.md#against-classic-compaction) has the latest comparison. This is the first, against
+`8d4fa11`, which was 20 minutes of work after the baseline and so is the better guide to the scheme alone.
+
+| Median (range) | `d289c82` | `8d4fa11` |
+| --- | --- | --- |
+| Ops a live row, update-heavy, compacted | 51 | 1.002 |
+| Ops a live row, delete-heavy, compacted | 101 | 1.003 |
+| Bytes, update-heavy: uncompacted, compacted | 51.0, 7.94 | 1.000, 1.000 |
+| Bytes, delete-heavy: uncompacted, compacted | 66.0, 22.6 | 1.012, 1.012 |
+| Amplification, fresh | 5.06 (5.02–5.11) | 1.08 (1.08–1.09) |
+| Amplification, a night behind | 1.75 (1.75–1.76) | 1.09 |
+| Amplification, six nights behind | 3.54 (3.53–3.56) | 1.10 |
+| The wave on the wire, MB | 373 (372–374) | 248 |
+| Buckets reset in the wave | 97,700 (97,500–97,700) | 6,304 |
+| Wave p50, ms | 7.7 (7.5–9.2) | 5.6 (5.5–5.7) |
+| Wave p99, ms | 16.9 (16.3–19.6) | 10.7 (10.5–10.9) |
+| Servers' CPU in the wave, s | 20.7 (20.3–24.2) | 19.3 (18.6–19.4) |
+| Commit to tablet p99, all connected, ms | 26.1 (25.1–26.4) | 25.6 (25.0–103) |
+| Ingest on three voters, 1,000 changes/s | 160 (152–171) | 164 (138–170) |
+
+## What it shows
+
+- One old live row is enough to stop the classic CLEAR. Compaction then shrinks each op, and removes none.
+- The gain is in what tablets download and apply. Over loopback, with a simulator that has no SQLite, that is a few
+  milliseconds. A real tablet pays for each op and each byte.
+- Leaving garbage out when reading costs the servers nothing that shows: ingest and commit-to-tablet times overlap.
+- MOVEs compress well, so the gap on the wire is smaller than the gap in ops.
+- The 103 ms is one run in which the virtual CPUs waited 36 s for the host. The baseline's run before it waited 34 s and
+  showed no such spike, so the cause is not known.
+- Memory also fell by more than half between the two, but that is [huge pages](memory-and-huge-pages.md), not the scheme.
