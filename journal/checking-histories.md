@@ -70,7 +70,7 @@ again at 25,000 changes/s.
 
 One transaction of 5 million inserts with 192-byte notes, after the run above, raised the leader's anonymous memory from
 919 to 1,061 MB, and the other nodes' by 82 to 130 MB, sampled about once a second. `verify` then passed. No tablet was
-connected; that a transaction is seen whole is tested at 40,000 rows.
+connected; that a transaction is seen whole is tested at 60,000 rows.
 
 With 3,000 readers stalled in downloads of over 10 GB in all, a debug build grew by 191, 248 and 292 MB over three
 rounds of overwriting and folding every row.
