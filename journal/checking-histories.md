@@ -75,7 +75,32 @@ connected; that a transaction is seen whole is tested at 60,000 rows.
 With 3,000 readers stalled in downloads of over 10 GB in all, a debug build grew by 191, 248 and 292 MB over three
 rounds of overwriting and folding every row.
 
-## Not measured
+## On separate machines
 
-The checker has not run on separate machines, so there is no figure for a real power loss, nor for delay and packet
-loss on real processes. The simulation covers those for the cluster, the store and the stream, but not for ingest.
+Three voters and a replica on four 8-core virtual machines, with Postgres and the load on two more, at 2b07b83. Beside
+the checker's own workload ran Fieldline with 10,000 tablets that dropped out and moved.
+
+At 25,000 changes/s, the longest gap was 1.40 and 1.89 s after killing the leader (the first was two gaps with one
+checkpoint between), and 1.27 and 1.19 s after pausing it. A power loss of each voter in turn gave 1.39, 1.71 and 0.94 s.
+With a source transaction open for 40 s, a kill gave 4.32 s.
+
+Then 214 random faults in ten minutes, at 10,000 changes/s, with folds running. The writer and the Fieldline tablets
+ran for the first 560 s, and the checker's workload throughout.
+
+| Fault | Times |
+| --- | --- |
+| A process killed, counting each of "all at once" | 62 |
+| Paused | 29 |
+| Power loss | 29 |
+| Partition, one-way or both | 26 |
+| Back with an old disk | 26 |
+| Clock moved by two hours | 22 |
+| Back with an empty disk | 11 |
+| 20% loss and 100 to 200 ms of delay | 6 |
+| Postgres crashed | 3 |
+
+No promise was broken in 60,615 commits, 113,483 completed checkpoints, 17.9 million rows compared, 9,485 cut downloads
+and 14,589 write checkpoints. `verify` then found no difference. Faults came about 3 s apart, often before the last had
+healed, so gaps over 0.5 s added up to 123 s and the longest was 12 s.
+
+Memory at three times the rated load is not measured, beyond a 30 s burst at four times the write rate.
