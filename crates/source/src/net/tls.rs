@@ -34,12 +34,23 @@ pub(super) async fn handshake(tcp: TcpStream, options: &ConnectOptions) -> Resul
     let connector = TlsConnector::from(Arc::new(client_config(options)?));
     connector.connect(name, BufReader::with_capacity(READ_BUFFER_BYTES, tcp)).await.map_err(|error| {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(rustls::Error::InvalidCertificate(why)) => {
-                Error::Config(format!("the certificate of Postgres was rejected: {why}; {}", advice(why)))
-            }
+            Some(rustls::Error::InvalidCertificate(why)) => Error::Config(format!(
+                "the certificate of Postgres was rejected: {}; {}",
+                fault(why),
+                advice(why)
+            )),
             _ => error.into(),
         }
     })
+}
+
+/// Leaves out the present time, which would make each retry look like a new failure.
+fn fault(why: &CertificateError) -> String {
+    match why {
+        CertificateError::ExpiredContext { .. } => "it has expired".into(),
+        CertificateError::NotValidYetContext { .. } => "it is not valid yet".into(),
+        _ => why.to_string(),
+    }
 }
 
 fn advice(why: &CertificateError) -> &'static str {
