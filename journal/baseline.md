@@ -19,8 +19,8 @@ bucketsync-fleet bench --launch 3 --rate 2500 --backlog 2000000 --bucketsync THA
 THAT_BUILD/bucketsync-drill downloads
 ```
 
-[Performance](../docs/performance.md#against-classic-compaction) has the latest comparison. This is the first, against
-`8d4fa11`, which was 20 minutes of work after the baseline and so is the better guide to the scheme alone.
+[Performance](../docs/performance.md#against-classic-compaction) has the latest comparison, against `3e785ff`. This is the
+first, against `8d4fa11`, which was 24 minutes of work after the baseline and so is the better guide to the scheme alone.
 
 | Median (range) | `d289c82` | `8d4fa11` |
 | --- | --- | --- |
@@ -44,8 +44,10 @@ THAT_BUILD/bucketsync-drill downloads
 - One old live row is enough to stop the classic CLEAR. Compaction then shrinks each op, and removes none.
 - The gain is in what tablets download and apply. Over loopback, with a simulator that has no SQLite, that is a few
   milliseconds. A real tablet pays for each op and each byte.
-- Leaving garbage out when reading costs the servers nothing that shows: ingest and commit-to-tablet times overlap.
+- Leaving garbage out when reading costs the servers no CPU that shows in the wave. Ingest overlapped here, and was 4%
+  below the baseline's at `3e785ff`, which differs in much else.
 - MOVEs compress well, so the gap on the wire is smaller than the gap in ops.
 - The 103 ms is one run in which the virtual CPUs waited 36 s for the host. The baseline's run before it waited 34 s and
-  showed no such spike, so the cause is not known.
+  showed no such spike. One of the three runs of `3e785ff` had 82 ms too. That is two runs in six against none in six,
+  and the cause is not known.
 - Memory also fell by more than half between the two, but that is [huge pages](memory-and-huge-pages.md), not the scheme.
