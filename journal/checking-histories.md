@@ -104,3 +104,26 @@ and 14,589 write checkpoints. `verify` then found no difference. Faults came abo
 healed, so gaps over 0.5 s added up to 123 s and the longest was 12 s.
 
 Memory at three times the rated load is not measured, beyond a 30 s burst at four times the write rate.
+
+## After the last fixes
+
+The check was repeated on one machine with new seeds, each run once. Each soak is 100 faults beside 1,000 Fieldline
+changes/s, with one read replica. None broke a promise, and `verify` passed after each.
+
+| Commit | Seed | Voters | Commits | Checkpoints judged | Rows compared | Downloads cut |
+| --- | --- | --- | --- | --- | --- | --- |
+| f67c5b1 | 151801 | 3 | 14,434 | 26,744 | 4,835,491 | 2,197 |
+| f67c5b1 | 152501 | 5 | 17,788 | 51,635 | 7,391,876 | 3,821 |
+| 2cfe7db | 153601 | 3 | 12,761 | 22,926 | 4,433,764 | 2,124 |
+
+The simulation broke none in 1,500 seeds from 500,000 at f67c5b1 (721,499 checkpoints), nor in 1,500 from 600,000 at
+2cfe7db (741,964).
+
+[An exact count](an-exact-count.md) had moved a line's left-out checksums and its tag into its last op. To see whether
+the tests guard a tablet that is cut off there, we took each out. Without the checksums, 17 of the 31 tests in the drill's
+`random`, `downloads` and `compaction` failed. Without the tag, one did: that a tablet which is cut off every few lines
+downloads each row once.
+
+Reading the manual against the judge found limits that [Guarantees](../docs/guarantees.md#where-the-promises-end) had
+left out, and that the judge allows any reset once folding has begun. A soak's trouble with the store's or the row
+index's disk lasts under 1.5 s and may meet no write, so it is the fault tests and the drill that cover those.
