@@ -14,6 +14,7 @@ current figures and the method are in [performance.md](../docs/performance.md). 
 | 7. 50,100 tablets, then a burst | 3 replicas | 47 ms | 118 ms / see below |
 | 8. Over five minutes | 17 replicas | 129 ms | 197 / 315 ms |
 | 9. From 253 one-core machines, of 300 asked for | 17 replicas | 113 ms | 112 / 60 ms |
+| 10. The same over 30 s, then a burst | 17 replicas | 2,015 ms | 2,245 ms / see below |
 
 ## The slowest 1% of commits was one lock
 
@@ -50,8 +51,9 @@ cut a node's CPU per change by 17% on one machine, but raised a 5-million-row tr
 kept. The next things to try are voters with eight cores, and an index made for the job.
 
 With all 300,000 connected, in run 5, the last tablet was 111 s late. A burst is a million deliveries a second, and the
-tablets' six machines dropped packets: most replicas counted 140,000 to 170,000 TCP timeouts since their boot. That figure
-says more about those machines than about the nodes, but it is the one that was measured.
+tablets' six machines dropped packets: most replicas counted 140,000 to 170,000 TCP timeouts since their boot. From 253
+machines, in run 10, it was 9.0 s. That run's wave, at twice the rate, had a median of 25 ms and a p99 of 2 s, which was
+not looked into.
 
 ## Cleaning
 
