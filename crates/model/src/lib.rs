@@ -12,7 +12,7 @@ mod write_checkpoint;
 pub use batch::{Batch, BatchBuilder, Event};
 pub use catalog::{Catalog, Fingerprint, bucket_prefix};
 pub use id::{Era, OpId, WireId};
-pub use op::{Change, Op, Replaced, Row};
+pub use op::{Change, Op, Replaced, Row, WireOp};
 pub use sum::{Checksum, Digest};
 pub use value::Value;
 pub use write_checkpoint::{

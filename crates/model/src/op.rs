@@ -3,7 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{Malformed, Reader, put_bytes};
-use crate::{Digest, OpId};
+use crate::{Checksum, Digest, OpId, WireId};
 
 /// A row as a tablet stores it. Its key within a bucket is (`object_type`, `object_id`, `subkey`).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,4 +85,36 @@ pub struct Op<'a> {
     pub digest: Digest,
     /// For [`Row::decode`].
     pub row: &'a [u8],
+}
+
+/// An op as a tablet is sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WireOp<'a> {
+    Put {
+        id: WireId,
+        checksum: Checksum,
+        row: Row<'a>,
+    },
+    /// `row.data` is not sent.
+    Remove {
+        id: WireId,
+        checksum: Checksum,
+        row: Row<'a>,
+    },
+    Move {
+        id: WireId,
+        checksum: Checksum,
+    },
+    Clear {
+        id: WireId,
+        checksum: Checksum,
+    },
+}
+
+impl WireOp<'_> {
+    pub fn id(&self) -> WireId {
+        let (Self::Put { id, .. } | Self::Remove { id, .. } | Self::Move { id, .. } | Self::Clear { id, .. }) =
+            self;
+        *id
+    }
 }

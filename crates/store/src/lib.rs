@@ -37,7 +37,7 @@ pub use error::{Error, Failure};
 pub use follow::{Changes, Follower};
 pub use maintenance::Maintenance;
 pub use options::{Options, Safeguard};
-pub use read::{Cursor, LINE_BYTES, Line, PastChecksum, Position, SentOp, Step};
+pub use read::{Cursor, LINE_BYTES, Line, PastChecksum, Position, Step};
 pub use state::Snapshot;
 pub use stats::{BucketStats, Stats};
 pub use store::Store;

@@ -2,9 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_model::{Checksum, WireId};
-use bucketsync_store::{Line, SentOp, Store};
-use bucketsync_wire::{Block, Body, Encoding, Format, WireOp};
+use bucketsync_store::{Line, Store};
+use bucketsync_wire::{Block, Body, Encoding, Format};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -66,13 +65,6 @@ fn on_the_wire<T>(
     encode: impl FnOnce(&bucketsync_wire::Line) -> T,
 ) -> Result<T, Error> {
     let mut ops = Vec::with_capacity(line.op_count());
-    line.ops(store, |op| {
-        ops.push(match op {
-            SentOp::Clear => WireOp::Clear { id: WireId(0), checksum: Checksum(0) },
-            SentOp::Put { id, checksum, row } => WireOp::Put { id, checksum, row },
-            SentOp::Remove { id, checksum, row } => WireOp::Remove { id, checksum, row },
-            SentOp::Move { id, checksum } => WireOp::Move { id, checksum },
-        });
-    })?;
+    line.ops(store, |op| ops.push(op))?;
     Ok(encode(&bucketsync_wire::Line::Data { bucket, after: line.after, has_more: line.has_more, ops: &ops }))
 }

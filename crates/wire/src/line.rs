@@ -1,6 +1,6 @@
 //! The lines of a sync stream, and the one description of their fields that both formats follow.
 
-use bucketsync_model::{Checksum, Digest, Row, WireId};
+use bucketsync_model::{Checksum, Digest, WireId, WireOp};
 
 use crate::Format;
 use crate::bson::Bson;
@@ -81,62 +81,31 @@ pub struct StreamError<'a> {
     pub message: &'a str,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WireOp<'a> {
-    Put {
-        id: WireId,
-        checksum: Checksum,
-        row: Row<'a>,
-    },
-    /// `row.data` is not sent.
-    Remove {
-        id: WireId,
-        checksum: Checksum,
-        row: Row<'a>,
-    },
-    Move {
-        id: WireId,
-        checksum: Checksum,
-    },
-    Clear {
-        id: WireId,
-        checksum: Checksum,
-    },
+#[inline(always)]
+fn describe_op(op: &WireOp, out: &mut impl Document) {
+    out.decimal(key!("op_id"), op.id().0);
+    let (name, checksum, row) = match op {
+        WireOp::Put { checksum, row, .. } => ("PUT", checksum, Some(row)),
+        WireOp::Remove { checksum, row, .. } => ("REMOVE", checksum, Some(row)),
+        WireOp::Move { checksum, .. } => ("MOVE", checksum, None),
+        WireOp::Clear { checksum, .. } => ("CLEAR", checksum, None),
+    };
+    out.word(key!("op"), name);
+    out.integer(key!("checksum"), checksum.0.into());
+    if let Some(row) = row {
+        out.text(key!("subkey"), row.subkey);
+        out.text(key!("object_type"), row.object_type);
+        out.text(key!("object_id"), row.object_id);
+    }
+    if let WireOp::Put { row, .. } = op {
+        out.text(key!("data"), row.data);
+    }
 }
 
-impl WireOp<'_> {
-    pub fn id(&self) -> WireId {
-        let (Self::Put { id, .. } | Self::Remove { id, .. } | Self::Move { id, .. } | Self::Clear { id, .. }) =
-            self;
-        *id
-    }
-
-    #[inline(always)]
-    fn describe(&self, out: &mut impl Document) {
-        out.decimal(key!("op_id"), self.id().0);
-        let (name, checksum, row) = match self {
-            Self::Put { checksum, row, .. } => ("PUT", checksum, Some(row)),
-            Self::Remove { checksum, row, .. } => ("REMOVE", checksum, Some(row)),
-            Self::Move { checksum, .. } => ("MOVE", checksum, None),
-            Self::Clear { checksum, .. } => ("CLEAR", checksum, None),
-        };
-        out.word(key!("op"), name);
-        out.integer(key!("checksum"), checksum.0.into());
-        if let Some(row) = row {
-            out.text(key!("subkey"), row.subkey);
-            out.text(key!("object_type"), row.object_type);
-            out.text(key!("object_id"), row.object_id);
-        }
-        if let Self::Put { row, .. } = self {
-            out.text(key!("data"), row.data);
-        }
-    }
-
-    fn size_hint(&self) -> usize {
-        match self {
-            Self::Put { row, .. } | Self::Remove { row, .. } => 192 + row.data.len() + row.data.len() / 4,
-            Self::Move { .. } | Self::Clear { .. } => 72,
-        }
+fn op_size_hint(op: &WireOp) -> usize {
+    match op {
+        WireOp::Put { row, .. } | WireOp::Remove { row, .. } => 192 + row.data.len() + row.data.len() / 4,
+        WireOp::Move { .. } | WireOp::Clear { .. } => 72,
     }
 }
 
@@ -190,7 +159,7 @@ impl Line<'_> {
             Self::Checkpoint { buckets, .. } | Self::CheckpointDiff { updated: buckets, .. } => {
                 buckets.len() * 192
             }
-            Self::Data { ops, .. } => ops.iter().map(WireOp::size_hint).sum(),
+            Self::Data { ops, .. } => ops.iter().map(op_size_hint).sum(),
             _ => 0,
         }
     }
@@ -223,7 +192,7 @@ impl Line<'_> {
                 out.decimal(key!("after"), after.0);
                 out.decimal(key!("next_after"), ops.last().map_or(after, WireOp::id).0);
                 out.boolean(key!("has_more"), has_more);
-                out.objects(key!("data"), ops, |out, op| op.describe(out));
+                out.objects(key!("data"), ops, |out, op| describe_op(op, out));
             }),
             Self::Complete { last_op_id } => {
                 out.object(key!("checkpoint_complete"), |out| out.decimal(LAST_OP_ID, last_op_id.0));

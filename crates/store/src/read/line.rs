@@ -1,32 +1,11 @@
 //! One data line, chosen but not yet read: a line that is cached needs none of its rows.
 
-use bucketsync_model::{Checksum, Row, WireId};
+use bucketsync_model::{Checksum, Row, WireId, WireOp};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::Store;
 use crate::disk::page::{Entry, Page};
 use crate::error::{Error, Result};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SentOp<'a> {
-    /// Forget the bucket. Its checksum starts again from zero.
-    Clear,
-    Put {
-        id: WireId,
-        checksum: Checksum,
-        row: Row<'a>,
-    },
-    Remove {
-        id: WireId,
-        checksum: Checksum,
-        row: Row<'a>,
-    },
-    /// Takes the tablet to the bucket's head, with the checksums of all that the last line leaves out.
-    Move {
-        id: WireId,
-        checksum: Checksum,
-    },
-}
 
 #[derive(Debug, Default)]
 pub struct Line {
@@ -71,10 +50,11 @@ impl Line {
         xxh3_128_with_seed(words.as_flattened(), self.name_hash)
     }
 
-    /// Reads the rows, and visits the ops in the order in which they are sent.
-    pub fn ops<'a>(&'a self, store: &Store, mut visit: impl FnMut(SentOp<'a>)) -> Result<()> {
+    /// Reads the rows, and visits the ops in the order in which they are sent. A CLEAR starts the checksum again
+    /// from zero, and a MOVE takes the tablet to the head with the checksums of all that the line leaves out.
+    pub fn ops<'a>(&'a self, store: &Store, mut visit: impl FnMut(WireOp<'a>)) -> Result<()> {
         if self.resets {
-            visit(SentOp::Clear);
+            visit(WireOp::Clear { id: WireId(0), checksum: Checksum(0) });
         }
         for (at, &(page, index)) in self.picks.iter().enumerate() {
             let page = &self.pages[page];
@@ -88,13 +68,13 @@ impl Line {
                 _ => (entry.id.wire(), entry.checksum),
             };
             visit(if entry.is_remove() {
-                SentOp::Remove { id, checksum, row }
+                WireOp::Remove { id, checksum, row }
             } else {
-                SentOp::Put { id, checksum, row }
+                WireOp::Put { id, checksum, row }
             });
         }
         if let Some((id, checksum)) = self.closing_move() {
-            visit(SentOp::Move { id, checksum });
+            visit(WireOp::Move { id, checksum });
         }
         Ok(())
     }

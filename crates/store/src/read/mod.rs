@@ -12,7 +12,7 @@ mod view;
 
 pub use cursor::{Cursor, Step};
 pub(crate) use kills::{KillCache, Kills};
-pub use line::{Line, SentOp};
+pub use line::Line;
 pub use position::Position;
 pub use query::PastChecksum;
 pub(crate) use view::adjoin;

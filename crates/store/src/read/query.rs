@@ -1,9 +1,9 @@
 //! Questions that operators ask of one bucket.
 
-use bucketsync_model::{Checksum, OpId, Row};
+use bucketsync_model::{Checksum, OpId, Row, WireOp};
 use serde::Serialize;
 
-use super::{Cursor, Position, SentOp, Step};
+use super::{Cursor, Position, Step};
 use crate::bucket::Horizons;
 use crate::disk::page::{Page, Point};
 use crate::error::Result;
@@ -75,7 +75,7 @@ impl Store {
         loop {
             match cursor.step(self, key)? {
                 Step::Line(line) => line.ops(self, |op| {
-                    if let SentOp::Put { row, .. } = op {
+                    if let WireOp::Put { row, .. } = op {
                         visit(row);
                     }
                 })?,
