@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_source::{Continuity, Fence, Lineage, Publication, Replication, SlotName, Source, Stream};
+use bucketsync_source::{
+    CatalogProbe, Continuity, Fence, Lineage, Publication, Replication, SlotName, Source, Stream,
+};
 
 use crate::Options;
 use crate::board::Board;
@@ -19,6 +21,7 @@ const BLOCKERS_SHOWN: usize = 3;
 
 pub struct Link {
     pub source: Source,
+    pub probe: CatalogProbe,
     pub stream: Stream,
     pub slot: SlotName,
     pub lineage: Lineage,
@@ -31,9 +34,11 @@ impl Engine {
         let replication = || Replication::connect(&options.source, rank);
         let sql = async {
             let source = Source::connect(&options.source).await?;
-            Ok((source.describe(&options.publication).await?, source))
+            let (described, probe) =
+                tokio::try_join!(source.describe(&options.publication), source.catalog_probe())?;
+            Ok((described, probe, source))
         };
-        let ((described, source), mut link) =
+        let ((described, probe, source), mut link) =
             self.serve_during(async { tokio::try_join!(sql, replication()) }).await??;
         let publication = usable(described, &options)?;
 
@@ -65,7 +70,7 @@ impl Engine {
         let stream = self.serve_during(start).await??;
         self.ledger.acknowledger = Some(stream.acknowledger());
         self.publication = Some(publication);
-        Ok(Link { source, stream, slot, lineage })
+        Ok(Link { source, probe, stream, slot, lineage })
     }
 
     pub fn connection_rank(&self) -> u64 {
@@ -99,6 +104,7 @@ impl Engine {
     pub fn abandon_slot(&mut self, reason: &str) {
         let state = self.ledger.state_mut();
         state.slot = None;
+        state.unseen.clear();
         for table in state.tables.values_mut() {
             table.require(self.rules.urgency_of_fault(table), reason);
         }

@@ -229,7 +229,7 @@ impl Ledger {
 
     /// Whether what has been written is a prefix of the source's commits.
     pub fn is_consistent(&self) -> bool {
-        self.may_publish && self.cursor.transaction.is_none() && self.state.under_repair().is_none()
+        self.may_publish && self.cursor.transaction.is_none() && self.state.allows_checkpoints()
     }
 
     pub fn is_full(&self) -> bool {

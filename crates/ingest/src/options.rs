@@ -18,7 +18,7 @@ pub struct Options {
     pub copy_connections: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
     pub checkpoint_interval: Duration,
-    /// How often the source's catalog is checked for changes that the stream does not show.
+    /// How often the source's catalog is looked at while no commit arrives to prompt a look.
     pub catalog_interval: Duration,
     /// How often a marker is sent through the source, to measure staleness from end to end.
     pub heartbeat_interval: Duration,

@@ -66,6 +66,9 @@ pub struct State {
     pub configs: Configs,
     pub tables: BTreeMap<TableId, Tracked>,
     pub last_table: TableId,
+    /// Transactions in the log that Postgres had not made visible, so that their DDL is still unknown.
+    #[serde(default)]
+    pub unseen: Vec<u32>,
     /// Tables whose records may still name definitions that are gone.
     pub untidy: BTreeSet<TableId>,
 }
@@ -130,6 +133,10 @@ impl State {
 
     pub fn new() -> Self {
         Self { history: rand::random(), seed: rand::random(), ..Self::default() }
+    }
+
+    pub fn allows_checkpoints(&self) -> bool {
+        self.unseen.is_empty() && self.under_repair().is_none()
     }
 
     /// The first table that keeps us from publishing.

@@ -26,7 +26,9 @@ mod tuple;
 mod validate;
 mod value;
 
-pub use catalog::{Column, Drift, Heap, Identity, Oid, Publication, Table, TableName, Unstreamed};
+pub use catalog::{
+    CatalogProbe, Column, Drift, Heap, Identity, Look, Oid, Publication, Table, TableName, Unstreamed,
+};
 pub use error::{Error, Result};
 pub use lsn::Lsn;
 pub use options::{ConnectOptions, Secret, SslMode};

@@ -15,9 +15,9 @@ use crate::{ConnectOptions, Error, Field, Result, Tuple};
 /// a lock that DDL holds, markers are better written on a connection of their own.
 #[derive(Clone)]
 pub struct Source {
-    client: Arc<Client>,
+    pub(crate) client: Arc<Client>,
     _driver: Arc<AbortOnDropHandle<Result<(), tokio_postgres::Error>>>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     /// As `server_version_num`.
     pub(crate) version: u32,
 }

@@ -1,49 +1,22 @@
 //! Keeps the tracked tables in line with the source's catalog, much of whose change the stream never shows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
-use bucketsync_source::{Drift, Publication, Source, Table, TableName};
-use tokio_util::task::AbortOnDropHandle;
+use bucketsync_source::{Drift, Table, TableName};
 
 use super::Session;
-use crate::Options;
 use crate::connect::usable;
 use crate::key::TableId;
 use crate::layout::{reads_alike, with_columns};
 use crate::state::{Tracked, Urgency};
-use crate::stop::{Result, Stop, joined};
+use crate::stop::{Result, Stop};
 use crate::validate::names;
-
-/// The next description of the publication. There is only ever one on its way, so they are accepted in order.
-pub struct Poll(AbortOnDropHandle<Result<Publication>>);
-
-impl Poll {
-    pub fn start(source: &Source, options: &Arc<Options>, delay: Duration) -> Self {
-        let (source, options) = (source.clone(), options.clone());
-        Self(AbortOnDropHandle::new(tokio::spawn(async move {
-            tokio::time::sleep(delay).await;
-            usable(source.describe(&options.publication).await?, &options)
-        })))
-    }
-
-    /// Cancel-safe. Once it has returned, it must be replaced.
-    pub async fn next(&mut self) -> Result<Publication> {
-        joined((&mut self.0).await)?
-    }
-}
 
 impl Session<'_> {
     pub async fn refresh_catalog(&mut self) -> Result {
         let options = &self.engine.options;
         let described = self.source.describe(&options.publication).await?;
-        self.accept_catalog(usable(described, options)?)
-    }
-
-    pub(super) fn accept_catalog(&mut self, publication: Publication) -> Result {
-        let options = &self.engine.options;
-        self.poll = Poll::start(&self.source, options, options.catalog_interval);
+        let publication = usable(described, options)?;
         if self.engine.publication.as_ref() != Some(&publication) {
             self.engine.check_origin(&publication)?;
             self.engine.publication = Some(publication);
@@ -68,6 +41,10 @@ impl Session<'_> {
         for (name, description) in wanted {
             self.track(name, Some(description))?;
         }
+        if let Some(publication) = &self.engine.publication {
+            let tracked = self.engine.ledger.state().tables.values().flat_map(|table| &table.description);
+            self.lookout.watch(publication.relations_of(tracked));
+        }
         self.deploy_obstacle = self.engine.deploy_obstacle();
         Ok(())
     }
@@ -89,9 +66,9 @@ impl Session<'_> {
         });
         let table = self.engine.ledger.state_mut().tables.entry(id).or_insert_with(|| tracked.clone());
         table.description = now;
-        // Most rewrites, such as VACUUM FULL and TRUNCATE, leave nothing to repair.
+        // Only an extension that swaps a table's files can leave something to repair after such a rewrite.
         let urgency = match drift {
-            Some(Drift::Rewritten) => Urgency::Check,
+            Some(Drift::Repacked) => Urgency::Check,
             _ => rules.urgency_of_fault(tracked).max(rules.urgency_of_fault(table)),
         };
         self.relations.forget_layouts();

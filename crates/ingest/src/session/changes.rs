@@ -33,7 +33,7 @@ impl From<Changes> for Unread {
 #[derive(PartialEq)]
 enum Outcome {
     Applied,
-    /// The same message has to be offered again, once the reconcile has got further.
+    /// The same message has to be offered again, once a reconcile or the lookout has got further.
     Later,
 }
 
@@ -70,6 +70,7 @@ impl Session<'_> {
         layouts: &Layouts,
     ) -> Result<Outcome> {
         match message {
+            Message::Begin { xid, .. } if !self.admits(*xid) => return Ok(Outcome::Later),
             Message::Begin { commit_lsn, .. } => self.begin(*commit_lsn).await?,
             Message::Commit { end_lsn, .. } => self.commit(*end_lsn)?,
             Message::Idle { position } => self.idle(*position)?,

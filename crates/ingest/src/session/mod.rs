@@ -6,6 +6,7 @@
 mod catalog;
 mod changes;
 mod feed;
+mod lookout;
 mod monitor;
 mod relations;
 mod tidy;
@@ -21,8 +22,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::catalog::Poll;
 use self::changes::Unread;
+use self::lookout::Lookout;
 use self::relations::Relations;
 use self::tidy::Tidy;
 use crate::connect::Link;
@@ -51,9 +52,9 @@ pub struct Session<'e> {
     changes_seen: Option<u64>,
     relations: Relations,
     feed: mpsc::Receiver<Changes>,
-    /// What is left of a chunk, while the stream waits for a reconcile.
+    /// What is left of a chunk, while the stream waits for a reconcile or a look.
     unread: Option<Unread>,
-    poll: Poll,
+    lookout: Lookout,
     tidy: Option<Tidy>,
     /// The rules that the tables were last reviewed under, and since when.
     reviewed: (watch::Sender<Arc<Rules>>, Instant),
@@ -63,7 +64,7 @@ pub struct Session<'e> {
 }
 
 impl<'e> Session<'e> {
-    pub fn new(engine: &'e mut Engine, Link { source, stream, slot, lineage }: Link) -> Self {
+    pub fn new(engine: &'e mut Engine, Link { source, probe, stream, slot, lineage }: Link) -> Self {
         let (relations, rules) = (Relations::default(), watch::Sender::new(engine.rules.clone()));
         let (prepared, feed) = mpsc::channel(1);
         let options = &engine.options;
@@ -79,7 +80,7 @@ impl<'e> Session<'e> {
             engine.board.clone(),
         ));
         Self {
-            poll: Poll::start(&source, options, options.catalog_interval),
+            lookout: Lookout::new(probe, options.catalog_interval),
             engine,
             source,
             slot,
@@ -116,7 +117,7 @@ impl<'e> Session<'e> {
                 Some(changes) = self.feed.recv(), if self.unread.is_none() => self.unread = Some(changes.into()),
                 step = Round::next(&mut self.round) => self.take_step(step).await?,
                 keys = Tidy::next(&mut self.tidy) => self.tidy_up(keys).await?,
-                described = self.poll.next() => self.accept_catalog(described?)?,
+                look = self.lookout.next() => self.accept_look(look?).await?,
                 Some((request, responder)) = self.engine.inbox.recv() => self.serve(request, responder).await?,
                 Some(ended) = self.tasks.join_next() => return joined(ended)?,
                 changed = applied.changed() => changed.map_err(|_| Deposed)?,
@@ -151,6 +152,9 @@ impl<'e> Session<'e> {
             }
         }
         self.engine.ledger.may_publish = !is_abandoned;
+        if !self.engine.ledger.state().unseen.is_empty() {
+            self.lookout.hurry();
+        }
         self.tend_round().await?;
         self.tend_tidy().await?;
         self.show_status();
@@ -198,10 +202,13 @@ impl<'e> Session<'e> {
         } else {
             Phase::Streaming
         };
+        let unseen = state.unseen.first().map(|xid| {
+            format!("Postgres has not yet made transaction {xid} visible; it may be waiting for a synchronous standby")
+        });
         let copy = self.round.as_ref().map(Round::status);
-        engine
-            .board
-            .update(|status| (status.phase, status.stopped_because, status.copy) = (phase, repair, copy));
+        engine.board.update(|status| {
+            (status.phase, status.stopped_because, status.copy) = (phase, repair.or(unseen), copy)
+        });
         engine.show_deploy(self.deploy_obstacle.as_deref().or(failure).map(str::to_owned));
     }
 }

@@ -69,11 +69,13 @@ impl Session<'_> {
 
         let (state, rules) = (self.engine.ledger.state(), &self.engine.rules);
         let is_read = rules.readers(std::iter::once(&relation.name)).next().is_some();
-        let reading = match state.tables.iter().find(|(_, table)| table.name == relation.name) {
+        // By number first: a table may have been written under another name, and been given its own back since.
+        let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.oid == oid));
+        let tracked = by_oid.or_else(|| state.tables.iter().find(|(_, table)| table.name == relation.name));
+        let reading = match tracked {
             Some((&id, table)) => Layout::for_relation(id, table, &relation, rules, state.seed)
                 .map_or(Reading::Mismatch(id), |layout| Reading::Follow(Arc::new(layout))),
             None if is_read => Reading::Mismatch(self.track(relation.name.clone(), None)?),
-            // If it has since been given a name that rules read, it is being copied under that name.
             None => Reading::Ignore,
         };
         if let Reading::Follow(layout) = &reading {

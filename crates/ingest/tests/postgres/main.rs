@@ -5,5 +5,6 @@ mod positions;
 mod random;
 mod rows;
 mod schema;
+mod silent_ddl;
 mod support;
 mod verify;

@@ -8,7 +8,7 @@ use super::{Column, Heap, Identity, Oid, Publication, Table, TableName, Unstream
 use crate::{Result, Source};
 
 impl Source {
-    /// The publication and its tables, or `None` if it does not exist. Cheap enough to poll.
+    /// The publication and its tables, or `None` if it does not exist.
     pub async fn describe(&self, publication: &str) -> Result<Option<Publication>> {
         let sql = describe_sql(publication, self.version);
         let Some(found) = self.query_as::<PublicationRow>(&sql).await?.pop() else { return Ok(None) };
@@ -20,6 +20,7 @@ impl Source {
             omitted_actions: found.omitted_actions,
             via_partition_root: found.via_partition_root,
             tables: found.tables.into_iter().filter_map(|table| table.into_table(&types)).collect(),
+            composites: types.composites(),
         }))
     }
 }
@@ -59,6 +60,7 @@ struct TableRow {
     tree: Vec<RelationRow>,
     partition_of: Vec<TableName>,
     membership: String,
+    column_versions: Option<String>,
     column_list: Option<Vec<i16>>,
     row_filter: Option<String>,
     columns: Vec<ColumnRow>,
@@ -121,6 +123,7 @@ impl TableRow {
             row_filter: self.row_filter,
             heaps: leaves.iter().map(|leaf| leaf.heap.clone()).collect(),
             membership: self.membership,
+            column_versions: self.column_versions,
         })
     }
 }

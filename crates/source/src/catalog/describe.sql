@@ -45,6 +45,10 @@ SELECT p.oid::int8, p.pubviaroot AS via_partition_root,
        (SELECT coalesce(json_agg(json_build_object(
             'oid', relid::int8, 'tree', tree, 'partition_of', coalesce(partition_of, '[]'),
             'membership', p.version || '/' || membership, 'column_list', column_list, 'row_filter', row_filter,
+            'column_versions', (SELECT string_agg(a.xmin::text, ',' ORDER BY attnum)
+                                FROM pg_publication_rel r JOIN pg_class c ON c.oid = prrelid AND relkind = 'r'
+                                JOIN pg_attribute a ON attrelid = prrelid AND attnum > 0
+                                WHERE prrelid = relid AND prpubid = p.oid),
             'columns', (SELECT coalesce(json_agg(json_build_object(
                             'name', attname, 'number', attnum, 'type_oid', atttypid::int8,
                             'type_modifier', atttypmod, 'type_name', format_type(atttypid, atttypmod),

@@ -1,18 +1,21 @@
 //! What a publication streams, described so that two descriptions can be compared.
 //!
 //! Much DDL changes a table's rows, or stops their changes, and puts nothing in the stream. The caller therefore
-//! keeps the [`Table`] under which it copied, polls [`Source::describe`](crate::Source::describe), and copies again
-//! when [`Table::drift_from`] says so. Descriptions include row versions of the catalog, so a change that is undone
-//! between two polls is still seen.
+//! keeps the [`Table`] under which it copied, calls [`Source::describe`](crate::Source::describe) whenever a
+//! [`CatalogProbe`] shows a change, and copies again when [`Table::drift_from`] says so. Descriptions include row
+//! versions of the catalog, so a lapse in streaming that ends between two of them is still seen.
 
 mod describe;
+mod probe;
 mod types;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use postgres_protocol::escape::escape_identifier;
 use serde::{Deserialize, Serialize};
 
+pub use self::probe::{CatalogProbe, Look};
 use crate::{Relation, Type};
 
 pub type Oid = u32;
@@ -46,6 +49,16 @@ pub struct Publication {
     pub via_partition_root: bool,
     /// The relations under whose OIDs changes arrive, in OID order.
     pub tables: Vec<Table>,
+    /// The relations that hold the fields of the composite types in those tables, in OID order.
+    pub composites: Vec<Oid>,
+}
+
+impl Publication {
+    /// What a [`CatalogProbe`] must look at to see any change to these tables of the publication's.
+    pub fn relations_of<'a>(&self, tables: impl Iterator<Item = &'a Table>) -> Vec<Oid> {
+        let own = tables.flat_map(|table| table.heaps.iter().map(|heap| heap.oid).chain([table.oid]));
+        own.chain(self.composites.iter().copied()).collect::<BTreeSet<_>>().into_iter().collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +78,10 @@ pub struct Table {
     pub heaps: Vec<Heap>,
     /// Opaque. It changes when the publication's options do, and when the table leaves it and joins again.
     pub membership: String,
+    /// Opaque. It changes at any rewrite that gives the table rows which the stream does not. `None` if there is no
+    /// telling: a partition's `TRUNCATE` may not be streamed, and a table that is not published by its own name can
+    /// be unlogged for a while.
+    pub column_versions: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +147,9 @@ pub enum Drift {
     Publication,
     Partitions,
     Rewritten,
+    /// Rewritten in a way that Postgres itself keeps the rows through, or streams: `VACUUM FULL`, `CLUSTER` or
+    /// `TRUNCATE`.
+    Repacked,
 }
 
 impl fmt::Display for Drift {
@@ -141,7 +161,7 @@ impl fmt::Display for Drift {
             Self::Identity => "its replica identity changed",
             Self::Publication => "the way it is published changed",
             Self::Partitions => "its partitions changed",
-            Self::Rewritten => "it was rewritten or truncated",
+            Self::Rewritten | Self::Repacked => "it was rewritten or truncated",
         })
     }
 }
@@ -169,7 +189,9 @@ impl Table {
         } else if !pairwise(&self.heaps, &earlier.heaps, same_partition) {
             Drift::Partitions
         } else if !pairwise(&self.heaps, &earlier.heaps, |now, then| now.filenode == then.filenode) {
-            Drift::Rewritten
+            let keeps_rows =
+                self.column_versions.is_some() && self.column_versions == earlier.column_versions;
+            if keeps_rows { Drift::Repacked } else { Drift::Rewritten }
         } else {
             return None;
         })

@@ -29,6 +29,8 @@ struct TypeRow {
     /// A domain's base, an array's element, or the bounds of a range or multirange.
     inner: Option<Oid>,
     delimiter: char,
+    /// Where a composite's fields are.
+    relation: Option<Oid>,
     /// A composite's fields with their types, or an enum's labels with their own OIDs.
     members: Vec<(Oid, String)>,
 }
@@ -53,6 +55,10 @@ impl Types {
             wanted.retain(|oid| !types.contains_key(oid));
         }
         Ok(Self(types))
+    }
+
+    pub fn composites(&self) -> Vec<Oid> {
+        self.0.values().filter_map(|row| row.relation).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// The recursion ends because Postgres allows no type to contain itself.
@@ -94,7 +100,7 @@ fn scalar(built_in: BuiltIn) -> Type {
 
 /// `point` and `int2vector` have an element type too, so an array is known by how it is printed.
 const TYPES: &str = "
-    SELECT t.oid::int8, t.typdelim AS delimiter,
+    SELECT t.oid::int8, t.typdelim AS delimiter, nullif(t.typrelid, 0)::int8 AS relation,
            CASE WHEN t.typtype = 'b' AND t.typoutput = 'array_out'::regproc THEN 'a' ELSE t.typtype END AS kind,
            coalesce(nullif(t.typbasetype, 0), nullif(t.typelem, 0),
                     (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))::int8 AS inner,

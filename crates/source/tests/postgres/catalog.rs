@@ -35,6 +35,8 @@ async fn ddl_that_the_stream_hides_is_seen_as_drift_and_harmless_ddl_is_not() {
         ("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", Some(Drift::Columns)),
         ("ALTER TYPE pair ADD ATTRIBUTE b int", Some(Drift::Columns)),
         ("ALTER TABLE t ALTER n TYPE int USING n + 1", Some(Drift::Rewritten)),
+        ("VACUUM FULL t", Some(Drift::Repacked)),
+        ("TRUNCATE t", Some(Drift::Repacked)),
         ("ALTER TABLE t DROP n, ADD n int", Some(Drift::Columns)),
         ("ALTER TABLE t ADD seven int DEFAULT 7", Some(Drift::Columns)),
         ("ALTER TABLE t REPLICA IDENTITY FULL", Some(Drift::Identity)),
