@@ -73,6 +73,39 @@ async fn a_deploy_costs_tablets_only_the_new_rows_and_a_bad_one_changes_nothing(
 }
 
 #[tokio::test]
+async fn a_deploy_that_adds_100_rows_beside_20_000_costs_a_tablet_100_ops() {
+    let postgres = postgres();
+    let rows = "TRUNCATE jobs, notices;
+        INSERT INTO jobs SELECT n, 'north', 'job ' || n FROM generate_series(1, 20000) n;
+        INSERT INTO notices SELECT n, 'notice ' || n FROM generate_series(1, 100) n";
+    postgres.sql(rows).unwrap();
+    let cluster = builder(&postgres, 1).start().await.unwrap();
+    let node = cluster.node(0);
+    let (mut online, mut offline) = (Device::new(&cluster), Device::new(&cluster));
+    let mut connection = online.sync(node, &postgres).await;
+    drop(offline.sync(node, &postgres).await);
+    for device in [&mut online, &mut offline] {
+        assert_eq!(device.tablet.take_counters().puts, 20_000);
+    }
+
+    node.deploy(&rules_with_notices()).await.unwrap();
+    let follow = async {
+        while online.titles("notices").is_empty() {
+            online.complete(&mut connection).await.expect("the deploy ended the stream");
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), follow).await.unwrap();
+    offline.sync(node, &postgres).await;
+
+    let notices = (1..=100).map(|n| (n.to_string(), format!("notice {n}"))).collect();
+    for device in [online, offline] {
+        assert_eq!(device.tablet.counters().ops(), 100, "{:?}", device.tablet.counters());
+        assert_eq!(device.titles("notices"), notices);
+        assert_eq!(device.titles("jobs").len(), 20_000);
+    }
+}
+
+#[tokio::test]
 async fn explain_says_why_a_user_has_a_row_and_how_their_connections_ended() {
     let (cluster, postgres) = start(3).await;
     drop(Device::new(&cluster).sync(cluster.node(1), &postgres).await);
