@@ -1,20 +1,75 @@
-//! The benchmark's phases, run as two shards that keep their tablets in files, against one real node.
+//! The benchmark at a tiny size, against one real node: in shards, and the parts that do not run by default.
 
 use std::time::{Duration, SystemTime};
 
 use bucketsync_fleet::bench::{Bench, Meter, Phase, Report, Shard, Source};
+use bucketsync_fleet::cli::Command;
 use bucketsync_fleet::{Class, Database, Habits, Layout, Pace, Rules, Service, Writer};
 use bucketsync_testkit::{Cluster, Postgres};
+use clap::Parser;
 use futures::future::join_all;
 
+const BINARY: &str = env!("CARGO_BIN_EXE_bucketsync");
 const TABLETS: u64 = 200;
+
+/// Runs `bucketsync-fleet bench` with these flags on a node of its own. Every tablet's rows are judged.
+async fn launch_bench(flags: &str) -> Report {
+    let dir = tempfile::tempdir().unwrap();
+    let out = dir.path().join("report");
+    let paths = ["--bucketsync", BINARY, "--out", out.to_str().unwrap()];
+    let line = format!("bucketsync-fleet bench --launch 1 --sample 1 --patience 90 --json {flags}");
+    Command::try_parse_from(line.split(' ').chain(paths)).unwrap().run().await.unwrap();
+    Report::load(&out).unwrap()
+}
+
+#[track_caller]
+fn figure(report: &Report, name: &str) -> f64 {
+    let figures = report.figures();
+    let found = figures.iter().find(|figure| figure.name == name);
+    found.unwrap_or_else(|| panic!("no {name} in {figures:#?}")).value
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compaction_is_measured_before_during_and_after_under_connected_tablets() {
+    let report =
+        launch_bench("--only compaction --tablets 20 --backlog 5000 --rate 200 --steady-seconds 2").await;
+
+    assert!(figure(&report, "history.changes") >= 5000.0);
+    for phase in [Phase::Steady, Phase::Compacting, Phase::Compacted] {
+        let section = &report.sections[&phase];
+        assert_eq!(
+            (section.tablets, section.tally.failures, section.tally.counters.resets),
+            (20, 0, 0),
+            "{phase:?}"
+        );
+    }
+    // A compaction this small may end before any change has arrived, so it need have no waits.
+    for name in ["steady.commit_to_tablet_p99_ms", "compacting.seconds", "compacted.commit_to_tablet_p99_ms"]
+    {
+        assert!(figure(&report, name) > 0.0, "{name}");
+    }
+    // Once on the backlog, and once after it was compacted.
+    assert_eq!(figure(&report, "checked.tablets_against_postgres"), 2.0 * 20.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_huge_transaction_changes_every_row_and_its_memory_is_measured() {
+    let report = launch_bench("--only transaction --tablets 20").await;
+
+    assert_eq!(figure(&report, "transaction.rows"), figure(&report, "load.rows"));
+    assert!(figure(&report, "transaction.catch_up_s") > 0.0);
+    assert!(figure(&report, "transaction.peak_growth_mb") < figure(&report, "transaction.server_memory_mb"));
+    assert_eq!(figure(&report, "checked.tablets_against_postgres"), 20.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shards_resume_from_their_files_and_their_reports_merge_into_one_wave() {
     let postgres = Postgres::start().unwrap();
     let database = Database::load(&postgres.url(), Layout::fieldline(TABLETS)).await.unwrap();
     let layout = database.layout();
-    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_bucketsync"), &postgres, layout.rules(Rules::Streams));
+    let cluster = Cluster::builder(BINARY, &postgres, layout.rules(Rules::Streams));
     let cluster = cluster.voters(1).start().await.unwrap();
     let service = Service::new(&cluster.urls(), cluster.signer().clone()).unwrap();
     let metrics =

@@ -28,6 +28,7 @@
 //! ```
 
 pub mod bench;
+pub mod cli;
 mod clock;
 mod fieldline;
 mod histogram;

@@ -1,9 +1,8 @@
 //! `bucketsync-fleet`: loads Fieldline, plays its tablets, and times any server that speaks the protocol.
 
-mod cli;
-
 use std::process::ExitCode;
 
+use bucketsync_fleet::cli::Command;
 use clap::Parser;
 
 #[global_allocator]
@@ -13,7 +12,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 async fn main() -> ExitCode {
     // Dropping the command on Ctrl-C stops and deletes whatever it launched.
     let outcome = tokio::select! {
-        outcome = cli::Command::parse().run() => outcome,
+        outcome = Command::parse().run() => outcome,
         _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
     };
     match outcome {

@@ -4,10 +4,10 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use crate::bench::{Bench, Meter, Report, Shard, Source};
+use crate::{Database, Habits, Layout, Service, Shape};
 use anyhow::{Context, Result};
 use bucketsync_client::{Encoding, Format, Transport};
-use bucketsync_fleet::bench::{Bench, Meter, Report, Shard, Source};
-use bucketsync_fleet::{Database, Habits, Layout, Service, Shape};
 use bucketsync_testkit::TokenSigner;
 use clap::{Args, ValueEnum};
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use crate::{Layout, Rules};
 use anyhow::{Result, ensure};
-use bucketsync_fleet::{Layout, Rules};
 use bucketsync_testkit::{Cluster, Node, Postgres};
 use clap::Args;
 use futures::future::try_join_all;

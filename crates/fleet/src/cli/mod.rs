@@ -8,9 +8,9 @@ mod whole;
 use std::path::PathBuf;
 use std::time::Instant;
 
+use crate::bench::Report;
+use crate::{Database, Layout, Rules, Shape};
 use anyhow::Result;
-use bucketsync_fleet::bench::Report;
-use bucketsync_fleet::{Database, Layout, Rules, Shape};
 
 use self::flags::{Output, Size};
 

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use crate::bench::{Phase, Report, Section};
+use crate::{Class, Habits, Layout, Pace, Stretch, Writer};
 use anyhow::{Result, ensure};
-use bucketsync_fleet::bench::{Phase, Report, Section};
-use bucketsync_fleet::{Class, Habits, Layout, Pace, Stretch, Writer};
 use clap::Args;
 use tokio::time::sleep;
 

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
+use crate::bench::{Bench, Phase, Section};
+use crate::{Class, Device, Layout, Pace, Shape, Stretch, Writer};
 use anyhow::{Context, Result, ensure};
-use bucketsync_fleet::bench::{Bench, Phase, Section};
-use bucketsync_fleet::{Class, Device, Layout, Pace, Shape, Stretch, Writer};
 use clap::{Args, ValueEnum};
 use tokio::time::sleep;
 
