@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::Store;
 use crate::bucket::hash_name;
 use crate::error::{Error, Result};
+use crate::lane::Lane;
 use crate::state::State;
 use crate::store::SLOTS_PER_LOCK;
 
@@ -80,7 +81,7 @@ impl State {
         let bucket = &mut self.buckets[slot];
         let (before, published) = (bucket.heads.newest, self.timeline.published);
         bucket.append(op, batch.buffer().slice_ref(op.row), self.cut, published, !batch.publishes)?;
-        self.live.replace(&before, &bucket.heads.newest);
+        self.lanes[Lane::of(slot)].replace_head(&before, &bucket.heads.newest);
         if before.last_op <= self.cut {
             self.unflushed.push(slot);
         }

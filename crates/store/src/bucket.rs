@@ -218,6 +218,11 @@ impl Bucket {
         }
     }
 
+    /// The bytes of rows in its pages that were superseded by the latest flush's cut.
+    pub fn garbage(&self, cut: OpId) -> u64 {
+        self.weight.row_bytes.saturating_sub(self.heads_at(cut).newest.live_bytes)
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.pages.iter().map(|page| u64::from(page.len)).sum()
     }

@@ -10,13 +10,15 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_model::{OpId, bucket_prefix};
 
-use crate::bucket::{Head, Weight};
+use crate::bucket::Weight;
 use crate::compaction::policy::Policy;
 use crate::disk::manifest::{Extent, ManifestWriter};
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::root::Root;
-use crate::disk::segment::{Segment, SegmentWriter};
+use crate::disk::segment::{Segment, Usage};
+use crate::disk::writer::SegmentWriter;
 use crate::error::{At, Result};
+use crate::lane::Lane;
 use crate::store::SLOTS_PER_LOCK;
 use crate::table::Slot;
 use crate::timeline::Timeline;
@@ -32,7 +34,7 @@ pub(crate) struct Flusher {
     /// Segments that only the last root may still lead to.
     unused: Vec<Arc<Segment>>,
     builder: PageBuilder,
-    pub writer: SegmentWriter,
+    writer: SegmentWriter,
 }
 
 impl Store {
@@ -47,7 +49,7 @@ impl Store {
         state.is_flushing
             || state.timeline.applied > self.durable()
             || !state.unsaved.is_empty()
-            || state.segments.has_unused()
+            || state.segments.iter().any(Usage::is_spent)
     }
 }
 
@@ -64,8 +66,8 @@ impl Flusher {
         self.unsealed = std::mem::take(&mut state.unflushed);
         self.cut = Some(state.timeline.clone());
         drop(state);
-        // In slot order, the table is walked front to back rather than at random.
-        self.unsealed.sort_unstable();
+        // The order in which a pass will read the pages.
+        self.unsealed.sort_unstable_by_key(|&slot| (Lane::of(slot), slot));
         self.finish(store)
     }
 
@@ -118,6 +120,7 @@ impl Flusher {
         pages.iter().for_each(|stored| state.segments.claim(&stored.page));
         for (slot, range, weight) in sealed {
             state.buckets[slot].seal(pages[range].iter().map(|stored| stored.page), weight);
+            state.lanes[Lane::of(slot)].replace_weight(Weight::default(), weight);
         }
         drop(state);
         self.unsaved.extend(self.unsealed.drain(from..));
@@ -128,7 +131,7 @@ impl Flusher {
     fn enqueue_garbage(&self, store: &Store) {
         for slots in self.unsaved.chunks(SLOTS_PER_LOCK) {
             let mut state = store.state.write();
-            let policy = Policy::automatic(&state, &store.options);
+            let policy = Policy::upkeep(&state, &store.options);
             for &slot in slots {
                 if policy.wants(&state.buckets[slot]) {
                     state.enqueue(slot);
@@ -148,7 +151,7 @@ impl Flusher {
             for &slot in slots {
                 let bucket = state.buckets.remove(slot);
                 bucket.pages.iter().for_each(|page| state.segments.release(page));
-                state.live.replace(&bucket.heads.newest, &Head::default());
+                state.lanes[Lane::of(slot)].remove(&bucket);
             }
         }
         self.unsaved.extend(doomed);
@@ -156,6 +159,8 @@ impl Flusher {
     }
 
     fn commit(&mut self, store: &Store, timeline: Timeline) -> Result<()> {
+        // Lets go of the segments that a pass has closed.
+        self.writer.write_out(store)?;
         // Taken together: every bucket that ever listed a page of these segments is saved below, or was before.
         let mut state = store.state.write();
         self.unsaved.append(&mut state.unsaved);

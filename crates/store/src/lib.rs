@@ -1,7 +1,7 @@
 //! One node's copy of every bucket.
 //!
 //! ```text
-//! apply ──▶ tails (memory) ──flush──▶ pages in segment files ◀──▶ compaction: strip, fold, clean
+//! apply ──▶ tails (memory) ──flush──▶ pages in segment files ◀──▶ compaction: strip, fold, copy
 //!              └──────────── Cursor ────────────┘
 //! ```
 //!
@@ -18,6 +18,7 @@ mod disk;
 mod error;
 mod flush;
 mod follow;
+mod lane;
 mod maintenance;
 mod options;
 mod read;

@@ -6,7 +6,8 @@ use tempfile::TempDir;
 
 use crate::disk::page::{Entry, Marker, Page, Point};
 use crate::disk::page_builder::PageBuilder;
-use crate::disk::segment::{SegmentWriter, Stored};
+use crate::disk::segment::Stored;
+use crate::disk::writer::SegmentWriter;
 use crate::{Options, Store};
 
 #[derive(Clone, Debug)]
@@ -89,7 +90,7 @@ impl Shelf {
         }
         let built = builder.finish(true);
         let stored = writer.append(&self.store, &built).unwrap();
-        writer.close(&self.store).unwrap();
+        writer.write_out(&self.store).unwrap();
         (stored, Bytes::copy_from_slice(built.bytes))
     }
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bucketsync_model::{Catalog, OpId, WriteFloor};
 use parking_lot::RwLockReadGuard;
 
-use crate::bucket::{Bucket, BucketKey, Head};
+use crate::bucket::{Bucket, BucketKey, Head, Weight};
 use crate::disk::segment::Segments;
+use crate::lane::PerLane;
 use crate::table::{Slot, Table};
 use crate::timeline::Timeline;
 
@@ -16,7 +17,7 @@ pub(crate) struct State {
     pub timeline: Timeline,
     pub buckets: Table,
     pub segments: Segments,
-    pub live: Live,
+    pub lanes: PerLane<Tally>,
     /// The name hashes of buckets with ops that are not published yet.
     pub unannounced: Vec<u64>,
 
@@ -37,21 +38,57 @@ pub(crate) struct State {
     pub swept_ms: u64,
 }
 
-/// Sums over the newest heads.
+/// Sums over buckets: of their newest heads, and of what their pages hold.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Live {
-    pub rows: u64,
-    pub bytes: u64,
+pub(crate) struct Tally {
+    pub live_rows: u64,
+    pub live_bytes: u64,
+    pub row_bytes: u64,
+    pub history_bytes: u64,
 }
 
-impl Live {
-    pub fn replace(&mut self, old: &Head, new: &Head) {
-        self.rows = self.rows + u64::from(new.live_rows) - u64::from(old.live_rows);
-        self.bytes = self.bytes.wrapping_add(new.live_bytes).wrapping_sub(old.live_bytes);
+fn replace(sum: &mut u64, old: u64, new: u64) {
+    *sum = sum.wrapping_add(new).wrapping_sub(old);
+}
+
+impl Tally {
+    pub fn replace_head(&mut self, old: &Head, new: &Head) {
+        replace(&mut self.live_rows, old.live_rows.into(), new.live_rows.into());
+        replace(&mut self.live_bytes, old.live_bytes, new.live_bytes);
+    }
+
+    pub fn replace_weight(&mut self, old: Weight, new: Weight) {
+        replace(&mut self.row_bytes, old.row_bytes, new.row_bytes);
+        replace(&mut self.history_bytes, old.history_bytes, new.history_bytes);
+    }
+
+    pub fn add(&mut self, bucket: &Bucket) {
+        self.replace_head(&Head::default(), &bucket.heads.newest);
+        self.replace_weight(Weight::default(), bucket.weight);
+    }
+
+    pub fn remove(&mut self, bucket: &Bucket) {
+        self.replace_head(&bucket.heads.newest, &Head::default());
+        self.replace_weight(bucket.weight, Weight::default());
+    }
+
+    /// Too low by the rows that were inserted since the last flush.
+    pub fn garbage(&self) -> u64 {
+        self.row_bytes.saturating_sub(self.live_bytes)
     }
 }
 
 impl State {
+    pub fn total(&self) -> Tally {
+        let sum = |figure: fn(&Tally) -> u64| self.lanes.0.iter().map(figure).fold(0, u64::wrapping_add);
+        Tally {
+            live_rows: sum(|lane| lane.live_rows),
+            live_bytes: sum(|lane| lane.live_bytes),
+            row_bytes: sum(|lane| lane.row_bytes),
+            history_bytes: sum(|lane| lane.history_bytes),
+        }
+    }
+
     pub fn bucket(&self, key: &BucketKey) -> Option<&Bucket> {
         self.buckets.find(key.hash, key.name()).map(|slot| &self.buckets[slot])
     }

@@ -17,6 +17,7 @@ use crate::disk::{self, manifest::Extent};
 use crate::error::{At, Error, Failure, Result};
 use crate::flush::Flusher;
 use crate::follow::Followers;
+use crate::lane::Lane;
 use crate::maintenance::Bell;
 use crate::read::KillCache;
 use crate::state::State;
@@ -172,13 +173,14 @@ pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {
     root.manifest.delete_others(dir)?;
     state.buckets.index_names();
 
-    let buckets = || (0..state.buckets.end()).filter_map(|slot| state.buckets.get(slot));
-    state.segments = Segments::open(dir, buckets().flat_map(|bucket| bucket.pages.iter().copied()))?;
-    for bucket in buckets() {
+    let buckets = || (0..state.buckets.end()).filter_map(|slot| Some((slot, state.buckets.get(slot)?)));
+    let pages = buckets().flat_map(|(slot, bucket)| bucket.pages.iter().map(move |page| (slot, *page)));
+    state.segments = Segments::open(dir, pages)?;
+    for (slot, bucket) in buckets() {
         if bucket.horizons.stripped > sealed {
             return Err(Error::Damaged(format!("{} is compacted past the last checkpoint", bucket.name)));
         }
-        state.live.replace(&Head::default(), &bucket.heads.newest);
+        state.lanes[Lane::of(slot)].add(bucket);
         if bucket.heads.newest.last_op > sealed {
             state.unannounced.push(hash_name(&bucket.name));
         }

@@ -1,4 +1,4 @@
-//! Buckets by name and by slot. A slot is a bucket's number in pages and in the manifest.
+//! Buckets by name and by slot. A slot is a bucket's number in the manifest, and decides its lane.
 
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};

@@ -1,4 +1,4 @@
-//! `format-1` holds a store as the first release wrote it, and its export. Every later release must read
+//! `format-2` holds a store as the first release writes it, and its export. Every later release must read
 //! both, so they are never written again: a new format gets a new folder.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use bucketsync_store::{Options, PastChecksum, Store};
 use bytes::Bytes;
 use tempfile::TempDir;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-2");
 const BUCKETS: [&str; 3] = ["crew#a[1]", "crew#a[\"é\"]", "global#b[]"];
 /// The fixture holds this many of the log's entries. The last of them does not publish.
 const SAVED: usize = 5;
@@ -106,14 +106,14 @@ fn check(store: &Store) {
 }
 
 #[test]
-fn a_store_of_format_1_opens() {
+fn a_store_of_format_2_opens() {
     let home = TempDir::new().unwrap();
     copy_files(&Path::new(FIXTURE).join("store"), &home.path().join("current"));
     check(&Store::open(&home, Options::default()).unwrap());
 }
 
 #[test]
-fn an_export_of_format_1_imports() {
+fn an_export_of_format_2_imports() {
     let (store, _home) = empty_store();
     store.import(&mut fs::File::open(Path::new(FIXTURE).join("export")).unwrap()).unwrap();
     check(&store);

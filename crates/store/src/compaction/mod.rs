@@ -1,35 +1,35 @@
 //! Live compaction, local to the node.
 //!
-//! - [`policy`] picks buckets by their exact garbage, and says how far to go.
+//! - [`policy`] picks lanes and buckets by their exact garbage, and says how far to go.
+//! - [`pass`] frees the disk, by writing one lane's buckets anew.
+//! - [`rewriter`] plans the rewrites of many buckets, and installs them.
 //! - [`rewrite`] *strips* superseded PUTs down to markers, and *folds* old markers and REMOVEs away.
 //! - [`proof`] checks the new pages against the old before they replace them.
-//! - [`clean`] moves the live pages out of segments that are mostly dead.
 //!
 //! New pages replace old ones in memory, and the next flush saves that. Until then the old segments stay,
 //! so a kill at any step leaves each bucket as it was before a rewrite or after it.
 
-mod clean;
+mod pass;
 pub(crate) mod policy;
 mod proof;
 mod rewrite;
+mod rewriter;
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use bucketsync_model::{Era, OpId};
+use bucketsync_model::Era;
 use serde::{Deserialize, Serialize};
 
-use self::policy::Policy;
-use self::rewrite::{Job, Outcome, Rewritten};
-use crate::bucket::{Weight, hash_name};
-use crate::disk::page_builder::PageBuilder;
-use crate::disk::segment::{SegmentWriter, Stored};
+use self::pass::Pass;
+use self::policy::{Budget, Effort, Policy};
+use self::rewriter::Rewriter;
+use crate::Store;
 use crate::error::Result;
-use crate::follow::Pins;
-use crate::table::Slot;
-use crate::{Safeguard, Store};
+use crate::lane::{Lane, PerLane};
+use crate::store::SLOTS_PER_LOCK;
 
-/// Small buckets share one write and one turn at the lock.
-const BUCKETS_PER_STEP: usize = 64;
+/// How many queued buckets are rewritten between two steps of a pass.
+const BUCKETS_PER_STEP: usize = 128;
 
 /// What one [`Store::compact`] did.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -46,28 +46,20 @@ pub struct Report {
 
 #[derive(Default)]
 pub(crate) struct Compactor {
-    builder: PageBuilder,
-    /// Takes rewritten pages, which are those of busy buckets and soon die again.
-    writer: SegmentWriter,
-    /// Takes the pages that outlived their segment. Kept apart, they are seldom moved twice.
-    cold_writer: SegmentWriter,
-    /// Buckets that readers or a failure held back, and the flush after which they are tried again.
-    deferred: Vec<Slot>,
+    rewriter: Rewriter,
+    /// The flush after which deferred buckets are tried again.
     deferred_at: u64,
     /// The fold eras of the last look at all heads. Only time makes a quiet bucket worth folding.
     surveyed: Option<(Era, Era)>,
-    /// What the periodic sweep has yet to do, while one is under way.
+    budget: Budget,
+    pass: Option<Pass>,
     sweep: Option<Sweep>,
 }
 
-/// Purges all garbage from the disk, in steps.
+/// Purges all garbage from the disk, with a pass over each lane that has any.
 struct Sweep {
     began_ms: u64,
-    fold_all: bool,
-    buckets: Vec<Slot>,
-    /// Known once the buckets are done.
-    segments: Option<Vec<u32>>,
-    report: Report,
+    lanes: Vec<Lane>,
 }
 
 impl Store {
@@ -75,12 +67,18 @@ impl Store {
     ///
     /// `fold_all` also forgets all history from before the current era.
     pub fn compact(&self, fold_all: bool) -> Result<Report> {
-        let disk_bytes_before = self.stats().disk_bytes;
+        let mut report = Report { disk_bytes_before: self.stats().disk_bytes, ..Report::default() };
         self.flush()?;
-        let mut sweep = Sweep::begin(self, fold_all);
-        while self.note(self.compactor.lock().sweep_step(self, &mut sweep))? {}
+        let effort = Effort::Purge { fold_all };
+        let sweep = Sweep::begin(self, effort);
+        for lane in sweep.lanes {
+            self.note(self.compactor.lock().pass_now(self, lane, effort, &mut report))?;
+            // Frees the lane's old segments, so that no more than one lane is on the disk twice.
+            self.flush()?;
+        }
+        self.state.write().swept_ms = sweep.began_ms;
         self.flush()?;
-        Ok(Report { disk_bytes_before, disk_bytes_after: self.stats().disk_bytes, ..sweep.report })
+        Ok(Report { disk_bytes_after: self.stats().disk_bytes, ..report })
     }
 
     /// Stops or resumes automatic compaction, until the process ends.
@@ -100,47 +98,44 @@ impl Store {
 }
 
 impl Sweep {
-    fn begin(store: &Store, fold_all: bool) -> Self {
+    fn begin(store: &Store, effort: Effort) -> Self {
+        let mut has_garbage = PerLane::<bool>::default();
         let state = store.state.read();
-        let (policy, began_ms) =
-            (Policy::thorough(&state, &store.options, fold_all), state.timeline.published_ms);
+        let (policy, began_ms) = (Policy::new(&state, &store.options, effort), state.timeline.published_ms);
         drop(state);
-        let buckets = store.select(|state, bucket| policy.at(state).wants(bucket));
-        Self { began_ms, fold_all, buckets, segments: None, report: Report::default() }
+        store.for_each_bucket(|state, slot, bucket| {
+            has_garbage[Lane::of(slot)] |= policy.at(state).wants(bucket)
+        });
+        // After the buckets, since a rewrite meanwhile turns a bucket's garbage into a segment's.
+        for usage in store.state.read().segments.iter() {
+            has_garbage[usage.segment.lane] |= usage.dead_bytes() > 0;
+        }
+        Self { began_ms, lanes: Lane::all().filter(|lane| has_garbage[*lane]).collect() }
     }
 }
 
 impl Compactor {
     fn step(&mut self, store: &Store) -> Result<bool> {
-        let policy = Policy::automatic(&store.state.read(), &store.options);
+        // Passes go on however long the queue is. They also shorten it, as they reach its buckets.
+        Ok(self.keep_up(store)? | self.advance_pass(store)?)
+    }
+
+    /// Rewrites some of the queued buckets. Returns whether there was anything to do.
+    fn keep_up(&mut self, store: &Store) -> Result<bool> {
+        let policy = Policy::upkeep(&store.state.read(), &store.options);
         self.refill_queue(store, &policy);
         let mut state = store.state.write();
         let count = state.compaction_queue.len().min(BUCKETS_PER_STEP);
-        let slots: Vec<_> = state.compaction_queue.drain(..count).collect();
+        let mut slots: Vec<_> = state.compaction_queue.drain(..count).collect();
         slots.iter().for_each(|&slot| state.buckets[slot].queued = false);
-        if state.swept_ms == 0 {
-            state.swept_ms = state.timeline.published_ms;
-        }
-        let since_sweep = state.timeline.published_ms.abs_diff(state.swept_ms);
         drop(state);
+        slots.sort_unstable_by_key(|&slot| Lane::of(slot));
 
         let mut report = Report::default();
-        self.compact_buckets(store, &slots, &policy, &mut report)
-            .inspect_err(|_| self.deferred.extend(&slots))?;
-        let mut worked = report.buckets > 0 || !store.state.read().compaction_queue.is_empty();
-        // Cleaning goes ahead of the queue. A bucket that waits only makes its rewrite pay better, while dead
-        // space would grow for as long as the queue is never empty.
-        let chosen = policy::segment_to_clean(&store.state.read(), &store.options);
-        if let Some(number) = chosen {
-            worked = true;
-            clean::evacuate(store, &mut self.cold_writer, number)?;
-        }
-        let is_due = u128::from(since_sweep) >= store.options.sweep_interval.as_millis();
-        if let Some(mut sweep) = self.sweep.take().or_else(|| is_due.then(|| Sweep::begin(store, false))) {
-            worked = true;
-            self.sweep = self.sweep_step(store, &mut sweep)?.then_some(sweep);
-        }
-        Ok(worked)
+        self.rewriter
+            .compact(store, &slots, &policy, &mut report)
+            .inspect_err(|_| self.rewriter.deferred.extend(&slots))?;
+        Ok(report.buckets > 0 || !store.state.read().compaction_queue.is_empty())
     }
 
     fn refill_queue(&mut self, store: &Store, policy: &Policy) {
@@ -151,138 +146,56 @@ impl Compactor {
         }
         let is_idle = store.state.read().compaction_queue.is_empty() && !store.has_unsaved();
         if std::mem::replace(&mut self.deferred_at, flushes) != flushes || is_idle {
-            slots.append(&mut self.deferred);
+            slots.append(&mut self.rewriter.deferred);
         }
-        for slots in slots.chunks(crate::store::SLOTS_PER_LOCK) {
+        for slots in slots.chunks(SLOTS_PER_LOCK) {
             let mut state = store.state.write();
             slots.iter().for_each(|&slot| state.enqueue(slot));
         }
     }
 
-    /// Returns whether more is left to do.
-    fn sweep_step(&mut self, store: &Store, sweep: &mut Sweep) -> Result<bool> {
-        if !sweep.buckets.is_empty() {
-            let policy = Policy::thorough(&store.state.read(), &store.options, sweep.fold_all);
-            let slots = sweep.buckets.split_off(sweep.buckets.len().saturating_sub(BUCKETS_PER_STEP));
-            let unfinished = self.compact_buckets(store, &slots, &policy, &mut sweep.report)?;
-            sweep.buckets.extend(unfinished);
-            return Ok(true);
+    /// Returns whether there was a pass to advance.
+    fn advance_pass(&mut self, store: &Store) -> Result<bool> {
+        if self.pass.is_none() {
+            self.pass = self.next_pass(store).map(|(lane, effort)| Pass::begin(store, lane, effort));
         }
-        if sweep.segments.is_none() {
-            self.writer.close(store)?;
-            self.cold_writer.close(store)?;
-            store.flusher.lock().writer.close(store)?;
-            let state = store.state.read();
-            let dirty = state.segments.iter().filter(|usage| usage.is_closed() && usage.dead_bytes() > 0);
-            sweep.segments = Some(dirty.map(|usage| usage.segment.number).collect());
+        let Some(pass) = &mut self.pass else { return Ok(false) };
+        if !pass.step(store, &mut self.rewriter, &mut Report::default())? {
+            self.budget.left_behind[pass.lane] = pass.garbage_left;
+            self.pass = None;
         }
-        match sweep.segments.as_mut().and_then(Vec::pop) {
-            Some(number) => clean::evacuate(store, &mut self.cold_writer, number).map(|()| true),
-            None => {
-                store.state.write().swept_ms = sweep.began_ms;
-                Ok(false)
+        Ok(true)
+    }
+
+    fn next_pass(&mut self, store: &Store) -> Option<(Lane, Effort)> {
+        const PURGE: Effort = Effort::Purge { fold_all: false };
+        let mut state = store.state.write();
+        if let Some(sweep) = self.sweep.take_if(|sweep| sweep.lanes.is_empty()) {
+            state.swept_ms = sweep.began_ms;
+        } else if state.swept_ms == 0 {
+            state.swept_ms = state.timeline.published_ms;
+        }
+        let since_sweep = state.timeline.published_ms.abs_diff(state.swept_ms);
+        let wasteful = self.budget.lane_to_pass(&state, &store.options, store.manifest_bytes.load(SeqCst));
+        drop(state);
+
+        if self.sweep.is_none() && u128::from(since_sweep) >= store.options.sweep_interval.as_millis() {
+            self.sweep = Some(Sweep::begin(store, PURGE));
+        }
+        match &mut self.sweep {
+            // The sweep goes where the budget would, while it can, so that the two share their passes.
+            Some(Sweep { lanes, .. }) if !lanes.is_empty() => {
+                let index = lanes.iter().position(|lane| Some(*lane) == wasteful).unwrap_or(0);
+                Some((lanes.swap_remove(index), PURGE))
             }
+            _ => wasteful.map(|lane| (lane, Effort::Pass)),
         }
     }
 
-    /// Returns the buckets that were too large to finish in one rewrite.
-    fn compact_buckets(
-        &mut self,
-        store: &Store,
-        slots: &[Slot],
-        policy: &Policy,
-        report: &mut Report,
-    ) -> Result<Vec<Slot>> {
-        let (mut rewrites, mut unfinished) = (Vec::new(), Vec::new());
-        store.state.read().buckets.warm(slots);
-        for &slot in slots {
-            let Some(job) = plan(store, slot, policy) else { continue };
-            if job.is_held_back {
-                report.buckets_deferred += 1;
-                self.deferred.push(slot);
-            }
-            match job.run(store, policy, &mut self.builder, &mut self.writer)? {
-                Outcome::NotWorthIt => {}
-                Outcome::Rewritten(rewritten) => {
-                    unfinished.extend((rewritten.horizons.stripped < job.horizon).then_some(slot));
-                    rewrites.push((job, rewritten));
-                }
-                Outcome::Disproved(reason) => {
-                    tracing::error!(bucket = %job.name, reason, "a rewrite failed its proof and was discarded");
-                    store.counters.proofs_failed.add(1);
-                    report.proofs_failed += 1;
-                }
-            }
-        }
-        self.writer.write_out(store)?;
-        install(store, &rewrites, report);
-        Ok(unfinished)
-    }
-}
-
-/// Fixes a job's horizon: a published checkpoint that no advancing reader of the bucket is behind.
-fn plan(store: &Store, slot: Slot, policy: &Policy) -> Option<Job> {
-    let state = store.state.read();
-    let bucket = state.buckets.get(slot).filter(|bucket| policy.at(&state).wants(bucket))?;
-    let pins = if store.options.keeps(Safeguard::Pins) {
-        store.followers.pins(hash_name(&bucket.name))
-    } else {
-        Pins::NONE
-    };
-    let horizon = state.sealed.min(pins.target).max(bucket.horizons.stripped);
-    Some(Job {
-        slot,
-        name: bucket.name.clone(),
-        head: bucket.heads_at(state.cut).newest,
-        pages: bucket.pages.iter().map(|page| state.segments.locate(*page)).collect(),
-        horizons: bucket.horizons,
-        weight: bucket.weight,
-        horizon,
-        fold_limit: horizon.min(pins.floor).era(),
-        is_held_back: horizon < state.sealed.min(bucket.sealed_through()),
-    })
-}
-
-/// Swaps each bucket's old pages for the new. Pages flushed since the job began stay behind them.
-fn install(store: &Store, rewrites: &[(Job, Rewritten)], report: &mut Report) {
-    let mut guard = store.state.write();
-    let state = &mut *guard;
-    let policy = Policy::automatic(state, &store.options);
-    for (job, new) in rewrites {
-        let bucket = &mut state.buckets[job.slot];
-        // The bucket may have been dropped since, and one that took over a queued slot can have two jobs.
-        let planned = job.pages.iter().map(|stored| &stored.page);
-        if !bucket.pages.iter().take(job.pages.len()).eq(planned) {
-            continue;
-        }
-        let newer = bucket.pages.split_off(job.pages.len());
-        bucket.pages.iter().for_each(|page| state.segments.release(page));
-        new.pages.iter().for_each(|stored| state.segments.claim(&stored.page));
-        bucket.pages = new.pages.iter().map(|stored| stored.page).chain(newer).collect();
-        let flushed_since = Weight {
-            row_bytes: bucket.weight.row_bytes - job.weight.row_bytes,
-            history_bytes: bucket.weight.history_bytes - job.weight.history_bytes,
-            oldest_history: job.pages.last().map_or(OpId::ZERO, |stored| stored.page.last_op).era(),
-        };
-        (bucket.horizons, bucket.weight) = (new.horizons, new.weight);
-        bucket.weight += flushed_since;
-        // Stripping adds history, which may now be worth folding.
-        if new.stripped > 0 && !job.is_held_back && policy.wants(bucket) {
-            state.enqueue(job.slot);
-        }
-        state.unsaved.push(job.slot);
-    }
-    drop(guard);
-
-    for (job, new) in rewrites {
-        let bytes = |pages: &[Stored]| pages.iter().map(|stored| stored.page.len as usize).sum::<usize>();
-        store.kill_cache.forget(&job.name);
-        store.counters.buckets_compacted.add(1);
-        store.counters.ops_stripped.add(new.stripped);
-        store.counters.ops_folded.add(new.folded);
-        store.counters.bytes_reclaimed.add(bytes(&job.pages).saturating_sub(bytes(&new.pages)));
-        report.buckets += 1;
-        report.ops_stripped += new.stripped as u64;
-        report.ops_folded += new.folded as u64;
+    fn pass_now(&mut self, store: &Store, lane: Lane, effort: Effort, report: &mut Report) -> Result<()> {
+        let mut pass = Pass::begin(store, lane, effort);
+        while pass.step(store, &mut self.rewriter, report)? {}
+        self.budget.left_behind[lane] = pass.garbage_left;
+        Ok(())
     }
 }

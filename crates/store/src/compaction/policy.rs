@@ -1,5 +1,8 @@
 //! What is worth compacting. Readers skip garbage by themselves, so these thresholds trade disk for
 //! rewriting, and only the fold changes what a tablet downloads.
+//!
+//! Disk is the business of passes, which wait until the store reaches its budget: the longer a bucket waits,
+//! the more one rewrite drops. Between them, a bucket is rewritten only to keep it quick to read.
 
 use std::collections::BTreeMap;
 
@@ -7,43 +10,65 @@ use bucketsync_model::{Era, OpId};
 
 use crate::Options;
 use crate::bucket::{Bucket, Weight};
+use crate::lane::{Lane, PerLane};
 use crate::state::State;
 
-/// Less garbage than this is not worth a rewrite: about one row.
-const SLACK_BYTES: u64 = 512;
 /// Pages that a bucket may have beyond those that its size calls for. Each costs a reader one read.
-const SPARE_PAGES: u64 = 4;
+const SPARE_PAGES: u64 = 6;
+
+/// Why a bucket is being looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// It may have become slow to read.
+    Upkeep,
+    /// Its pages have to move anyway.
+    Pass,
+    /// No garbage may stay on the disk. `fold_all` forgets all history from before the current era too.
+    Purge { fold_all: bool },
+}
+
+impl Effort {
+    pub fn purges(self) -> bool {
+        matches!(self, Self::Purge { .. })
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Policy {
-    /// Whether any garbage at all is worth a rewrite.
-    pub is_thorough: bool,
+    pub effort: Effort,
     /// History from before this era may be folded, where it has outgrown the live rows.
     may_fold: Era,
     /// History from before this era is folded wherever it is.
     must_fold: Era,
+    /// Whether all history together takes more than its share of the budget.
+    is_short_of_room: bool,
     cut: OpId,
     sealed: OpId,
     page_bytes: u64,
 }
 
 impl Policy {
-    pub fn automatic(state: &State, options: &Options) -> Self {
-        let may_fold = state.timeline.era_aged(options.fold_after);
+    pub fn new(state: &State, options: &Options, effort: Effort) -> Self {
+        let (may_fold, must_fold) = if effort == (Effort::Purge { fold_all: true }) {
+            (state.sealed.era(), state.sealed.era())
+        } else {
+            let may_fold = state.timeline.era_aged(options.fold_after);
+            (may_fold, state.timeline.era_aged(options.keep_history).min(may_fold))
+        };
+        let total = state.total();
         Self {
-            is_thorough: false,
+            effort,
             may_fold,
-            must_fold: state.timeline.era_aged(options.keep_history).min(may_fold),
+            must_fold,
+            is_short_of_room: effort != Effort::Upkeep && total.history_bytes > total.live_bytes / 4,
             cut: state.cut,
             sealed: state.sealed,
             page_bytes: options.page_bytes as u64,
         }
     }
 
-    pub fn thorough(state: &State, options: &Options, fold_all: bool) -> Self {
-        let policy = Self { is_thorough: true, ..Self::automatic(state, options) };
-        let now = state.sealed.era();
-        if fold_all { Self { may_fold: now, must_fold: now, ..policy } } else { policy }
+    pub fn upkeep(state: &State, options: &Options) -> Self {
+        Self::new(state, options, Effort::Upkeep)
     }
 
     /// The same policy, for the state as it is now.
@@ -57,12 +82,15 @@ impl Policy {
 
     pub fn wants(&self, bucket: &Bucket) -> bool {
         let (live, weight) = (bucket.heads_at(self.cut).newest.live_bytes, bucket.weight);
-        let garbage = weight.row_bytes.saturating_sub(live);
-        let can_strip = bucket.horizons.stripped < bucket.sealed_through().min(self.sealed);
-        let tolerated = if self.is_thorough { 0 } else { live / 2 + SLACK_BYTES };
+        let (tolerated, spare_pages) = match self.effort {
+            Effort::Upkeep => (live / 2 + self.page_bytes / 8, SPARE_PAGES),
+            Effort::Pass => (live / 16, 0),
+            Effort::Purge { .. } => (0, 0),
+        };
+        let can_strip = || bucket.horizons.stripped < bucket.sealed_through().min(self.sealed);
         let pages_needed = (weight.row_bytes + weight.history_bytes) * 8 / self.page_bytes + 1;
-        (can_strip && garbage > tolerated)
-            || bucket.pages.len() as u64 > pages_needed + SPARE_PAGES
+        (bucket.garbage(self.cut) > tolerated && can_strip())
+            || bucket.pages.len() as u64 > pages_needed + spare_pages
             || weight.has_history_before(self.must_fold)
             || self.has_outgrown(weight, live)
     }
@@ -70,37 +98,55 @@ impl Policy {
     /// A fold costs a long-absent tablet the bucket's live rows, and history costs disk. Keeping history
     /// while it is the smaller bounds both.
     pub fn has_outgrown(&self, weight: Weight, live_bytes: u64) -> bool {
-        weight.history_bytes > live_bytes && weight.has_history_before(self.may_fold)
+        let allowed = if self.is_short_of_room { live_bytes / 4 } else { live_bytes };
+        weight.history_bytes > allowed && weight.has_history_before(self.may_fold)
     }
 
     pub fn must_fold(&self) -> Era {
         self.must_fold
     }
 
-    /// The era to fold up to, so that the newest history stays, at half the size of the live rows.
+    /// The era to fold up to, so that the newest history stays, at half or a quarter of the live rows' size.
     pub fn fold_to_fit(&self, history_by_era: &BTreeMap<Era, u64>, live_bytes: u64) -> Era {
+        let room = live_bytes / if self.is_short_of_room { 4 } else { 2 };
         let mut kept = 0;
         let too_old = history_by_era.iter().rev().find(|(_, bytes)| {
             kept += **bytes;
-            kept > live_bytes / 2
+            kept > room
         });
         too_old.map_or(Era(0), |(era, _)| Era(era.0 + 1)).clamp(self.must_fold, self.may_fold)
     }
 }
 
-/// The segment that best repays moving its live pages, once over a quarter of all segments' bytes are dead.
-///
-/// That is not the emptiest: a young segment is still emptying by itself, while the space in an old one
-/// stays lost until it is cleaned.
-pub(super) fn segment_to_clean(state: &State, options: &Options) -> Option<u32> {
-    // One with nothing live is deleted by the next flush.
-    let candidates = || state.segments.iter().filter(|usage| usage.is_closed() && usage.live_bytes > 0);
-    let dead: u64 = candidates().map(|usage| usage.dead_bytes()).sum();
-    let live: u64 = state.segments.iter().map(|usage| usage.live_bytes).sum();
-    let newest = state.segments.iter().last()?.segment.number;
-    let best = candidates().max_by_key(|usage| {
-        let age = u64::from(newest - usage.segment.number) + 1;
-        age.isqrt() * 1024 * usage.dead_bytes() / usage.live_bytes
-    })?;
-    (dead > live / 3 + 8 * options.page_bytes as u64).then_some(best.segment.number)
+/// Decides when a lane gets a pass.
+#[derive(Default)]
+pub(super) struct Budget {
+    /// Garbage that a lane's last pass left, which is no reason for another.
+    pub left_behind: PerLane<u64>,
+}
+
+impl Budget {
+    /// The lane with the largest share of waste, once the disk holds 1.7 times the live rows. The rest of
+    /// twice their size is room for the pass itself, and for a new manifest.
+    ///
+    /// A quarter of the lane must be waste. So a store that cannot meet the budget, as one of tiny rows, still
+    /// writes at most three bytes for each that it frees.
+    pub fn lane_to_pass(&mut self, state: &State, options: &Options, manifest_bytes: u64) -> Option<Lane> {
+        let (mut bytes, mut waste) = (PerLane::<u64>::default(), PerLane::<u64>::default());
+        for usage in state.segments.iter().filter(|usage| !usage.is_spent()) {
+            bytes[usage.segment.lane] += usage.segment.len();
+            waste[usage.segment.lane] += usage.dead_bytes();
+        }
+        for lane in Lane::all() {
+            let garbage = state.lanes[lane].garbage();
+            self.left_behind[lane] = self.left_behind[lane].min(garbage);
+            waste[lane] += garbage - self.left_behind[lane];
+        }
+        let budget = state.total().live_bytes * 17 / 10 + 8 * options.page_bytes as u64;
+        if bytes.0.iter().sum::<u64>() + manifest_bytes <= budget {
+            return None;
+        }
+        let repays = |lane: &Lane| waste[*lane] > bytes[*lane] / 4 + options.page_bytes as u64 / 2;
+        Lane::all().filter(repays).max_by_key(|lane| waste[*lane] * 1024 / bytes[*lane].max(1))
+    }
 }

@@ -11,7 +11,8 @@ use super::proof::{Disproof, Proof};
 use crate::bucket::{Horizons, Weight};
 use crate::disk::page::{Entry, Marker, Page, Point};
 use crate::disk::page_builder::PageBuilder;
-use crate::disk::segment::{SegmentWriter, Stored};
+use crate::disk::segment::Stored;
+use crate::disk::writer::SegmentWriter;
 use crate::error::{Error, Result};
 use crate::read::Kills;
 use crate::table::Slot;
@@ -66,22 +67,24 @@ impl From<Error> for Stop {
 }
 
 impl Job {
+    /// The pages that [`Job::run`] is handed loaded.
+    pub fn first_pages(&self) -> &[Stored] {
+        &self.pages[..self.pages.len().min(KEPT_PAGES)]
+    }
+
     pub fn run(
         &self,
+        kept: Vec<Page>,
         store: &Store,
         policy: &Policy,
         builder: &mut PageBuilder,
         writer: &mut SegmentWriter,
     ) -> Result<Outcome> {
-        if self.is_held_back && self.horizon == self.horizons.stripped {
-            return Ok(Outcome::NotWorthIt);
-        }
-        let kept = self.pages.iter().take(KEPT_PAGES).map(Page::load).collect::<Result<Vec<_>>>()?;
         let (kills, horizon) = self.find_kills(store, &kept)?;
-        if self.is_held_back && !policy.is_thorough && kills.len() < u64::from(self.head.live_rows) / 4 {
+        if self.is_held_back && !policy.effort.purges() && kills.len() < u64::from(self.head.live_rows) / 4 {
             return Ok(Outcome::NotWorthIt);
         }
-        let fold = self.choose_fold(policy)?.min(self.fold_limit).min(horizon.era());
+        let fold = self.choose_fold(policy, &kept)?.min(self.fold_limit).min(horizon.era());
 
         let is_proved = store.options.keeps(Safeguard::Proof);
         let mut rewrite = Rewrite {
@@ -120,18 +123,20 @@ impl Job {
         Ok((kills, self.horizon))
     }
 
-    fn choose_fold(&self, policy: &Policy) -> Result<Era> {
+    fn choose_fold(&self, policy: &Policy, kept: &[Page]) -> Result<Era> {
         if !policy.has_outgrown(self.weight, self.head.live_bytes) {
             return Ok(policy.must_fold());
         }
         let mut by_era = BTreeMap::new();
-        for stored in &self.pages {
-            let page = Page::load(stored)?;
+        let mut weigh = |page: &Page| {
             let weights = page.entries.iter().map(Entry::weight);
             for weight in weights.chain(page.markers()?.iter().map(Marker::weight)) {
                 *by_era.entry(weight.oldest_history).or_default() += weight.history_bytes;
             }
-        }
+            Ok(())
+        };
+        kept.iter().try_for_each(&mut weigh)?;
+        self.pages[kept.len()..].iter().try_for_each(|stored| weigh(&Page::load(stored)?))?;
         Ok(policy.fold_to_fit(&by_era, self.head.live_bytes))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `segment-N` | Pages of many buckets, appended and never changed |
+//! | `segment-N` | Pages of one lane's buckets, appended and never changed |
 //! | `manifest-N` | Each bucket's heads and page list. A later record replaces an earlier one. |
 //! | `root` | The log index that the rest is as of, and how much of which manifest counts |
 //!
@@ -15,6 +15,7 @@ pub mod root;
 pub mod segment;
 #[cfg(test)]
 mod tests;
+pub mod writer;
 
 use std::fs::{self, File};
 use std::path::Path;

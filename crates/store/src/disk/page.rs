@@ -1,7 +1,7 @@
 //! A page: a run of one bucket's ops, and how it is read. [`super::page_builder`] writes one.
 //!
 //! ```text
-//! header     crc | slot | last op | lengths of the three sections | crcs of the last two
+//! header     crc | last op | lengths of the three sections | crcs of the last two
 //! directory  where the page starts and ends, its weight, and an entry for each PUT and REMOVE
 //! markers    id, running checksum and era of death of each stripped op
 //! rows       the entries' rows, back to back; LZ4 if that is shorter
@@ -18,12 +18,11 @@ use bucketsync_model::codec::{Malformed, Reader};
 use bucketsync_model::{Change, Checksum, Era, Op, OpId};
 use bytes::Bytes;
 
-use super::segment::Stored;
+use super::segment::{Stored, read_together};
 use crate::bucket::Weight;
 use crate::error::{At, Result};
-use crate::table::Slot;
 
-pub const HEADER_LEN: usize = 36;
+pub const HEADER_LEN: usize = 32;
 pub(super) const IS_REMOVE: u8 = 1;
 pub(super) const REPLACES: u8 = 2;
 pub(super) const HAS_GAP: u8 = 4;
@@ -102,7 +101,6 @@ impl Marker {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Header {
     pub crc: u32,
-    pub slot: Slot,
     pub last_op: OpId,
     pub directory_len: u32,
     pub markers_len: u32,
@@ -116,7 +114,6 @@ impl Header {
         let mut reader = Reader(bytes);
         Ok(Self {
             crc: reader.u32()?,
-            slot: reader.u32()?,
             last_op: OpId(reader.u64()?),
             directory_len: reader.u32()?,
             markers_len: reader.u32()?,
@@ -176,9 +173,19 @@ impl Page {
     }
 
     pub fn load(stored: &Stored) -> Result<Self> {
-        let page = &stored.page;
-        let len = if page.len < READ_WHOLE_BELOW { page.len } else { page.directory_end };
-        Self::decode(stored.read(0..len as usize)?, stored)
+        Self::decode(stored.read(0..Self::front_len(stored) as usize)?, stored)
+    }
+
+    /// Loads many pages with few reads.
+    pub fn load_all<'a>(
+        pages: impl Iterator<Item = &'a Stored> + Clone,
+    ) -> Result<impl Iterator<Item = Result<Self>>> {
+        let fronts = read_together(pages.clone().map(|stored| (stored, Self::front_len(stored))))?;
+        Ok(fronts.into_iter().zip(pages).map(|(front, stored)| Self::decode(front, stored)))
+    }
+
+    fn front_len(Stored { page, .. }: &Stored) -> u32 {
+        if page.len < READ_WHOLE_BELOW { page.len } else { page.directory_end }
     }
 
     /// `front` holds at least the header and the directory.

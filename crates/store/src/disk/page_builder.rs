@@ -9,6 +9,7 @@ use crate::table::Slot;
 
 /// A finished page, and what a [`PageRef`](super::segment::PageRef) to it needs.
 pub struct Built<'a> {
+    pub slot: Slot,
     pub bytes: &'a [u8],
     pub last_op: OpId,
     pub directory_end: u32,
@@ -105,7 +106,6 @@ impl PageBuilder {
 
         let directory_end = page.len();
         let header = [
-            self.slot,
             self.end.id.0 as u32,
             (self.end.id.0 >> 32) as u32,
             (directory_end - HEADER_LEN) as u32,
@@ -122,6 +122,6 @@ impl PageBuilder {
 
         let (last_op, weight) = (self.end.id, self.weight);
         self.begin(self.slot, self.end);
-        Built { bytes: &self.page, last_op, directory_end: directory_end as u32, weight }
+        Built { slot: self.slot, bytes: &self.page, last_op, directory_end: directory_end as u32, weight }
     }
 }

@@ -14,7 +14,7 @@ use crate::timeline::Timeline;
 pub const NAME: &str = "root";
 
 /// Covers every file of the store, and the stream that carries them to a peer.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Root {

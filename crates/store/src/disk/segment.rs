@@ -1,6 +1,7 @@
-//! Segment files: pages of many buckets, appended in the order that they were written.
+//! Segment files: pages of one lane's buckets, appended in the order that they were written.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -13,12 +14,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use bucketsync_model::OpId;
 use bytes::Bytes;
 
-use super::page_builder::Built;
-use crate::Store;
 use crate::error::{At, Error, Result};
+use crate::lane::Lane;
+use crate::table::Slot;
 
 const PREFIX: &str = "segment-";
-const WRITE_BYTES: usize = 1 << 20;
+/// Reading this much between two pages costs about as much as another system call.
+const BRIDGED_GAP: u64 = 2 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageRef {
@@ -32,8 +34,9 @@ pub struct PageRef {
 #[derive(Debug)]
 pub struct Segment {
     pub number: u32,
+    pub lane: Lane,
     pub path: PathBuf,
-    pub file: File,
+    file: File,
     len: AtomicU64,
     unsynced: AtomicBool,
     /// Whether a writer may still append to it.
@@ -41,15 +44,40 @@ pub struct Segment {
 }
 
 impl Segment {
-    fn open(dir: &Path, number: u32, is_new: bool) -> Result<Arc<Self>> {
-        let path = dir.join(format!("{PREFIX}{number}"));
+    pub fn create(dir: &Path, number: u32, lane: Lane) -> Result<Arc<Self>> {
+        Self::open(dir, number, lane, true)
+    }
+
+    fn open(dir: &Path, number: u32, lane: Lane, is_new: bool) -> Result<Arc<Self>> {
+        let path = path_of(dir, number);
         let file = File::options().read(true).write(is_new).create_new(is_new).open(&path).at(&path)?;
         let len = file.metadata().at(&path)?.len().into();
-        Ok(Arc::new(Self { number, path, file, len, unsynced: false.into(), is_open: is_new.into() }))
+        Ok(Arc::new(Self { number, lane, path, file, len, unsynced: false.into(), is_open: is_new.into() }))
     }
 
     pub fn len(&self) -> u64 {
         self.len.load(SeqCst)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(SeqCst)
+    }
+
+    /// Its writer adds at most the pages that it has in hand.
+    pub fn close(&self) {
+        self.is_open.store(false, SeqCst);
+    }
+
+    /// Only the segment's one writer calls this.
+    pub(super) fn append(&self, bytes: &[u8]) -> Result<()> {
+        if let Err(error) = self.file.write_all_at(bytes, self.len()) {
+            // The part that fitted is of no use, and the disk is probably full. If it stays, it is overwritten.
+            let _ = self.file.set_len(self.len());
+            return Err(error).at(&self.path);
+        }
+        self.len.fetch_add(bytes.len() as u64, SeqCst);
+        self.unsynced.store(true, SeqCst);
+        Ok(())
     }
 
     /// A page that cannot be read is as lost as one that reads wrong.
@@ -65,6 +93,10 @@ impl Segment {
     pub fn sync(&self) -> Result<()> {
         if self.unsynced.swap(false, SeqCst) { super::sync_file(&self.file, &self.path) } else { Ok(()) }
     }
+}
+
+fn path_of(dir: &Path, number: u32) -> PathBuf {
+    dir.join(format!("{PREFIX}{number}"))
 }
 
 /// A page and its file, which stays readable for as long as this is held.
@@ -84,6 +116,28 @@ impl Stored {
     }
 }
 
+/// Reads that many bytes from the start of each page. Pages that lie close together share one read.
+pub fn read_together<'a>(pages: impl Iterator<Item = (&'a Stored, u32)>) -> Result<Vec<Bytes>> {
+    let span = |(index, (stored, len)): (usize, (&'a Stored, u32))| {
+        let start = u64::from(stored.page.offset);
+        (stored, start..start + u64::from(len), index)
+    };
+    let mut spans: Vec<_> = pages.enumerate().map(span).collect();
+    spans.sort_unstable_by_key(|(stored, range, _)| (stored.page.segment, range.start));
+    let mut contents = vec![Bytes::new(); spans.len()];
+    for run in
+        spans.chunk_by(|a, b| a.0.page.segment == b.0.page.segment && b.1.start <= a.1.end + BRIDGED_GAP)
+    {
+        let (first, Range { start, .. }, _) = run[0];
+        let end = run.iter().fold(start, |end, (_, range, _)| end.max(range.end));
+        let bytes = first.segment.read(start, (end - start) as usize)?;
+        for (_, range, index) in run {
+            contents[*index] = bytes.slice((range.start - start) as usize..(range.end - start) as usize);
+        }
+    }
+    Ok(contents)
+}
+
 pub struct Usage {
     pub segment: Arc<Segment>,
     /// The bytes of the pages that some bucket lists.
@@ -95,8 +149,9 @@ impl Usage {
         self.segment.len() - self.live_bytes
     }
 
-    pub fn is_closed(&self) -> bool {
-        !self.segment.is_open.load(SeqCst)
+    /// Whether it is empty for good, so that a flush deletes it once nobody holds it.
+    pub fn is_spent(&self) -> bool {
+        self.live_bytes == 0 && !self.segment.is_open()
     }
 }
 
@@ -108,31 +163,49 @@ pub struct Segments {
 
 impl Segments {
     /// Opens the files that `pages` lead to, and deletes the others.
-    pub fn open(dir: &Path, pages: impl Iterator<Item = PageRef>) -> Result<Self> {
-        let mut segments = Self::default();
-        for number in super::numbered_files(dir, PREFIX)? {
-            segments.add(Segment::open(dir, number, false)?);
-        }
-        for page in pages {
-            let end = u64::from(page.offset) + u64::from(page.len);
-            let Some(usage) =
-                segments.by_number.get_mut(&page.segment).filter(|usage| end <= usage.segment.len())
-            else {
-                let path = dir.join(format!("{PREFIX}{}", page.segment));
-                return Err(Error::Damaged(format!("{} is missing or cut short", path.display())));
+    pub fn open(dir: &Path, pages: impl Iterator<Item = (Slot, PageRef)>) -> Result<Self> {
+        let numbers = super::numbered_files(dir, PREFIX)?;
+        let damaged = |number, how| Error::Damaged(format!("{} {how}", path_of(dir, number).display()));
+        let mut by_number = BTreeMap::new();
+        for (slot, page) in pages {
+            let usage = match by_number.entry(page.segment) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(_) if !numbers.contains(&page.segment) => {
+                    return Err(damaged(page.segment, "is missing"));
+                }
+                Entry::Vacant(entry) => {
+                    let segment = Segment::open(dir, page.segment, Lane::of(slot), false)?;
+                    entry.insert(Usage { segment, live_bytes: 0 })
+                }
             };
             usage.live_bytes += u64::from(page.len);
+            if usage.live_bytes.max(u64::from(page.offset) + u64::from(page.len)) > usage.segment.len() {
+                return Err(damaged(page.segment, "is cut short"));
+            }
+            if usage.segment.lane != Lane::of(slot) {
+                return Err(damaged(page.segment, "holds pages of two lanes"));
+            }
         }
-        segments
-            .take_unused()
-            .iter()
-            .try_for_each(|unused| fs::remove_file(&unused.path).at(&unused.path))?;
-        Ok(segments)
+        for &number in numbers.iter().filter(|number| !by_number.contains_key(number)) {
+            let path = path_of(dir, number);
+            fs::remove_file(&path).at(&path)?;
+        }
+        Ok(Self { by_number, last_number: numbers.into_iter().max().unwrap_or(0) })
     }
 
-    fn add(&mut self, segment: Arc<Segment>) {
-        self.last_number = self.last_number.max(segment.number);
+    pub(super) fn next_number(&mut self) -> u32 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub(super) fn add(&mut self, segment: Arc<Segment>) {
         self.by_number.insert(segment.number, Usage { segment, live_bytes: 0 });
+    }
+
+    /// Closes all of a lane's segments. Those that follow have higher numbers than the one returned.
+    pub fn close_lane(&self, lane: Lane) -> u32 {
+        self.iter().filter(|usage| usage.segment.lane == lane).for_each(|usage| usage.segment.close());
+        self.last_number
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Usage> {
@@ -159,88 +232,11 @@ impl Segments {
         self.by_number.get_mut(&page.segment).expect("a segment stays listed while a page is in it")
     }
 
-    /// Whether no bucket lists a page of it, and no writer holds one that a bucket is about to list.
-    fn is_unused(usage: &Usage) -> bool {
-        usage.live_bytes == 0 && Arc::strong_count(&usage.segment) == 1
-    }
-
-    pub fn has_unused(&self) -> bool {
-        self.iter().any(Self::is_unused)
-    }
-
+    /// Takes the segments of which no bucket lists a page, and no writer holds one that a bucket is about to.
     pub fn take_unused(&mut self) -> Vec<Arc<Segment>> {
         self.by_number
-            .extract_if(.., |_, usage| Self::is_unused(usage))
+            .extract_if(.., |_, usage| usage.live_bytes == 0 && Arc::strong_count(&usage.segment) == 1)
             .map(|(_, usage)| usage.segment)
             .collect()
-    }
-}
-
-/// Appends pages to one segment after another. They can be read once [`SegmentWriter::write_out`] returns.
-#[derive(Default)]
-pub struct SegmentWriter {
-    segment: Option<Arc<Segment>>,
-    full_at: u64,
-    buffer: Vec<u8>,
-}
-
-impl SegmentWriter {
-    pub fn append(&mut self, store: &Store, built: &Built) -> Result<Stored> {
-        if self
-            .segment
-            .as_ref()
-            .is_some_and(|segment| segment.len() + self.buffer.len() as u64 >= self.full_at)
-        {
-            self.close(store)?;
-        } else if self.buffer.len() >= WRITE_BYTES {
-            self.write_out(store)?;
-        }
-        let segment = match &self.segment {
-            Some(segment) => segment.clone(),
-            None => self.open_next(store)?,
-        };
-        let page = PageRef {
-            last_op: built.last_op,
-            segment: segment.number,
-            offset: (segment.len() + self.buffer.len() as u64) as u32,
-            len: built.bytes.len() as u32,
-            directory_end: built.directory_end,
-        };
-        self.buffer.extend_from_slice(built.bytes);
-        Ok(Stored { page, segment })
-    }
-
-    /// After a failure, the next call writes the same bytes to the same place.
-    pub fn write_out(&mut self, store: &Store) -> Result<()> {
-        if let Some(segment) = self.segment.as_ref().filter(|_| !self.buffer.is_empty()) {
-            segment.file.write_all_at(&self.buffer, segment.len()).at(&segment.path)?;
-            segment.len.fetch_add(self.buffer.len() as u64, SeqCst);
-            segment.unsynced.store(true, SeqCst);
-            store.counters.bytes_written.add(self.buffer.len());
-            self.buffer.clear();
-            self.buffer.shrink_to(2 * WRITE_BYTES);
-        }
-        Ok(())
-    }
-
-    pub fn close(&mut self, store: &Store) -> Result<()> {
-        self.write_out(store)?;
-        if let Some(segment) = self.segment.take() {
-            segment.is_open.store(false, SeqCst);
-        }
-        Ok(())
-    }
-
-    fn open_next(&mut self, store: &Store) -> Result<Arc<Segment>> {
-        let number = {
-            let segments = &mut store.state.write().segments;
-            // About 64 files at any size: few descriptors, and little space that waits for one to empty.
-            self.full_at = (segments.total_bytes() / 64).clamp(8 * store.options.page_bytes as u64, 1 << 30);
-            segments.last_number += 1;
-            segments.last_number
-        };
-        let segment = Segment::open(&store.dir, number, true)?;
-        store.state.write().segments.add(segment.clone());
-        Ok(self.segment.insert(segment).clone())
     }
 }

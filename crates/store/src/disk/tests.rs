@@ -77,7 +77,7 @@ fn read_whole(page: Result<Page>) -> Result<()> {
 fn mend_page(header: &[u8], [directory, markers, rows]: [&[u8]; 3]) -> Vec<u8> {
     let lengths = [directory, markers, rows].map(|section| (section.len() as u32).to_le_bytes());
     let crcs = [markers, rows].map(|section| crc32fast::hash(section).to_le_bytes());
-    let front = [&header[4..16], lengths.as_flattened(), crcs.as_flattened(), directory].concat();
+    let front = [&header[4..12], lengths.as_flattened(), crcs.as_flattened(), directory].concat();
     [&crc32fast::hash(&front).to_le_bytes(), &front[..], markers, rows].concat()
 }
 
@@ -86,7 +86,7 @@ fn sample_store() -> (TempDir, std::path::PathBuf) {
     let home = TempDir::new().unwrap();
     let dir = home.path().join("current");
     fs::create_dir(&dir).unwrap();
-    for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1/store")).unwrap().flatten()
+    for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-2/store")).unwrap().flatten()
     {
         fs::copy(file.path(), dir.join(file.file_name())).unwrap();
     }
