@@ -110,7 +110,6 @@ sections! {
     Tls { certificate_file: Field, private_key_file: Field }
     Tuning {
         page_cache_mb: Field,
-        row_index_cache_mb: Field,
         compaction: Field,
         keep_history_days: Field,
         purge_interval_hours: Field,

@@ -168,7 +168,6 @@ impl Reader<'_> {
                 .number(&keys.keep_history_days, 1..=3650)
                 .map(|days: u64| Duration::from_hours(24 * days)),
             page_cache_bytes: self.number(&keys.page_cache_mb, 1..=MOST_MB).map(|mb: u64| mb << 20),
-            row_index_cache_bytes: self.number(&keys.row_index_cache_mb, 1..=MOST_MB).map(|mb: u64| mb << 20),
             compaction_enabled: self.flag(&keys.compaction).unwrap_or(true),
             drain: Duration::from_secs(self.number(&keys.drain_seconds, 0..=3600).unwrap_or(20)),
         }

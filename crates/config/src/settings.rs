@@ -83,7 +83,6 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
     pub page_cache_bytes: Option<u64>,
-    pub row_index_cache_bytes: Option<u64>,
     pub compaction_enabled: bool,
     /// The longest that a tablet may be away and still get only what changed.
     pub keep_history: Option<Duration>,

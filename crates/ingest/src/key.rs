@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use bucketsync_model::codec::{Malformed, put_bytes, put_varint};
+use bucketsync_model::codec::{put_bytes, put_varint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -43,6 +43,7 @@ pub struct Key(u128);
 impl Key {
     pub const CURSOR: Self = Self(0);
     pub const STATE: Self = Self(1);
+    pub const ALL: RangeInclusive<Self> = Self(0)..=Self(u128::MAX);
 
     /// The key of the record of the row with this identity, given as Postgres prints it.
     pub fn record(table: TableId, seed: u64, identity: &[Option<&str>]) -> Self {
@@ -70,12 +71,12 @@ impl Key {
         TableId((self.0 >> ROW_BITS) as u32 & 0xff_ffff)
     }
 
-    pub fn to_bytes(self) -> [u8; 16] {
-        self.0.to_be_bytes()
+    pub fn bits(self) -> u128 {
+        self.0
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        Ok(Self(u128::from_be_bytes(bytes.try_into().map_err(|_| Malformed("a key has the wrong length"))?)))
+    pub fn from_bits(bits: u128) -> Self {
+        Self(bits)
     }
 
     /// Appends the subkey of one of the row's outputs: up to 11 characters in all but extreme cases.

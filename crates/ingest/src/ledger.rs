@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 
 use bucketsync_model::{BatchBuilder, Change, Era, Event, OpId, Replaced, Row};
 use bucketsync_source::Acknowledger;
-use fjall::Slice;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::appender::{self, Sealed};
 use crate::board::Board;
+use crate::index::Value;
 use crate::key::Key;
 use crate::outputs::{Comparison, Output, compare};
 use crate::overlay::{EntryNumber, Overlay, Probe};
@@ -119,7 +119,7 @@ impl Ledger {
     }
 
     /// Empty if there is no value.
-    pub fn get(&self, probe: impl Into<Probe>) -> Result<Slice> {
+    pub fn get(&self, probe: impl Into<Probe>) -> Result<Value> {
         Ok(self.overlay.get(probe.into())?)
     }
 
@@ -284,11 +284,11 @@ impl Ledger {
         }
 
         let mut changes = self.overlay.seal(*self.applied.borrow());
-        changes.put(&Key::CURSOR.to_bytes(), &state::encode(&self.cursor));
+        changes.put(Key::CURSOR, &state::encode(&self.cursor));
         if std::mem::take(&mut self.state_changed) {
-            changes.put(&Key::STATE.to_bytes(), &state::encode(&self.state));
+            changes.put(Key::STATE, &state::encode(&self.state));
         }
-        let bytes = shared.len() + changes.len();
+        let bytes = shared.len() + changes.bytes().len();
         self.in_flight.push_back(bytes);
         self.counters.entries += 1;
         self.counters.entry_bytes += bytes as u64;

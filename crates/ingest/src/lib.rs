@@ -41,7 +41,7 @@ mod stop;
 mod validate;
 
 pub use handle::{Handle, run};
-pub use index::{IndexError, IndexStats, RowIndex};
+pub use index::{IndexError, RowIndex};
 pub use log::{Deposed, Log};
 pub use options::Options;
 pub use request::{

@@ -7,10 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use fjall::Slice;
 use foldhash::HashMap;
 
-use crate::index::Changes;
+use crate::index::{Changes, Value};
 use crate::key::Key;
 use crate::{IndexError, RowIndex};
 
@@ -26,17 +25,17 @@ pub type EntryNumber = u64;
 pub struct Probe {
     pub key: Key,
     /// The value, and an entry that had been applied before it was read.
-    found: Option<(Slice, EntryNumber)>,
+    found: Option<(Value, EntryNumber)>,
 }
 
 impl Probe {
-    pub fn found(key: Key, value: Slice, applied: EntryNumber) -> Self {
+    pub fn found(key: Key, value: Value, applied: EntryNumber) -> Self {
         Self { key, found: Some((value, applied)) }
     }
 
     /// For a key that the caller knows no entry to have written.
     pub fn absent(key: Key) -> Self {
-        Self::found(key, Slice::default(), EntryNumber::MAX)
+        Self::found(key, Value::default(), EntryNumber::MAX)
     }
 }
 
@@ -54,13 +53,13 @@ struct Written {
 pub struct Overlay {
     index: Arc<RowIndex>,
     /// Each value, with the last entry that wrote it. An empty value is a removal.
-    values: HashMap<Key, (Slice, EntryNumber)>,
+    values: HashMap<Key, (Value, EntryNumber)>,
     evicted_through: EntryNumber,
     /// The entries after `evicted_through`, but for the open one.
     sealed: VecDeque<Written>,
     sealed_bytes: usize,
     /// In the order written.
-    open: Vec<(Key, Slice)>,
+    open: Vec<(Key, Value)>,
     open_bytes: usize,
 }
 
@@ -71,7 +70,7 @@ impl Overlay {
     }
 
     /// Empty if there is no value.
-    pub fn get(&self, probe: Probe) -> Result<Slice, IndexError> {
+    pub fn get(&self, probe: Probe) -> Result<Value, IndexError> {
         match (self.values.get(&probe.key), probe.found) {
             (Some((value, _)), _) => Ok(value.clone()),
             (None, Some((value, applied))) if applied >= self.evicted_through => Ok(value),
@@ -80,7 +79,7 @@ impl Overlay {
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
-        let value = Slice::from(value);
+        let value = Value::from_slice(value);
         self.open_bytes += BYTES_PER_KEY + value.len();
         self.values.insert(key, (value.clone(), self.last_sealed() + 1));
         self.open.push((key, value));
@@ -101,7 +100,7 @@ impl Overlay {
         let mut keys = Vec::with_capacity(self.open.len());
         self.open.sort_by_key(|(key, _)| *key);
         for (key, value) in self.open.chunk_by(|a, b| a.0 == b.0).flat_map(<[_]>::last) {
-            changes.put(&key.to_bytes(), value);
+            changes.put(*key, value);
             keys.push(*key);
         }
         self.open.clear();
@@ -140,13 +139,13 @@ mod tests {
 
         overlay.put(key, b"first");
         overlay.put(key, b"second");
-        assert_eq!(overlay.get(early.clone()).unwrap(), b"second");
+        assert_eq!(overlay.get(early.clone()).unwrap().as_slice(), b"second");
         index.apply(1, &overlay.seal(0).finish()).unwrap();
 
         overlay.put(other, &vec![0; RETAINED_BYTES]);
         overlay.seal(1);
         assert_eq!(overlay.evicted_through, 1);
-        assert_eq!(overlay.get(early).unwrap(), b"second");
+        assert_eq!(overlay.get(early).unwrap().as_slice(), b"second");
         assert_eq!(overlay.get(other.into()).unwrap().len(), RETAINED_BYTES, "unapplied writes stay");
     }
 }

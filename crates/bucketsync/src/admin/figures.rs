@@ -169,7 +169,7 @@ figures! {
     /// The bucket store on disk.
     Gauge store_bytes: u64 = store.disk_bytes;
     /// The row index on disk.
-    Gauge index_bytes: u64 = machine.index.stats().disk_bytes;
+    Gauge index_bytes: u64 = machine.index.disk_bytes();
     /// The replicated log on disk.
     Gauge log_bytes: u64 = cluster.log_bytes;
 

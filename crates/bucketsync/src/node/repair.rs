@@ -30,7 +30,7 @@ pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(
             Err(error @ bucketsync_store::Error::Damaged(_)) => return Ok(Err(error.to_string())),
             store => store.context("cannot open the bucket store")?,
         };
-        match RowIndex::open_with_cache(&dir.index(), config.tuning.row_index_cache_bytes) {
+        match RowIndex::open(&dir.index()) {
             Err(error) if error.is_damage() => Ok(Err(error.to_string())),
             index => Ok(Ok(Machine::new(store, index.context("cannot open the row index")?))),
         }

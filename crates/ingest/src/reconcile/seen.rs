@@ -38,7 +38,7 @@ impl Seen {
     fn spill(&mut self) -> io::Result<()> {
         self.keys.sort_unstable();
         let mut run = BufWriter::new(tempfile::tempfile_in(&self.directory)?);
-        self.keys.drain(..).try_for_each(|key| run.write_all(&key.to_bytes()))?;
+        self.keys.drain(..).try_for_each(|key| run.write_all(&key.bits().to_le_bytes()))?;
         let mut run = run.into_inner()?;
         run.rewind()?;
         self.runs.push(run);
@@ -55,7 +55,7 @@ impl Seen {
             itertools::Either::Left((0..run_keys).map(move |_| {
                 let mut bytes = [0; 16];
                 run.read_exact(&mut bytes)?;
-                Key::from_bytes(&bytes).map_err(io::Error::other)
+                Ok(Key::from_bits(u128::from_le_bytes(bytes)))
             }))
         });
         let runs = spilled.chain([itertools::Either::Right(self.keys.into_iter().map(Ok))]).collect_vec();

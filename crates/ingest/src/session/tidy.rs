@@ -6,6 +6,7 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::Session;
+use crate::index::Value;
 use crate::key::{Key, TableId};
 use crate::record::Record;
 use crate::rules::Rules;
@@ -39,7 +40,7 @@ impl Session<'_> {
         let (index, rules) = (self.engine.index.clone(), self.engine.rules.clone());
         let (sender, keys) = mpsc::channel(1);
         tokio::task::spawn_blocking(move || {
-            let check = |entry: Result<(Key, fjall::Slice), _>| -> Result<_> {
+            let check = |entry: Result<(Key, Value), _>| -> Result<_> {
                 let (key, bytes) = entry?;
                 let record = Record::decode(&bytes)?;
                 Ok((tidied(&record, &rules, is_tracked) != record).then_some(key))

@@ -1,0 +1,117 @@
+//! A block is a list of keys and values. Log entries, files and snapshots are all made of them.
+//!
+//! Each key is stored as its distance from the one before, so keys may come in any order but are short only when they
+//! ascend. An empty value removes its key. Outside the log, a block is framed by its length and a hash.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+
+use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::IndexError;
+use crate::key::Key;
+
+/// Covers blocks, and every file of the index.
+pub const FORMAT: u8 = 2;
+const FRAME_BYTES: usize = 12;
+
+pub struct Builder {
+    bytes: Vec<u8>,
+    last: u128,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        Self { bytes: vec![FORMAT], last: 0 }
+    }
+}
+
+impl Builder {
+    pub fn put(&mut self, key: Key, value: &[u8]) {
+        let distance = key.bits().wrapping_sub(std::mem::replace(&mut self.last, key.bits()));
+        put_varint(&mut self.bytes, (distance >> 64) as u64);
+        put_varint(&mut self.bytes, distance as u64);
+        put_bytes(&mut self.bytes, value);
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.len() == 1
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.truncate(1);
+        self.last = 0;
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.bytes
+    }
+}
+
+/// Steps through a block. No bytes at all are an empty one.
+#[derive(Default)]
+pub struct Entries<B> {
+    block: B,
+    key: u128,
+    /// The next entry starts at its end.
+    value: Range<usize>,
+}
+
+impl<B: AsRef<[u8]>> Entries<B> {
+    pub fn new(block: B) -> Result<Self, Malformed> {
+        match block.as_ref().first() {
+            None => Ok(Self { block, key: 0, value: 0..0 }),
+            Some(&FORMAT) => Ok(Self { block, key: 0, value: 1..1 }),
+            Some(_) => Err(Malformed("a block has an unknown format")),
+        }
+    }
+
+    /// Moves to the next entry, and returns its key.
+    #[inline]
+    pub fn advance(&mut self) -> Result<Option<Key>, Malformed> {
+        let block = self.block.as_ref();
+        let mut reader = Reader(&block[self.value.end..]);
+        if reader.is_empty() {
+            return Ok(None);
+        }
+        self.key = self.key.wrapping_add(u128::from(reader.varint()?) << 64 | u128::from(reader.varint()?));
+        let len = reader.bytes()?.len();
+        let end = block.len() - reader.0.len();
+        self.value = end - len..end;
+        Ok(Some(Key::from_bits(self.key)))
+    }
+
+    pub fn value(&self) -> &[u8] {
+        &self.block.as_ref()[self.value.clone()]
+    }
+}
+
+/// Returns the bytes written.
+pub fn write_framed(out: &mut (impl Write + ?Sized), body: &[u8]) -> io::Result<u64> {
+    let len = u32::try_from(body.len()).map_err(io::Error::other)?;
+    out.write_all(&len.to_le_bytes())?;
+    out.write_all(&xxh3_64(body).to_le_bytes())?;
+    out.write_all(body)?;
+    Ok((FRAME_BYTES + body.len()) as u64)
+}
+
+/// The body of `framed`, which must be exactly one frame.
+pub fn unframe(framed: &[u8]) -> Result<&[u8], Malformed> {
+    let mut reader = Reader(framed);
+    let (len, hash) = (reader.u32()?, reader.u64()?);
+    let is_whole = reader.0.len() == len as usize && xxh3_64(reader.0) == hash;
+    is_whole.then_some(reader.0).ok_or(Malformed("a block is damaged or cut short"))
+}
+
+/// Reads nothing past the frame's end.
+pub fn read_framed(input: &mut dyn Read) -> Result<Vec<u8>, IndexError> {
+    let mut framed = vec![0; FRAME_BYTES];
+    input.read_exact(&mut framed)?;
+    input.take(Reader(&framed).u32()?.into()).read_to_end(&mut framed)?;
+    Ok(unframe(&framed)?.to_vec())
+}

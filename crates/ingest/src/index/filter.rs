@@ -1,0 +1,74 @@
+//! A Bloom filter that keeps all of a key's bits in one word, so that a probe costs one cache miss.
+
+use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::key::Key;
+
+/// About one key in 250 is then a false match.
+const KEYS_PER_WORD: u64 = 4;
+const BITS_SET: u32 = 5;
+
+/// Worked out once, for all the filters that a lookup passes.
+#[derive(Clone, Copy)]
+pub struct Signature {
+    place: u32,
+    bits: u64,
+}
+
+impl Signature {
+    pub fn of(key: Key) -> Self {
+        let hash = xxh3_64(&key.bits().to_le_bytes());
+        let bits = (0..BITS_SET).fold(0, |bits, part| bits | 1 << (hash >> (6 * part) & 63));
+        Self { place: (hash >> 32) as u32, bits }
+    }
+}
+
+/// One with no words matches every key.
+#[derive(Default)]
+pub struct Filter(Vec<u64>);
+
+impl Filter {
+    pub fn with_room_for(keys: u64) -> Self {
+        Self(vec![0; keys.div_ceil(KEYS_PER_WORD) as usize])
+    }
+
+    pub fn insert(&mut self, key: Key) {
+        if !self.0.is_empty() {
+            let signature = Signature::of(key);
+            let word = self.word_of(signature);
+            self.0[word] |= signature.bits;
+        }
+    }
+
+    pub fn may_hold(&self, signature: Signature) -> bool {
+        self.0.get(self.word_of(signature)).is_none_or(|word| word & signature.bits == signature.bits)
+    }
+
+    fn word_of(&self, signature: Signature) -> usize {
+        ((u64::from(signature.place) * self.0.len() as u64) >> 32) as usize
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.0.len() as u64);
+        out.extend(self.0.iter().flat_map(|word| word.to_le_bytes()));
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        (0..reader.varint()?).map(|_| reader.u64()).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_matches_all_of_its_keys_and_few_others() {
+        let mut filter = Filter::with_room_for(100_000);
+        (0..100_000).for_each(|id| filter.insert(Key::from_bits(id)));
+        let matches = |id: &u128| filter.may_hold(Signature::of(Key::from_bits(*id)));
+        assert_eq!((0..100_000).filter(matches).count(), 100_000);
+        assert!((100_000..200_000).filter(matches).count() < 700);
+    }
+}

@@ -1,0 +1,40 @@
+//! The index as readers see it: a buffer that takes changes, perhaps one that is being written out, and runs.
+//! The newest layer that has a key decides.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use super::buffer::Buffer;
+use super::merge::{Blocks, Merged};
+use super::run::Run;
+use crate::key::Key;
+
+pub struct Layers {
+    /// The last log entry in them.
+    pub applied: u64,
+    pub active: Buffer,
+    pub frozen: Option<Arc<Buffer>>,
+    /// Newest first.
+    pub runs: Arc<[Arc<Run>]>,
+}
+
+impl Layers {
+    pub fn of_runs(applied: u64, runs: Arc<[Arc<Run>]>) -> Self {
+        Self { applied, active: Buffer::default(), frozen: None, runs }
+    }
+
+    pub fn buffers(&self) -> impl Iterator<Item = &Buffer> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref())
+    }
+
+    /// Later changes do not affect the result. It may also yield keys near the range, whose values mean nothing.
+    pub fn snapshot(&self, keys: &RangeInclusive<Key>) -> Merged {
+        let buffers =
+            self.buffers().map(|buffer| Box::new([Ok(buffer.to_block(keys))].into_iter()) as Blocks);
+        Merged::new(buffers.chain(blocks_of(&self.runs, keys)))
+    }
+}
+
+pub fn blocks_of(runs: &[Arc<Run>], keys: &RangeInclusive<Key>) -> impl Iterator<Item = Blocks> {
+    runs.iter().map(|run| Box::new(run.clone().blocks(keys)) as Blocks)
+}

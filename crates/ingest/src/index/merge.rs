@@ -1,0 +1,100 @@
+//! Reads several layers as one, and chooses which runs to rewrite as one.
+
+use super::IndexError;
+use super::block::Entries;
+use super::run::Listing;
+use crate::key::Key;
+
+/// A run is merged with all newer ones once they weigh this many times as much. Higher writes less, and leaves more
+/// filters to probe.
+const GROWTH: u64 = 3;
+/// Runs below this count as this, so that many small ones do not pile up.
+const LEAST_WEIGHT: u64 = 1 << 20;
+/// A removal is small, but frees about this much further down.
+const REMOVAL_WEIGHT: u64 = 48;
+
+/// One layer's blocks, in key order.
+pub type Blocks = Box<dyn Iterator<Item = Result<Vec<u8>, IndexError>> + Send>;
+
+struct Cursor {
+    blocks: Blocks,
+    entries: Entries<Vec<u8>>,
+    /// `None` before the start and after the end.
+    key: Option<Key>,
+}
+
+impl Cursor {
+    fn advance(&mut self) -> Result<(), IndexError> {
+        loop {
+            self.key = self.entries.advance()?;
+            if self.key.is_some() {
+                return Ok(());
+            }
+            let Some(block) = self.blocks.next() else { return Ok(()) };
+            self.entries = Entries::new(block?)?;
+        }
+    }
+}
+
+/// Each key's newest value, in key order, removals included.
+pub struct Merged {
+    /// Newest first.
+    cursors: Vec<Cursor>,
+    last: Option<Key>,
+}
+
+impl Merged {
+    pub fn new(newest_first: impl IntoIterator<Item = Blocks>) -> Self {
+        let cursor = |blocks| Cursor { blocks, entries: Entries::default(), key: None };
+        Self { cursors: newest_first.into_iter().map(cursor).collect(), last: None }
+    }
+
+    pub fn next(&mut self) -> Result<Option<(Key, &[u8])>, IndexError> {
+        let mut least: Option<(Key, usize)> = None;
+        for (layer, cursor) in self.cursors.iter_mut().enumerate() {
+            if cursor.key == self.last {
+                cursor.advance()?;
+            }
+            if let Some(key) = cursor.key.filter(|key| least.is_none_or(|(least, _)| *key < least)) {
+                least = Some((key, layer));
+            }
+        }
+        self.last = least.map(|(key, _)| key);
+        Ok(least.map(|(key, layer)| (key, self.cursors[layer].entries.value())))
+    }
+}
+
+/// How many of these runs, counted from the newest, are due to be merged. `includes_oldest` says that nothing lies under
+/// them. The oldest is due sooner, which keeps the files within about one and a half times the live records.
+pub fn due(newest_first: &[Listing], includes_oldest: bool) -> usize {
+    let (mut newer, mut count) = (0, 0);
+    for (place, run) in newest_first.iter().enumerate() {
+        let weight = (run.block_bytes + run.removals * REMOVAL_WEIGHT).max(LEAST_WEIGHT);
+        let is_oldest = includes_oldest && place + 1 == newest_first.len();
+        if newer >= if is_oldest { weight / 2 } else { weight * GROWTH } {
+            count = place + 1;
+        }
+        newer += weight;
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_stay_few_and_each_byte_is_rewritten_a_few_times() {
+        let (mut runs, mut written, mut most_runs) = (Vec::new(), 0, 0);
+        let run = |block_bytes| Listing { block_bytes, ..Listing::default() };
+        for _ in 0..10_000 {
+            runs.insert(0, run(10 << 20));
+            written += 10 << 20;
+            let merged: u64 = runs.drain(..due(&runs, true)).map(|run| run.block_bytes).sum();
+            runs.splice(..0, (merged > 0).then(|| run(merged)));
+            (written, most_runs) = (written + merged, most_runs.max(runs.len()));
+        }
+        assert!(most_runs <= 20, "{most_runs} runs");
+        assert!(written < 10 * 10_000 * (10 << 20), "{written} bytes");
+    }
+}

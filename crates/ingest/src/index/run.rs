@@ -1,0 +1,199 @@
+//! A run is a file of small blocks in key order, written once. A trailer, which is kept in memory, holds each block's
+//! last key and a filter, so that a lookup reads one block or none.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::{Range, RangeInclusive};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use serde::{Deserialize, Serialize};
+
+use super::block::{Builder, Entries, unframe, write_framed};
+use super::filter::{Filter, Signature};
+use super::{IndexError, Value};
+use crate::key::Key;
+
+/// About 40 records. A lookup reads, checks and searches the whole block.
+const BLOCK_BYTES: usize = 2000;
+/// How much is read or written at a time, when all of a run is.
+const SPAN_BYTES: usize = 256 << 10;
+/// One sync of a whole large run would hold up the log's.
+const SYNC_BYTES: u64 = 16 << 20;
+
+/// What the manifest says of a run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub number: u64,
+    pub keys: u64,
+    pub removals: u64,
+    /// Where the trailer starts.
+    pub block_bytes: u64,
+    pub file_bytes: u64,
+}
+
+pub struct Run {
+    pub listing: Listing,
+    file: File,
+    last_keys: Vec<Key>,
+    /// Where each block starts, and where the last ends.
+    offsets: Vec<u64>,
+    filter: Filter,
+}
+
+impl Run {
+    pub fn open(path: &Path, listing: Listing) -> Result<Self, IndexError> {
+        let file = File::open(path).map_err(IndexError::reading)?;
+        let trailer = read(&file, listing.block_bytes..listing.file_bytes)?;
+        let mut reader = Reader(unframe(&trailer)?);
+        let (filter, mut last_keys, mut offsets) = (Filter::decode(&mut reader)?, Vec::new(), vec![0]);
+        let mut fences = Entries::new(reader.0)?;
+        while let Some(key) = fences.advance()? {
+            last_keys.push(key);
+            offsets.push(Reader(fences.value()).varint()?);
+        }
+        Ok(Self { listing, file, last_keys, offsets, filter })
+    }
+
+    /// An empty value is a removal.
+    pub fn get(&self, key: Key, signature: Signature) -> Result<Option<Value>, IndexError> {
+        if !self.filter.may_hold(signature) {
+            return Ok(None);
+        }
+        let block = self.block_of(key);
+        let Some(&end) = self.offsets.get(block + 1) else { return Ok(None) };
+        let framed = read(&self.file, self.offsets[block]..end)?;
+        let mut entries = Entries::new(unframe(&framed)?)?;
+        while let Some(found) = entries.advance()?.filter(|found| *found <= key) {
+            if found == key {
+                return Ok(Some(Value::from_slice(entries.value())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The blocks that may hold any of `keys`, in order.
+    pub fn blocks(
+        self: Arc<Self>,
+        keys: &RangeInclusive<Key>,
+    ) -> impl Iterator<Item = Result<Vec<u8>, IndexError>> + use<> {
+        let blocks = self.block_of(*keys.start())..self.last_keys.len().min(self.block_of(*keys.end()) + 1);
+        let (limit, mut span, mut span_start) = (self.offsets[blocks.end], Vec::new(), 0);
+        blocks.map(move |block| {
+            let (start, end) = (self.offsets[block], self.offsets[block + 1]);
+            if end > span_start + span.len() as u64 {
+                span = read(&self.file, start..(start + SPAN_BYTES as u64).clamp(end, limit))?;
+                span_start = start;
+            }
+            Ok(unframe(&span[(start - span_start) as usize..(end - span_start) as usize])?.to_vec())
+        })
+    }
+
+    fn block_of(&self, key: Key) -> usize {
+        self.last_keys.partition_point(|last| *last < key)
+    }
+}
+
+fn read(file: &File, span: Range<u64>) -> Result<Vec<u8>, IndexError> {
+    let mut bytes = vec![0; (span.end - span.start) as usize];
+    file.read_exact_at(&mut bytes, span.start).map_err(IndexError::reading)?;
+    Ok(bytes)
+}
+
+/// What lies under a new run.
+#[derive(Clone, Copy)]
+pub enum Depth {
+    /// Nothing. It then needs no removals, and no filter, since a lookup that gets this far usually finds its key.
+    Oldest,
+    AboveOthers {
+        most_keys: u64,
+    },
+}
+
+pub struct Writer {
+    listing: Listing,
+    keeps_removals: bool,
+    out: BufWriter<File>,
+    synced_bytes: u64,
+    block: Builder,
+    last_key: Option<Key>,
+    last_keys: Vec<Key>,
+    offsets: Vec<u64>,
+    filter: Filter,
+}
+
+impl Writer {
+    pub fn create(path: &Path, number: u64, depth: Depth) -> Result<Self, IndexError> {
+        let file = File::options().read(true).write(true).create_new(true).open(path)?;
+        let (keeps_removals, filter) = match depth {
+            Depth::Oldest => (false, Filter::default()),
+            Depth::AboveOthers { most_keys } => (true, Filter::with_room_for(most_keys)),
+        };
+        Ok(Self {
+            listing: Listing { number, ..Listing::default() },
+            keeps_removals,
+            out: BufWriter::with_capacity(SPAN_BYTES, file),
+            synced_bytes: 0,
+            block: Builder::default(),
+            last_key: None,
+            last_keys: Vec::new(),
+            offsets: vec![0],
+            filter,
+        })
+    }
+
+    /// Keys must ascend.
+    pub fn put(&mut self, key: Key, value: &[u8]) -> Result<(), IndexError> {
+        if self.last_key >= Some(key) {
+            return Err(Malformed("keys are out of order").into());
+        }
+        if value.is_empty() && !self.keeps_removals {
+            return Ok(());
+        }
+        if self.block.bytes().len() + value.len() > BLOCK_BYTES {
+            self.end_block()?;
+        }
+        self.block.put(key, value);
+        self.filter.insert(key);
+        self.last_key = Some(key);
+        self.listing.keys += 1;
+        self.listing.removals += u64::from(value.is_empty());
+        Ok(())
+    }
+
+    fn end_block(&mut self) -> Result<(), IndexError> {
+        let Some(last_key) = self.last_key.filter(|_| !self.block.is_empty()) else { return Ok(()) };
+        self.listing.block_bytes += write_framed(&mut self.out, self.block.bytes())?;
+        self.block.clear();
+        self.last_keys.push(last_key);
+        self.offsets.push(self.listing.block_bytes);
+        if self.listing.block_bytes - self.synced_bytes >= SYNC_BYTES {
+            self.out.get_ref().sync_data()?;
+            self.synced_bytes = self.listing.block_bytes;
+        }
+        Ok(())
+    }
+
+    /// Returns once the file's contents are durable.
+    pub fn finish(mut self) -> Result<Run, IndexError> {
+        self.end_block()?;
+        let Self { mut listing, mut out, mut last_keys, mut offsets, filter, .. } = self;
+        let (mut trailer, mut fences, mut end) = (Vec::new(), Builder::default(), Vec::new());
+        for (key, offset) in last_keys.iter().zip(&offsets[1..]) {
+            end.clear();
+            put_varint(&mut end, *offset);
+            fences.put(*key, &end);
+        }
+        filter.encode(&mut trailer);
+        trailer.extend_from_slice(fences.bytes());
+        listing.file_bytes = listing.block_bytes + write_framed(&mut out, &trailer)?;
+        out.flush()?;
+        let (file, _) = out.into_parts();
+        file.sync_data()?;
+        last_keys.shrink_to_fit();
+        offsets.shrink_to_fit();
+        Ok(Run { listing, file, last_keys, offsets, filter })
+    }
+}

@@ -1,0 +1,235 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use proptest::prelude::*;
+
+use super::*;
+
+fn key(table: u32, id: u32) -> Key {
+    // Odd rows get hashed keys.
+    Key::record(TableId(table), 0, &[Some(&format!("{}{id}", ["", "x"][id as usize % 2]))])
+}
+
+fn put(index: &RowIndex, ids: Range<u32>, value: &[u8]) {
+    let mut changes = Changes::default();
+    ids.for_each(|id| changes.put(key(1, id), value));
+    index.apply(index.applied() + 1, &changes.finish()).unwrap();
+}
+
+fn contents(index: &RowIndex) -> (u64, Vec<(Key, Value)>) {
+    (index.applied(), index.records(TableId(1)).map(Result::unwrap).collect())
+}
+
+fn files(directory: &Path) -> Vec<std::path::PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).sorted().collect()
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// A table, its rows, and their values' length.
+    Write(u32, Range<u32>, usize),
+    Flush,
+    Purge,
+    Crash,
+    ExportAndImport,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let length = prop_oneof![3 => Just(0), 6 => 1..120usize, 1 => Just(3000)];
+    prop_oneof![
+        16 => (1..4u32, 0..200u32, 1..100u32, length)
+            .prop_map(|(table, first, rows, length)| Step::Write(table, first..first + rows, length)),
+        2 => Just(Step::Flush),
+        1 => Just(Step::Purge),
+        1 => Just(Step::Crash),
+        1 => Just(Step::ExportAndImport),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn it_agrees_with_a_map_through_spills_merges_and_crashes(steps in prop::collection::vec(step(), 1..60)) {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || RowIndex::with_buffer(directory.path(), 8000).unwrap();
+        // What it should hold after each entry.
+        let (mut index, mut history) = (open(), vec![BTreeMap::<Key, Value>::new()]);
+        for (number, step) in steps.into_iter().enumerate() {
+            let (earlier, scan) = (history.last().unwrap().clone(), index.records(TableId(2)));
+            match step {
+                Step::Write(table, ids, length) => {
+                    let (mut changes, mut rows) = (Changes::default(), earlier.clone());
+                    for id in ids {
+                        let value = Value::from_elem(number as u8 ^ id as u8, length);
+                        changes.put(key(table, id), &value);
+                        rows.insert(key(table, id), value);
+                    }
+                    rows.retain(|_, value| !value.is_empty());
+                    index.apply(history.len() as u64, &changes.finish()).unwrap();
+                    history.push(rows);
+                }
+                Step::Flush => {
+                    index.flush().unwrap();
+                    prop_assert_eq!(index.durable(), index.applied());
+                }
+                Step::Purge => index.purge().unwrap(),
+                Step::Crash => {
+                    let durable = index.durable();
+                    drop(index);
+                    index = open();
+                    prop_assert!(index.applied() >= durable);
+                    history.truncate(index.applied() as usize + 1);
+                }
+                Step::ExportAndImport => {
+                    let mut snapshot = Vec::new();
+                    index.export(&mut snapshot).unwrap();
+                    index.import(&mut snapshot.as_slice()).unwrap();
+                }
+            }
+            let of_table = |rows: &BTreeMap<Key, Value>, table| {
+                rows.range(TableId(table).records()).map(|(key, value)| (*key, value.clone())).collect_vec()
+            };
+            prop_assert_eq!(scan.map(Result::unwrap).collect_vec(), of_table(&earlier, 2));
+            let rows = history.last().unwrap();
+            for table in 1..4 {
+                prop_assert_eq!(index.records(TableId(table)).map(Result::unwrap).collect_vec(), of_table(rows, table));
+                for key in (0..300).map(|id| key(table, id)) {
+                    prop_assert_eq!(index.get(key).unwrap(), rows.get(&key).cloned().unwrap_or_default());
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lookup_beside_spills_and_merges_is_never_older_than_the_entry_applied_before_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (index, is_done) = (RowIndex::with_buffer(directory.path(), 20_000).unwrap(), AtomicBool::new(false));
+    // Entry n writes n into the rows of group n % 50.
+    let rows = |entry: u64| (entry % 50) as u32 * 100..(entry % 50 + 1) as u32 * 100;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                let applied = index.applied();
+                for entry in applied.saturating_sub(49).max(1)..=applied {
+                    assert!(Reader(&index.get(key(1, rows(entry).start)).unwrap()).u64().unwrap() >= entry);
+                }
+            }
+        });
+        let purger = scope.spawn(|| (0..20).try_for_each(|_| index.purge()));
+        (1..=600).for_each(|entry| put(&index, rows(entry), &entry.to_le_bytes()));
+        is_done.store(true, Ordering::Relaxed);
+        purger.join().unwrap().unwrap();
+    });
+    index.purge().unwrap();
+    assert_eq!(contents(&index).1.len(), 5000);
+    assert_eq!(files(directory.path()).len(), 2, "one run and the manifest");
+}
+
+#[test]
+fn a_change_to_any_byte_of_any_file_is_found_and_so_is_a_lost_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = RowIndex::open(directory.path()).unwrap();
+    put(&index, 0..50, &[7; 60]);
+    index.flush().unwrap();
+    drop(index);
+    let check = || RowIndex::open(directory.path())?.scrub();
+    for path in files(directory.path()) {
+        let whole = fs::read(&path).unwrap();
+        for at in (0..whole.len()).step_by(7) {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 4;
+            for damaged in [&flipped, &whole[..at]] {
+                fs::write(&path, damaged).unwrap();
+                assert!(check().unwrap_err().is_damage(), "byte {at} of {path:?}");
+            }
+        }
+        fs::remove_file(&path).unwrap();
+        assert!(check().unwrap_err().is_damage());
+        fs::write(&path, whole).unwrap();
+        check().unwrap();
+    }
+}
+
+#[test]
+fn damage_that_only_a_merge_met_stops_changes_and_is_reported_by_the_next_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = RowIndex::open(directory.path()).unwrap();
+    put(&index, 0..3000, &[7; 60]);
+    index.flush().unwrap();
+    let run = manifest::run_path(directory.path(), 0);
+    let mut bytes = fs::read(&run).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(run, bytes).unwrap();
+
+    put(&index, 0..1, b"later");
+    assert!(index.purge().unwrap_err().is_damage());
+    assert!(index.apply(3, &[]).unwrap_err().is_damage());
+    drop(index);
+    assert!(RowIndex::open(directory.path()).err().unwrap().is_damage());
+}
+
+#[test]
+fn an_entry_that_is_cut_short_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let (index, mut changes) = (RowIndex::open(directory.path()).unwrap(), Changes::default());
+    (0..2).for_each(|id| changes.put(key(1, id), b"value"));
+    assert!(index.apply(1, changes.bytes().split_last().unwrap().1).is_err());
+    assert_eq!(contents(&index), (0, Vec::new()));
+}
+
+#[test]
+fn a_purge_takes_deleted_values_off_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = RowIndex::open(directory.path()).unwrap();
+    let on_disk = || {
+        let bytes =
+            files(directory.path()).into_iter().flat_map(|path| fs::read(path).unwrap()).collect_vec();
+        ["deleted", "replaced", "live"].map(|value| memchr::memmem::find(&bytes, value.as_bytes()).is_some())
+    };
+    put(&index, 100..100_000, &[7; 60]);
+    put(&index, 0..10, b"deleted");
+    put(&index, 10..20, b"replaced");
+    index.flush().unwrap();
+    put(&index, 0..10, &[]);
+    put(&index, 10..20, b"live");
+    index.flush().unwrap();
+    assert_eq!(on_disk(), [true; 3]);
+
+    let before = contents(&index);
+    index.purge().unwrap();
+    assert_eq!(on_disk(), [false, false, true]);
+    drop(index);
+    assert!(contents(&RowIndex::open(directory.path()).unwrap()) == before);
+}
+
+#[test]
+fn an_import_replaces_everything_or_nothing_and_survives_reopening() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [leader, follower] = directories.each_ref().map(|it| RowIndex::open(it.path()).unwrap());
+    put(&leader, 0..30_000, &[7; 60]);
+    put(&leader, 100..200, &[]);
+    put(&follower, 29_000..31_000, b"stale");
+    follower.flush().unwrap();
+    let (mut snapshot, before) = (Vec::new(), contents(&follower));
+    assert_eq!(leader.export(&mut snapshot).unwrap(), 2);
+
+    let mut damaged = snapshot.clone();
+    damaged[1_500_000] ^= 1;
+    assert!(follower.import(&mut damaged.as_slice()).is_err());
+    assert!(follower.import(&mut &snapshot[..snapshot.len() - 20]).is_err());
+    drop(follower);
+    let follower = RowIndex::open(directories[1].path()).unwrap();
+    assert!(contents(&follower) == before);
+
+    assert_eq!(follower.import(&mut snapshot.as_slice()).unwrap(), 2);
+    for index in [&leader, &follower] {
+        put(index, 5..150, b"later");
+        index.apply(2, b"an entry that is replayed is not even read").unwrap();
+        index.flush().unwrap();
+    }
+    drop(follower);
+    assert!(contents(&RowIndex::open(directories[1].path()).unwrap()) == contents(&leader));
+}

@@ -1,0 +1,217 @@
+//! All that changes the index's files: writing buffers out as runs, and merging runs.
+//!
+//! Each merge has a thread of its own and takes only runs that are newer than any being merged, so a long one never lets
+//! small runs pile up. After one failure nothing more is written, and every later change fails with it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use itertools::Itertools;
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+
+use super::IndexError;
+use super::buffer::Buffer;
+use super::layers::{Layers, blocks_of};
+use super::manifest::{Manifest, run_path};
+use super::merge::{self, Merged};
+use super::run::{Depth, Run, Writer};
+use crate::key::Key;
+
+/// A file that asks the next open for a scrub.
+pub const SUSPECT: &str = "suspect";
+
+pub struct Tree {
+    pub directory: PathBuf,
+    pub layers: RwLock<Layers>,
+    /// The log entry that the manifest reaches.
+    durable: AtomicU64,
+    next_number: AtomicU64,
+    /// The newest run of each merge in progress. Held while the manifest changes.
+    merges: Mutex<Vec<u64>>,
+    merge_ended: Condvar,
+    cancels_merges: AtomicBool,
+    failure: OnceLock<IndexError>,
+}
+
+/// A buffer that takes no more changes, and the last log entry in it.
+pub struct Frozen(Arc<Buffer>, u64);
+
+impl Tree {
+    pub fn open(directory: PathBuf) -> Result<Self, IndexError> {
+        let Manifest { index, runs } = Manifest::recover(&directory)?;
+        let next_number = runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into();
+        let open = runs.iter().map(|&run| Run::open(&run_path(&directory, run.number), run).map(Arc::new));
+        Ok(Self {
+            layers: RwLock::new(Layers::of_runs(index, open.try_collect()?)),
+            directory,
+            durable: index.into(),
+            next_number,
+            merges: Mutex::default(),
+            merge_ended: Condvar::new(),
+            cancels_merges: false.into(),
+            failure: OnceLock::new(),
+        })
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable.load(Ordering::Acquire)
+    }
+
+    pub fn check(&self) -> Result<(), IndexError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns the first failure.
+    pub fn fail(&self, error: IndexError) -> IndexError {
+        if error.is_damage() {
+            // Opening reads no blocks, so by itself it would find nothing wrong.
+            let _ = fs::write(self.directory.join(SUSPECT), "");
+        }
+        self.failure.get_or_init(|| error).clone()
+    }
+
+    /// The last frozen buffer must have been spilled.
+    pub fn freeze(&self) -> Frozen {
+        let mut layers = self.layers.write();
+        let successor = layers.active.successor();
+        let frozen = Arc::new(std::mem::replace(&mut layers.active, successor));
+        layers.frozen = Some(frozen.clone());
+        Frozen(frozen, layers.applied)
+    }
+
+    /// Makes a frozen buffer the newest run. [`Tree::check`] says whether that worked.
+    pub fn spill(self: &Arc<Self>, Frozen(buffer, index): Frozen) {
+        let spill = || {
+            let is_oldest = self.layers.read().runs.is_empty();
+            let depth =
+                if is_oldest { Depth::Oldest } else { Depth::AboveOthers { most_keys: buffer.len() as u64 } };
+            let fill =
+                |run: &mut Writer| buffer.sorted(&Key::ALL).try_for_each(|(key, value)| run.put(key, value));
+            let run = (buffer.len() > 0).then(|| self.write_run(depth, fill)).transpose()?;
+
+            let mut merges = self.merges.lock();
+            let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
+            self.commit(index, runs, |layers| layers.frozen = None)?;
+            self.merge_if_due(&mut merges)
+        };
+        _ = spill().map_err(|error| self.fail(error));
+    }
+
+    /// Replaces everything with one run, which `fill` writes. No buffer may be frozen.
+    pub fn replace(
+        &self,
+        index: u64,
+        fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
+    ) -> Result<(), IndexError> {
+        let run = self.write_run(Depth::Oldest, fill)?;
+        let _merges = self.cancel_merges();
+        self.commit(index, [run].into(), |layers| {
+            (layers.applied, layers.active) = (index, Buffer::default())
+        })
+    }
+
+    /// Merges all runs into one, on this thread.
+    pub fn merge_all(self: &Arc<Self>) -> Result<(), IndexError> {
+        let mut merges = self.merges.lock();
+        self.merge_ended.wait_while(&mut merges, |merges| !merges.is_empty());
+        let runs = self.runs();
+        if let [newest, _, ..] = &*runs {
+            merges.push(newest.listing.number);
+            drop(merges);
+            self.merge(&runs, Depth::Oldest);
+        }
+        self.check()
+    }
+
+    /// No merge starts until the result is dropped.
+    pub fn cancel_merges(&self) -> MutexGuard<'_, Vec<u64>> {
+        let mut merges = self.merges.lock();
+        self.cancels_merges.store(true, Ordering::Relaxed);
+        self.merge_ended.wait_while(&mut merges, |merges| !merges.is_empty());
+        self.cancels_merges.store(false, Ordering::Relaxed);
+        merges
+    }
+
+    fn runs(&self) -> Arc<[Arc<Run>]> {
+        self.layers.read().runs.clone()
+    }
+
+    fn merge_if_due(self: &Arc<Self>, merges: &mut Vec<u64>) -> Result<(), IndexError> {
+        let all = self.runs();
+        let idle = all.iter().map(|run| run.listing).take_while(|run| !merges.contains(&run.number));
+        let runs = all[..merge::due(&idle.collect_vec(), merges.is_empty())].to_vec();
+        let Some(newest) = runs.first().map(|run| run.listing.number) else { return Ok(()) };
+        let most_keys = runs.iter().map(|run| run.listing.keys).sum();
+        let depth = if runs.len() == all.len() { Depth::Oldest } else { Depth::AboveOthers { most_keys } };
+        let tree = self.clone();
+        std::thread::Builder::new().name("index-merge".into()).spawn(move || tree.merge(&runs, depth))?;
+        merges.push(newest);
+        Ok(())
+    }
+
+    fn merge(self: &Arc<Self>, runs: &[Arc<Run>], depth: Depth) {
+        let is_cancelled = || self.cancels_merges.load(Ordering::Relaxed);
+        let mut merged = Merged::new(blocks_of(runs, &Key::ALL));
+        let written = self.write_run(depth, |run| {
+            while let Some((key, value)) = merged.next()?.filter(|_| !is_cancelled()) {
+                run.put(key, value)?;
+            }
+            Ok(())
+        });
+
+        let (newest, mut merges) = (runs[0].listing.number, self.merges.lock());
+        merges.retain(|&number| number != newest);
+        let installed = written.and_then(|run| {
+            if is_cancelled() {
+                return Ok(fs::remove_file(run_path(&self.directory, run.listing.number))?);
+            }
+            let mut all = self.runs().to_vec();
+            let place = all.iter().take_while(|run| run.listing.number != newest).count();
+            all.splice(place..place + runs.len(), [run]);
+            self.commit(self.durable(), all.into(), |_| ())?;
+            self.merge_if_due(&mut merges)
+        });
+        _ = installed.map_err(|error| self.fail(error));
+        self.merge_ended.notify_all();
+    }
+
+    fn write_run(
+        &self,
+        depth: Depth,
+        fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
+    ) -> Result<Arc<Run>, IndexError> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let path = run_path(&self.directory, number);
+        let mut writer = Writer::create(&path, number, depth)?;
+        fill(&mut writer)
+            .and_then(|()| writer.finish())
+            .map(Arc::new)
+            .inspect_err(|_| _ = fs::remove_file(path))
+    }
+
+    /// Makes `runs` the index on disk, and then for readers, together with `change`. The caller holds `merges`.
+    fn commit(
+        &self,
+        index: u64,
+        runs: Arc<[Arc<Run>]>,
+        change: impl FnOnce(&mut Layers),
+    ) -> Result<(), IndexError> {
+        self.check()?;
+        let manifest = Manifest { index, runs: runs.iter().map(|run| run.listing).collect() };
+        manifest.commit(&self.directory).map_err(|error| self.fail(error.into()))?;
+        let mut layers = self.layers.write();
+        change(&mut layers);
+        let replaced = std::mem::replace(&mut layers.runs, runs);
+        self.durable.store(index, Ordering::Release);
+        drop(layers);
+        // A scan that is still reading one keeps it open.
+        for old in
+            replaced.iter().filter(|old| manifest.runs.iter().all(|run| run.number != old.listing.number))
+        {
+            fs::remove_file(run_path(&self.directory, old.listing.number))?;
+        }
+        Ok(())
+    }
+}
