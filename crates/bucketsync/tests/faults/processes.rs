@@ -49,6 +49,9 @@ async fn kills_and_pauses_under_the_fieldline_load_and_folding() {
 async fn a_power_loss_takes_nothing_that_was_published() {
     for voters in [1, 3] {
         let mut rig = Setup { voters, ..setup() }.start().await.unwrap();
+        rig.hang_syncs(rig.cluster.node(0)).await.unwrap();
+        // Time for a node that did not wait for its sync to publish what it is about to lose.
+        tokio::time::sleep(Duration::from_millis(300)).await;
         assert!(Rig::cut_power(rig.cluster.node(0), &mut rig.random).unwrap() > 0, "nothing was unsynced");
         rig.heal().await.unwrap();
         inflict(&mut rig, [All, Leader, All, All].map(PowerLoss)).await;

@@ -83,16 +83,28 @@ impl Damage {
     }
 }
 
-/// Cuts each file off at or after its first unsynced write, which the shim noted. Every file of a node is written
-/// from front to back. Creations and renames all survive. Returns the bytes that were dropped.
+/// Whether any file below `dir` has been written since it was last synced.
+pub fn has_unsynced(dir: &Path) -> Result<bool> {
+    let mut files = Vec::new();
+    list(dir, &mut files)?;
+    Ok(files.iter().any(|(length, path)| first_unsynced(path).is_some_and(|at| at < *length)))
+}
+
+/// As the shim noted it.
+fn first_unsynced(path: &Path) -> Option<u64> {
+    let mut noted = [0; 8];
+    rustix::fs::getxattr(path, UNSYNCED, &mut noted).ok().map(|_| u64::from_ne_bytes(noted))
+}
+
+/// Cuts each file off at or after its first unsynced write, so that it loses a byte at least. Every file of a node is
+/// written from front to back. Creations and renames all survive. Returns the bytes that were dropped.
 pub fn drop_unsynced(data_dir: &Path, random: &mut impl Rng) -> Result<u64> {
     let (mut files, mut dropped) = (Vec::new(), 0);
     list(data_dir, &mut files)?;
     for (length, path) in files {
-        let mut noted = [0; 8];
-        if rustix::fs::getxattr(&path, UNSYNCED, &mut noted).is_ok() {
-            let synced = u64::from_ne_bytes(noted).min(length);
-            let kept = if random.random() { synced } else { random.random_range(synced..=length) };
+        if let Some(synced) = first_unsynced(&path).map(|at| at.min(length)) {
+            let kept =
+                if random.random() { synced } else { random.random_range(synced..length.max(synced + 1)) };
             File::options().write(true).open(&path)?.set_len(kept)?;
             rustix::fs::removexattr(&path, UNSYNCED)?;
             dropped += length - kept;

@@ -131,6 +131,13 @@ impl Rig {
         self.heal().await.with_context(|| format!("after {fault:?}"))
     }
 
+    /// Makes the node's syncs hang until [`heal`](Self::heal), and waits until its log holds a write that is not synced.
+    pub async fn hang_syncs(&self, node: &Node) -> Result<()> {
+        self.trouble(&node.data_dir(), DiskTrouble::Hung)?;
+        let log = Part::Log.within(&node.data_dir());
+        wait_for("an unsynced write", async || disk::has_unsynced(&log).ok()?.then_some(())).await
+    }
+
     /// Returns the bytes that the node had written and now loses.
     pub fn cut_power(node: &Node, random: &mut StdRng) -> Result<u64> {
         node.kill();

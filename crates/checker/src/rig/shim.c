@@ -1,6 +1,7 @@
 // Preloaded into a node, to make its disk, network and clock fail on request. $FAULT_SHIM_DIR holds the switches:
 //
 //   full, unsyncable   A symbolic link to a directory. Writes, or syncs, of files below it fail.
+//   hung               The same, but syncs wait while it exists.
 //   partition          While it exists, so may files named PID-PORT: that process cannot reach that port.
 //   clock-PID          A symbolic link to a number. That process's wall clock is ahead by so many seconds.
 //
@@ -63,6 +64,7 @@ static int write_error(int fd, int64_t at) {
 }
 
 static int sync_error(int fd) {
+    while (is_below("hung", fd)) usleep(10000);
     if (is_below("unsyncable", fd)) return EIO;
     fremovexattr(fd, UNSYNCED);
     return 0;

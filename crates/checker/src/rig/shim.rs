@@ -14,6 +14,8 @@ pub enum DiskTrouble {
     Full,
     /// Every sync fails with `EIO`.
     Unsyncable,
+    /// Every sync waits, so that what was written stays unsynced.
+    Hung,
 }
 
 pub struct Shim {
@@ -47,6 +49,7 @@ impl Shim {
         let name = match trouble {
             DiskTrouble::Full => "full",
             DiskTrouble::Unsyncable => "unsyncable",
+            DiskTrouble::Hung => "hung",
         };
         Ok(symlink(dir.canonicalize()?, self.switches.join(name))?)
     }
