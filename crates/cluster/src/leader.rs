@@ -4,6 +4,7 @@
 //! the log. It stops at the first refusal, so what lands is always a prefix of what was appended.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::host::Workers;
 use crate::node::Node;
 use crate::packed::Data;
 use crate::raft::{LogId, Types, term_of};
@@ -30,7 +32,7 @@ const RETRY: Duration = Duration::from_millis(20);
 type Commit = BoxFuture<'static, Option<u64>>;
 
 /// `None` ends the leadership, in order.
-type Proposal = Option<(Data, oneshot::Sender<Commit>)>;
+type Proposal = Option<(BoxFuture<'static, io::Result<Data>>, oneshot::Sender<Commit>)>;
 
 /// The right to append, for one leadership. Cheap to clone.
 #[derive(Clone)]
@@ -39,6 +41,7 @@ pub struct Leader {
     incarnation: u64,
     proposals: mpsc::UnboundedSender<Proposal>,
     applied: watch::Receiver<u64>,
+    workers: Arc<dyn Workers>,
     ended: CancellationToken,
 }
 
@@ -57,13 +60,13 @@ impl Leader {
     /// Queues `entry` behind earlier calls, at once. The future gives its index when it is committed and
     /// applied here. A failure ends the leadership, and what has landed is then a prefix of the calls.
     ///
-    /// The entry is compressed on the calling thread. The caller bounds how much is in flight.
+    /// Entries are compressed side by side. The caller bounds how much is in flight.
     pub fn append(&self, entry: Entry) -> BoxFuture<'static, Result<u64, Error>> {
         let data = match entry.shared.len() + entry.voters_only.len() {
             size if size > MAX_ENTRY_BYTES => Err(Error::refused(format!(
                 "an entry of {size} bytes is over the limit of {MAX_ENTRY_BYTES}"
             ))),
-            _ => Data::new(&entry).map_err(Error::refused),
+            _ => Ok(self.workers.run(move || Data::new(&entry)).boxed()),
         };
         let (accepted, commit) = oneshot::channel::<Commit>();
         let refusal = data.as_ref().err().cloned();
@@ -136,6 +139,7 @@ async fn lead(node: &Arc<Node>, seat: &Arc<Seat>, term: u64) {
         incarnation,
         proposals,
         applied: node.applier.watch(),
+        workers: node.host.workers.clone(),
         ended: ended.clone(),
     }));
     node.tasks.spawn(membership::finish_change(node.clone(), seat.clone()));
@@ -161,6 +165,8 @@ async fn propose_in_order(
 ) -> Option<Infallible> {
     loop {
         let (data, accepted) = queue.recv().await??;
+        let data =
+            data.await.inspect_err(|error| tracing::error!(%error, "cannot compress an entry")).ok()?;
         let commit = loop {
             let (responder, outcome) = ProgressResponder::<Types, ClientWriteResult<Types>>::complete_only();
             seat.raft.write(data.clone()).responder(responder).with_leader(first.leader_id).await.ok()?;

@@ -1,8 +1,10 @@
 //! Entries as they are stored and sent: compressed once, by the leader.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, MAX_ENTRY_BYTES};
@@ -10,8 +12,21 @@ use crate::{Entry, MAX_ENTRY_BYTES};
 const LEVEL: i32 = 1;
 
 /// One zstd frame, or nothing.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Packed(Bytes);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Packed {
+    frame: Bytes,
+    /// What the leader packed, until it applies the entry and so need not unpack it.
+    #[serde(skip)]
+    plain: Option<Arc<Mutex<Option<Bytes>>>>,
+}
+
+impl PartialEq for Packed {
+    fn eq(&self, other: &Self) -> bool {
+        self.frame == other.frame
+    }
+}
+
+impl Eq for Packed {}
 
 impl Packed {
     pub fn new(plain: &[u8]) -> io::Result<Self> {
@@ -20,16 +35,23 @@ impl Packed {
         }
         let mut frame = zstd::bulk::compress(plain, LEVEL)?;
         frame.shrink_to_fit();
-        Ok(Self(frame.into()))
+        Ok(Self { frame: frame.into(), plain: None })
+    }
+
+    fn keeping(plain: &Bytes) -> io::Result<Self> {
+        Ok(Self { plain: Some(Arc::new(Some(plain.clone()).into())), ..Self::new(plain)? })
     }
 
     pub fn unpack(&self) -> io::Result<Bytes> {
-        if self.0.is_empty() {
+        if self.frame.is_empty() {
             return Ok(Bytes::new());
         }
-        match zstd::zstd_safe::get_frame_content_size(&self.0) {
+        if let Some(plain) = self.plain.as_ref().and_then(|plain| plain.lock().take()) {
+            return Ok(plain);
+        }
+        match zstd::zstd_safe::get_frame_content_size(&self.frame) {
             Ok(Some(size)) if size <= MAX_ENTRY_BYTES as u64 => {
-                Ok(zstd::bulk::decompress(&self.0, size as usize)?.into())
+                Ok(zstd::bulk::decompress(&self.frame, size as usize)?.into())
             }
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a compressed entry is malformed")),
         }
@@ -52,8 +74,8 @@ pub enum Data {
 impl Data {
     pub fn new(entry: &Entry) -> io::Result<Self> {
         Ok(Self::Loaded {
-            shared: Packed::new(&entry.shared)?,
-            voters_only: Packed::new(&entry.voters_only)?,
+            shared: Packed::keeping(&entry.shared)?,
+            voters_only: Packed::keeping(&entry.voters_only)?,
         })
     }
 
@@ -73,7 +95,7 @@ impl Data {
 
     pub fn size(&self) -> usize {
         match self {
-            Self::Loaded { shared, voters_only } => shared.0.len() + voters_only.0.len(),
+            Self::Loaded { shared, voters_only } => shared.frame.len() + voters_only.frame.len(),
             Self::OnDisk => 0,
         }
     }
@@ -94,6 +116,6 @@ impl fmt::Debug for Data {
 
 impl fmt::Debug for Packed {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{} bytes", self.0.len())
+        write!(out, "{} bytes", self.frame.len())
     }
 }
