@@ -278,6 +278,7 @@ impl Ledger {
         let (shared, last_id) =
             batch.finish(publishes, now_ms()).expect("ingest stops well before the last id");
         self.batch = BatchBuilder::new(last_id);
+        self.batch.reserve(shared.len().min(ENTRY_BYTES) * 5 / 4);
         self.cursor.last_id = last_id;
         if publishes {
             (self.cursor.checkpoint, self.cursor.unpublished) = (last_id, false);

@@ -9,6 +9,9 @@ use crate::key::Key;
 use crate::record::{DefinitionId, Live, Place, Record};
 use crate::rules::Target;
 
+/// Column names, and the names of the row and its bucket.
+const BYTES_ADDED_PER_ROW: usize = 160;
+
 /// A row in a bucket, with its data.
 #[derive(Clone, Copy, Debug)]
 pub struct Output<'a> {
@@ -37,6 +40,12 @@ pub struct Outputs {
 }
 
 impl Outputs {
+    /// With room for what rules usually make of rows that took `tuple_bytes` on the wire.
+    pub fn for_rows(rows: usize, tuple_bytes: usize) -> Self {
+        let text = String::with_capacity(tuple_bytes + rows * BYTES_ADDED_PER_ROW);
+        Self { text, spans: Vec::with_capacity(rows), scratch: Vec::new() }
+    }
+
     pub fn count(&self) -> usize {
         self.spans.len()
     }

@@ -4,18 +4,16 @@
 //! holds recent writes, and so decides: a key that it lacks was last written by an entry that it has evicted,
 //! and a worker's read is good if that entry had been applied before the worker began.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use itertools::Itertools;
 
-use crate::index::{Changes, Value};
+use crate::index::{Buffer, Changes, Value};
 use crate::key::Key;
 use crate::{IndexError, RowIndex};
 
-/// Applied writes stay this long, which is about 100,000 rows: more than workers are ever ahead.
-const RETAINED_BYTES: usize = 16 << 20;
-const BYTES_PER_KEY: usize = 96;
+/// A write stays until this much has followed it, which is about 50,000 rows: more than workers are usually ahead.
+const GENERATION_BYTES: usize = 4 << 20;
 
 /// Counts the entries of one term, from 1.
 pub type EntryNumber = u64;
@@ -45,44 +43,44 @@ impl From<Key> for Probe {
     }
 }
 
-struct Written {
-    keys: Vec<Key>,
-    bytes: usize,
+/// The writes of a run of entries. An empty value is a removal.
+#[derive(Default)]
+struct Generation {
+    values: Buffer,
+    last_entry: EntryNumber,
 }
 
 pub struct Overlay {
     index: Arc<RowIndex>,
-    /// Each value, with the last entry that wrote it. An empty value is a removal.
-    values: HashMap<Key, (Value, EntryNumber)>,
+    /// Up to and including the open entry.
+    newer: Generation,
+    older: Generation,
     evicted_through: EntryNumber,
-    /// The entries after `evicted_through`, but for the open one.
-    sealed: VecDeque<Written>,
-    sealed_bytes: usize,
-    /// In the order written.
-    open: Vec<(Key, Value)>,
+    /// The keys that the open entry has written.
+    open: Vec<Key>,
     open_bytes: usize,
 }
 
 impl Overlay {
     pub fn new(index: Arc<RowIndex>) -> Self {
-        let (values, sealed, open) = Default::default();
-        Self { index, values, evicted_through: 0, sealed, sealed_bytes: 0, open, open_bytes: 0 }
+        let (newer, older, open) = Default::default();
+        Self { index, newer, older, evicted_through: 0, open, open_bytes: 0 }
     }
 
     /// Empty if there is no value.
     pub fn get(&self, probe: Probe) -> Result<Value, IndexError> {
-        match (self.values.get(&probe.key), probe.found) {
-            (Some((value, _)), _) => Ok(value.clone()),
+        let written = self.newer.values.get(probe.key).or_else(|| self.older.values.get(probe.key));
+        match (written, probe.found) {
+            (Some(value), _) => Ok(Value::from_slice(value)),
             (None, Some((value, applied))) if applied >= self.evicted_through => Ok(value),
             (None, _) => self.index.get(probe.key),
         }
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
-        let value = Value::from_slice(value);
-        self.open_bytes += BYTES_PER_KEY + value.len();
-        self.values.insert(key, (value.clone(), self.last_sealed() + 1));
-        self.open.push((key, value));
+        self.open_bytes += size_of::<Key>() + value.len();
+        self.newer.values.put(key, value);
+        self.open.push(key);
     }
 
     pub fn open_bytes(&self) -> usize {
@@ -90,35 +88,28 @@ impl Overlay {
     }
 
     pub fn last_sealed(&self) -> EntryNumber {
-        self.evicted_through + self.sealed.len() as u64
+        self.newer.last_entry
     }
 
     /// Ends the open entry, and returns the last value of each key that it wrote. They are in key order, in
-    /// which they compress better and every voter inserts them faster.
+    /// which they are shorter and every voter inserts them faster.
     pub fn seal(&mut self, applied: EntryNumber) -> Changes {
         let mut changes = Changes::default();
-        let mut keys = Vec::with_capacity(self.open.len());
-        self.open.sort_by_key(|(key, _)| *key);
-        for (key, value) in self.open.chunk_by(|a, b| a.0 == b.0).flat_map(<[_]>::last) {
-            changes.put(*key, value);
-            keys.push(*key);
+        self.open.sort_unstable();
+        for key in self.open.drain(..).dedup() {
+            changes.put(
+                key,
+                self.newer.values.get(key).expect("the open entry's writes are in the newer generation"),
+            );
         }
-        self.open.clear();
-        let bytes = std::mem::take(&mut self.open_bytes) + BYTES_PER_KEY;
-        self.sealed_bytes += bytes;
-        self.sealed.push_back(Written { keys, bytes });
+        self.open_bytes = 0;
+        self.newer.last_entry += 1;
 
-        while self.sealed_bytes > RETAINED_BYTES && self.evicted_through < applied {
-            let Some(oldest) = self.sealed.pop_front() else { break };
-            self.evicted_through += 1;
-            self.sealed_bytes -= oldest.bytes;
-            for key in oldest.keys {
-                if let std::collections::hash_map::Entry::Occupied(value) = self.values.entry(key)
-                    && value.get().1 == self.evicted_through
-                {
-                    value.remove();
-                }
-            }
+        if self.newer.values.bytes() >= GENERATION_BYTES && self.older.last_entry <= applied {
+            self.evicted_through = self.older.last_entry;
+            let next =
+                Generation { values: self.newer.values.successor(), last_entry: self.newer.last_entry };
+            self.older = std::mem::replace(&mut self.newer, next);
         }
         changes
     }
@@ -142,10 +133,14 @@ mod tests {
         assert_eq!(overlay.get(early.clone()).unwrap().as_slice(), b"second");
         index.apply(1, &overlay.seal(0).finish()).unwrap();
 
-        overlay.put(other, &vec![0; RETAINED_BYTES]);
-        overlay.seal(1);
-        assert_eq!(overlay.evicted_through, 1);
+        overlay.put(other, &vec![0; GENERATION_BYTES]);
+        index.apply(2, &overlay.seal(1).finish()).unwrap();
+        for fill in [3, 4] {
+            overlay.put(other, &vec![fill; GENERATION_BYTES]);
+            overlay.seal(2);
+            assert_eq!(overlay.evicted_through, 2);
+        }
         assert_eq!(overlay.get(early).unwrap().as_slice(), b"second");
-        assert_eq!(overlay.get(other.into()).unwrap().len(), RETAINED_BYTES, "unapplied writes stay");
+        assert_eq!(overlay.get(other.into()).unwrap()[0], 4, "unapplied writes stay");
     }
 }

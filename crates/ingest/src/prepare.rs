@@ -75,7 +75,8 @@ pub struct Preparer {
 
 impl Preparer {
     pub fn changes(&self, messages: Vec<Message>, layouts: Arc<Layouts>) -> Changes {
-        let (mut outputs, mut scratch) = (Outputs::default(), Scratch::default());
+        let written = messages.iter().filter_map(|message| RowMessage::of(message)?.new);
+        let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
         let applied = *self.applied.borrow();
         let mut prepare = |message: &Message| {
             let RowMessage { table, old, new, .. } = RowMessage::of(message)?;
@@ -105,23 +106,29 @@ impl Preparer {
         layout: &Layout,
         are_new: bool,
     ) -> bucketsync_source::Result<Rows> {
-        let (mut outputs, mut scratch) = (Outputs::default(), Scratch::default());
-        let applied = *self.applied.borrow();
-        let rows = tuples.iter().map(|tuple| {
+        let (mut outputs, mut scratch) = (room_for(tuples.iter()), Scratch::default());
+        let (applied, mut rows) = (*self.applied.borrow(), Vec::with_capacity(tuples.len()));
+        for tuple in &tuples {
             let fields = layout.fields(tuple)?;
             let key = layout.key(&fields);
             if outputs.bytes() >= MAX_OUTPUT_BYTES {
-                return Ok((key, Err(tuple.clone())));
+                rows.push((key, Err(tuple.clone())));
+                continue;
             }
             let evaluated = layout.evaluate(key, &fields, &mut scratch, &mut outputs);
             let probe = if are_new { Probe::absent(key) } else { self.probe(key, applied) };
-            Ok((key, Ok(PreparedRow { probe, evaluated })))
-        });
-        Ok(Rows { rows: rows.collect::<bucketsync_source::Result<_>>()?, outputs })
+            rows.push((key, Ok(PreparedRow { probe, evaluated })));
+        }
+        Ok(Rows { rows, outputs })
     }
 
     /// A read that fails is left for the ordered stage to repeat, and to report.
     fn probe(&self, key: Key, applied: EntryNumber) -> Probe {
         self.index.get(key).map_or_else(|_| key.into(), |value| Probe::found(key, value, applied))
     }
+}
+
+fn room_for<'a>(tuples: impl Iterator<Item = &'a Tuple>) -> Outputs {
+    let (rows, bytes) = tuples.fold((0, 0), |(rows, bytes), tuple| (rows + 1, bytes + tuple.byte_len()));
+    Outputs::for_rows(rows, bytes.min(MAX_OUTPUT_BYTES))
 }

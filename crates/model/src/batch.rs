@@ -110,6 +110,11 @@ impl BatchBuilder {
         Self { after, op_count: 0, events: Vec::new(), ops: Vec::new() }
     }
 
+    /// Makes room for ops of this many bytes.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.ops.reserve(bytes);
+    }
+
     /// Appends an op and returns its id. `digest` is the row's, which callers work out in parallel.
     pub fn push(&mut self, bucket: &str, change: Change, row: &Row, digest: Digest) -> OpId {
         self.op_count += 1;

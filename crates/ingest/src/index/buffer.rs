@@ -1,8 +1,10 @@
 //! The newest changes, in a hash map. They are put in order only when they leave it.
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hasher};
 use std::ops::{Range, RangeInclusive};
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
 
 use super::block::Builder;
 use crate::key::Key;
@@ -12,7 +14,7 @@ const BYTES_PER_KEY: usize = 40;
 
 #[derive(Default)]
 pub struct Buffer {
-    spans: HashMap<Key, Range<usize>>,
+    spans: HashMap<Key, Range<usize>, Neighbourly>,
     values: Vec<u8>,
 }
 
@@ -59,5 +61,37 @@ impl Buffer {
         let mut block = Builder::default();
         self.sorted(keys).for_each(|(key, value)| block.put(key, value));
         block.finish()
+    }
+}
+
+/// Hashes keys so that eight in a row get slots side by side. Rows that are written together often have consecutive
+/// ids, and then share a cache miss.
+#[derive(Clone, Default)]
+struct Neighbourly {
+    scatter: RandomState,
+    hash: u64,
+}
+
+impl BuildHasher for Neighbourly {
+    type Hasher = Self;
+
+    fn build_hasher(&self) -> Self {
+        self.clone()
+    }
+}
+
+impl Hasher for Neighbourly {
+    fn write_u128(&mut self, key: u128) {
+        // The map takes a slot from the low bits, and tells neighbours apart by the high ones.
+        let nth = key as u64 & 7;
+        self.hash = self.scatter.hash_one(key >> 3).wrapping_add(nth | nth << 57);
+    }
+
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("a key is one u128")
+    }
+
+    fn finish(&self) -> u64 {
+        self.hash
     }
 }

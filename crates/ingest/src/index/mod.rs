@@ -28,6 +28,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::block::Builder as Changes;
 use self::block::{Entries, FORMAT, read_framed, write_framed};
+pub(crate) use self::buffer::Buffer;
 use self::filter::Signature;
 use self::tree::{SUSPECT, Tree};
 use crate::key::{Key, TableId};
