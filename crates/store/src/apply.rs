@@ -40,7 +40,8 @@ impl Store {
 
         for ops in ops.chunks(SLOTS_PER_LOCK) {
             let buckets = &self.state.read().buckets;
-            buckets.warm(&ops.iter().filter_map(|(hash, _)| buckets.guess(*hash)).collect::<Vec<_>>());
+            let slots: Vec<_> = ops.iter().filter_map(|(hash, _)| buckets.guess(*hash)).collect();
+            buckets.warm(&slots, |bucket| (bucket.name.bytes().next(), bucket.last_in_tail()));
         }
 
         let mut state = self.state.write();

@@ -7,6 +7,7 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Change, Checksum, Digest, Era, Op, OpId};
 use bytes::Bytes;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::disk::page::{Entry, Point};
 use crate::disk::segment::PageRef;
@@ -137,7 +138,7 @@ impl std::ops::AddAssign for Weight {
 /// The ops that are not in pages yet.
 #[derive(Debug, Default)]
 pub(crate) struct Tail {
-    pub ops: Vec<(Entry, Bytes)>,
+    pub ops: SmallVec<[(Entry, Bytes); 2]>,
     /// The heads at the latest flush's cut, if an op came after it.
     heads_at_cut: Heads,
 }
@@ -148,7 +149,7 @@ pub(crate) struct Bucket {
     pub name: Box<str>,
     pub heads: Heads,
     /// In id order. Each starts where the one before it ends.
-    pub pages: Vec<PageRef>,
+    pub pages: SmallVec<[PageRef; 1]>,
     pub horizons: Horizons,
     pub weight: Weight,
     pub tail: Option<Box<Tail>>,
@@ -175,9 +176,6 @@ impl Bucket {
             self.heads.shadowed = hidden.then(|| Box::new(before));
         }
         self.heads.newest = after;
-        if tail.ops.is_empty() {
-            tail.ops.reserve_exact(1);
-        }
         tail.ops.push((Entry::of(op, after.checksum), row));
         Ok(())
     }
@@ -204,18 +202,22 @@ impl Bucket {
         self.pages.last().map_or(OpId::ZERO, |page| page.last_op)
     }
 
-    /// Replaces the start of the tail with the pages that now hold it.
-    pub fn seal(&mut self, pages: impl ExactSizeIterator<Item = PageRef>, weight: Weight) {
-        self.pages.reserve_exact(pages.len());
-        self.pages.extend(pages);
+    pub fn last_in_tail(&self) -> Option<OpId> {
+        self.tail.as_ref()?.ops.last().map(|(entry, _)| entry.id)
+    }
+
+    /// Replaces the start of the tail with the pages that now hold it. Returns the tail if that was all of it, to
+    /// be freed outside the lock.
+    pub fn seal(&mut self, pages: &[PageRef], weight: Weight) -> Option<Box<Tail>> {
+        self.pages.extend_from_slice(pages);
         self.weight += weight;
         let sealed = self.sealed_through();
-        if let Some(tail) = &mut self.tail {
-            tail.ops.drain(..tail.ops.partition_point(|(entry, _)| entry.id <= sealed));
-            if tail.ops.is_empty() {
-                self.tail = None;
-            }
+        if self.last_in_tail()? <= sealed {
+            return self.tail.take();
         }
+        let ops = &mut self.tail.as_mut()?.ops;
+        ops.drain(..ops.partition_point(|(entry, _)| entry.id <= sealed));
+        None
     }
 
     /// The bytes of rows in its pages that were superseded by the latest flush's cut.

@@ -5,20 +5,24 @@
 //! again by the next one.
 
 use std::fs;
+use std::hint::black_box;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_model::{OpId, bucket_prefix};
+use parking_lot::RwLockWriteGuard;
 
-use crate::bucket::Weight;
+use crate::bucket::{Bucket, Heads, Weight};
 use crate::compaction::policy::Policy;
 use crate::disk::manifest::{Extent, ManifestWriter};
 use crate::disk::page_builder::PageBuilder;
+use crate::disk::record::Record;
 use crate::disk::root::Root;
-use crate::disk::segment::{Segment, Usage};
+use crate::disk::segment::{Segment, Stored, Usage};
 use crate::disk::writer::SegmentWriter;
 use crate::error::{At, Result};
-use crate::lane::Lane;
+use crate::lane::{LANES, Lane};
 use crate::store::SLOTS_PER_LOCK;
 use crate::table::Slot;
 use crate::timeline::Timeline;
@@ -30,11 +34,23 @@ pub(crate) struct Flusher {
     /// The timeline at the cut, while a flush is unfinished.
     cut: Option<Timeline>,
     unsealed: Vec<Slot>,
+    /// Sealed since the last commit. The attempt that sealed them has saved them, unless it failed.
+    sealed: Vec<Slot>,
+    /// Those of them that have become slow to read.
+    wanted: Vec<Slot>,
+    /// Buckets that need a whole record.
     unsaved: Vec<Slot>,
     /// Segments that only the last root may still lead to.
     unused: Vec<Arc<Segment>>,
     builder: PageBuilder,
     writer: SegmentWriter,
+}
+
+/// A bucket whose tail has become these of a batch's pages.
+struct Grown {
+    slot: Slot,
+    pages: Range<usize>,
+    weight: Weight,
 }
 
 impl Store {
@@ -73,71 +89,102 @@ impl Flusher {
 
     fn finish(&mut self, store: &Store) -> Result<()> {
         let Some(mut timeline) = self.cut.clone() else { return Ok(()) };
+        self.unsaved.append(&mut self.sealed);
+        let state = store.state.read();
+        let starts_anew =
+            self.manifest.is_outgrown(self.unsaved.len() + state.unsaved.len(), state.buckets.len());
+        drop(state);
+        let mut manifest =
+            (!starts_anew).then(|| ManifestWriter::open(&store.dir, self.manifest)).transpose()?;
         while !self.unsealed.is_empty() {
-            self.seal_some(store, timeline.last_id())?;
+            self.seal_some(store, &timeline, manifest.as_mut())?;
         }
-        store.state.write().sealed = timeline.published;
-        self.enqueue_garbage(store);
+        let mut state = store.state.write();
+        state.sealed = timeline.published;
+        self.wanted.drain(..).for_each(|slot| state.enqueue(slot));
+        drop(state);
         self.drop_buckets(store, &std::mem::take(&mut timeline.dropped));
-        self.commit(store, timeline)?;
+        self.commit(store, timeline, manifest)?;
         (self.cut, store.state.write().is_flushing) = (None, false);
         store.counters.flushes.add(1);
         store.compaction_wanted.ring();
         Ok(())
     }
 
-    /// Writes the tails of the last few unsealed buckets as pages.
-    fn seal_some(&mut self, store: &Store, cut: OpId) -> Result<()> {
+    /// Writes the tails of the last few unsealed buckets as pages. All else that a flush has to do with these
+    /// buckets is done now too, while the processor has them in its cache.
+    fn seal_some(
+        &mut self,
+        store: &Store,
+        cut: &Timeline,
+        manifest: Option<&mut ManifestWriter>,
+    ) -> Result<()> {
         let from = self.unsealed.len().saturating_sub(SLOTS_PER_LOCK);
-        let slots = &self.unsealed[from..];
-        let state = store.state.read();
-        state.buckets.warm(slots);
-        let tail = |&slot: &Slot| {
-            let (start, ops) = state.buckets[slot].tail_between(OpId::ZERO, cut)?;
-            Some((slot, start, ops.to_vec()))
-        };
-        let tails: Vec<_> = slots.iter().filter_map(tail).collect();
-        drop(state);
+        let (pages, grown) = self.write_tails(store, from, cut.last_id())?;
+        let refs: Vec<_> = pages.iter().map(|stored| stored.page).collect();
 
-        let (mut pages, mut sealed) = (Vec::new(), Vec::new());
-        for (slot, start, ops) in &tails {
+        let mut state = store.state.write();
+        refs.iter().for_each(|page| state.segments.claim(page));
+        let mut spent_tails = Vec::with_capacity(grown.len());
+        for Grown { slot, pages, weight } in &grown {
+            spent_tails.push(state.buckets[*slot].seal(&refs[pages.clone()], *weight));
+            state.lanes[Lane::of(*slot)].replace_weight(Weight::default(), *weight);
+        }
+        self.sealed.extend(self.unsealed.drain(from..));
+
+        // Nothing may change in between, or the bucket's last pages would not be the new ones.
+        let state = RwLockWriteGuard::downgrade(state);
+        let policy = Policy::upkeep(&state, &store.options).once_sealed(cut.published);
+        self.wanted
+            .extend(grown.iter().map(|grown| grown.slot).filter(|&slot| policy.wants(&state.buckets[slot])));
+        let Some(manifest) = manifest else { return Ok(()) };
+        for Grown { slot, pages, .. } in &grown {
+            let (bucket, pages) = (&state.buckets[*slot], pages.len());
+            let heads = saved_heads(store, bucket, cut.last_id());
+            let is_new = bucket.pages.len() == pages;
+            manifest.record(
+                *slot,
+                if is_new { Record::Whole(bucket, heads) } else { Record::Growth { bucket, heads, pages } },
+            );
+        }
+        drop(state);
+        manifest.write_if_full()
+    }
+
+    fn write_tails(&mut self, store: &Store, from: usize, cut: OpId) -> Result<(Vec<Stored>, Vec<Grown>)> {
+        let slots = &self.unsealed[from..];
+        let (mut ops, mut tails) = (Vec::with_capacity(2 * slots.len()), Vec::with_capacity(slots.len()));
+        let state = store.state.read();
+        state.buckets.warm(slots, |bucket| (bucket.sealed_through(), bucket.last_in_tail()));
+        for &slot in slots {
+            if let Some((start, tail)) = state.buckets[slot].tail_between(OpId::ZERO, cut) {
+                tails.push((slot, start, ops.len()..ops.len() + tail.len()));
+                ops.extend_from_slice(tail);
+            }
+        }
+        drop(state);
+        // The rows lie all over the log's entries. Reading them in a plain loop lets the cache misses overlap.
+        for (_, row) in ops.iter().take(4 * SLOTS_PER_LOCK) {
+            black_box(row.iter().step_by(64).take(8).fold(0, |all, byte| all | byte));
+        }
+
+        let (mut pages, mut grown) = (Vec::with_capacity(tails.len()), Vec::with_capacity(tails.len()));
+        for (slot, start, range) in tails {
             let (first, mut weight) = (pages.len(), Weight::default());
-            self.builder.begin(*slot, *start);
-            for (index, (entry, row)) in ops.iter().enumerate() {
-                self.builder.entry(entry, row);
-                if self.builder.size() >= store.options.page_bytes || index + 1 == ops.len() {
+            self.builder.begin(slot, start);
+            for index in range.clone() {
+                self.builder.entry(&ops[index].0, &ops[index].1);
+                if self.builder.size() >= store.options.page_bytes || index + 1 == range.end {
                     // Most of these pages are rewritten within minutes, so compressing them would not pay.
                     let built = self.builder.finish(false);
                     weight += built.weight;
                     pages.push(self.writer.append(store, &built)?);
                 }
             }
-            sealed.push((*slot, first..pages.len(), weight));
+            grown.push(Grown { slot, pages: first..pages.len(), weight });
         }
         self.writer.write_out(store)?;
-
-        let mut state = store.state.write();
-        pages.iter().for_each(|stored| state.segments.claim(&stored.page));
-        for (slot, range, weight) in sealed {
-            state.buckets[slot].seal(pages[range].iter().map(|stored| stored.page), weight);
-            state.lanes[Lane::of(slot)].replace_weight(Weight::default(), weight);
-        }
-        drop(state);
-        self.unsaved.extend(self.unsealed.drain(from..));
-        Ok(())
-    }
-
-    /// Only a bucket that got ops can have gained garbage.
-    fn enqueue_garbage(&self, store: &Store) {
-        for slots in self.unsaved.chunks(SLOTS_PER_LOCK) {
-            let mut state = store.state.write();
-            let policy = Policy::upkeep(&state, &store.options);
-            for &slot in slots {
-                if policy.wants(&state.buckets[slot]) {
-                    state.enqueue(slot);
-                }
-            }
-        }
+        Ok((pages, grown))
     }
 
     fn drop_buckets(&mut self, store: &Store, prefixes: &[String]) {
@@ -158,25 +205,29 @@ impl Flusher {
         store.state.write().timeline.dropped.retain(|prefix| !prefixes.contains(prefix));
     }
 
-    fn commit(&mut self, store: &Store, timeline: Timeline) -> Result<()> {
+    /// Without a manifest to go on with, it starts a new one.
+    fn commit(&mut self, store: &Store, timeline: Timeline, manifest: Option<ManifestWriter>) -> Result<()> {
         // Lets go of the segments that a pass has closed.
         self.writer.write_out(store)?;
         // Taken together: every bucket that ever listed a page of these segments is saved below, or was before.
         let mut state = store.state.write();
         self.unsaved.append(&mut state.unsaved);
         self.unused.extend(state.segments.take_unused());
-        let (bucket_count, table_end, swept_ms) = (state.buckets.len(), state.buckets.end(), state.swept_ms);
+        let swept_ms = state.swept_ms;
         drop(state);
-        self.unsaved.sort_unstable();
-        self.unsaved.dedup();
 
-        let starts_anew = self.manifest.is_outgrown(self.unsaved.len(), bucket_count);
-        let manifest = if starts_anew {
-            let all: Vec<_> = (0..table_end).collect();
-            save(store, self.manifest.successor(), &all, timeline.last_id())?
-        } else {
-            save(store, self.manifest, &self.unsaved, timeline.last_id())?
+        let (cut, starts_anew) = (timeline.last_id(), manifest.is_none());
+        let manifest = match manifest {
+            Some(writer) => save(store, writer, &mut self.unsaved, cut)?,
+            None => {
+                let writer = ManifestWriter::open(&store.dir, self.manifest.successor())?;
+                save(store, writer, &mut store.select(|_, bucket| !bucket.pages.is_empty()), cut)?
+            }
         };
+        store
+            .counters
+            .bytes_written
+            .add((manifest.len - if starts_anew { 0 } else { self.manifest.len }) as usize);
         // After the records, which may list pages that the compactor wrote a moment ago.
         let segments: Vec<_> =
             store.state.read().segments.iter().map(|usage| usage.segment.clone()).collect();
@@ -184,7 +235,7 @@ impl Flusher {
         let applied = timeline.applied;
         Root { timeline, manifest, swept_ms }.commit(&store.dir)?;
 
-        (self.manifest, self.unsaved) = (manifest, Vec::new());
+        (self.manifest, self.unsaved, self.sealed) = (manifest, Vec::new(), Vec::new());
         store.durable.store(applied, SeqCst);
         store.manifest_bytes.store(manifest.len, SeqCst);
         if starts_anew {
@@ -194,22 +245,28 @@ impl Flusher {
     }
 }
 
-/// Appends the records of `slots` as they were at the cut.
-fn save(store: &Store, extent: Extent, slots: &[Slot], cut: OpId) -> Result<Extent> {
-    let cut = if store.options.keeps(Safeguard::AtomicHeads) { cut } else { OpId::MAX };
-    let mut writer = ManifestWriter::open(&store.dir, extent)?;
-    for frame in slots.chunks(16 * SLOTS_PER_LOCK) {
-        for slots in frame.chunks(SLOTS_PER_LOCK) {
-            let state = store.state.read();
-            state.buckets.warm(slots);
-            for &slot in slots {
-                let bucket = state.buckets.get(slot).filter(|bucket| !bucket.pages.is_empty());
-                if bucket.is_some() || extent.len > 0 {
-                    writer.record(slot, bucket.map(|bucket| (bucket, bucket.heads_at(cut))));
-                }
-            }
+/// Appends whole records of `slots` as they were at the cut, and syncs them.
+fn save(store: &Store, mut writer: ManifestWriter, slots: &mut Vec<Slot>, cut: OpId) -> Result<Extent> {
+    // Lanes take turns, so that all the threads that load them have work.
+    slots.sort_unstable_by_key(|&slot| (slot / (2048 * LANES), Lane::of(slot), slot));
+    slots.dedup();
+    for slots in slots.chunks(SLOTS_PER_LOCK) {
+        let state = store.state.read();
+        state.buckets.warm(slots, |bucket| (bucket.name.bytes().next(), bucket.sealed_through()));
+        for &slot in slots {
+            let bucket = state.buckets.get(slot).filter(|bucket| !bucket.pages.is_empty());
+            writer.record(
+                slot,
+                bucket
+                    .map_or(Record::Vacant, |bucket| Record::Whole(bucket, saved_heads(store, bucket, cut))),
+            );
         }
-        store.counters.bytes_written.add(writer.write_frame()?);
+        drop(state);
+        writer.write_if_full()?;
     }
     writer.finish()
+}
+
+fn saved_heads<'a>(store: &Store, bucket: &'a Bucket, cut: OpId) -> &'a Heads {
+    bucket.heads_at(if store.options.keeps(Safeguard::AtomicHeads) { cut } else { OpId::MAX })
 }

@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 use crate::table::Slot;
 
 /// Each costs a flush one fsync, and fewer would each need more room to be rewritten in.
-const LANES: Slot = 16;
+pub(crate) const LANES: Slot = 16;
 /// This many neighbouring slots share a lane. Buckets that were made together tend to be read together.
 const STRIPE: Slot = 16;
 
@@ -25,9 +25,22 @@ impl Lane {
         (0..LANES).map(Self)
     }
 
-    /// The lane's slots in rising order, leaving out the first `skipped`.
-    pub fn slots(self, skipped: u32) -> impl Iterator<Item = Slot> {
-        (skipped..).map(move |nth| (nth / STRIPE * LANES + self.0) * STRIPE + nth % STRIPE)
+    pub fn number(self) -> u32 {
+        self.0
+    }
+
+    pub fn numbered(number: u32) -> Option<Self> {
+        (number < LANES).then_some(Self(number))
+    }
+
+    /// The lane's slot that has this many before it.
+    pub fn slot(self, rank: u32) -> Slot {
+        (rank / STRIPE * LANES + self.0) * STRIPE + rank % STRIPE
+    }
+
+    /// How many of its lane's slots come before this one.
+    pub fn rank(slot: Slot) -> u32 {
+        slot / (STRIPE * LANES) * STRIPE + slot % STRIPE
     }
 }
 
@@ -53,11 +66,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lane_lists_exactly_the_slots_that_are_in_it() {
+    fn a_lane_and_a_rank_name_each_slot_once_and_in_order() {
         for lane in Lane::all() {
-            let expected: Vec<_> = (0..2000).filter(|slot| Lane::of(*slot) == lane).collect();
-            assert!(lane.slots(0).take_while(|slot| *slot < 2000).eq(expected.iter().copied()));
-            assert_eq!(lane.slots(21).next(), Some(expected[21]));
+            for (rank, slot) in (0..).zip((0..2000).filter(|slot| Lane::of(*slot) == lane)) {
+                assert_eq!((lane.slot(rank), Lane::rank(slot)), (slot, rank));
+            }
         }
     }
 }

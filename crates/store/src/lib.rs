@@ -19,6 +19,7 @@ mod error;
 mod flush;
 mod follow;
 mod lane;
+mod load;
 mod maintenance;
 mod options;
 mod read;

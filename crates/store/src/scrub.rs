@@ -20,7 +20,7 @@ impl Store {
         let flusher = self.flusher.lock();
         Root::read(&self.dir)?
             .ok_or_else(|| Error::Damaged(format!("{} has no root file", self.dir.display())))?;
-        flusher.manifest.read(&self.dir, |_, _| {})
+        flusher.manifest.read(&self.dir, |_| Ok(()))
     }
 
     fn scrub_buckets(&self) -> Result<u64> {

@@ -1,6 +1,5 @@
 //! The store itself: opening it, and what it tells of its state.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,15 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use bucketsync_model::{Catalog, OpId};
 use parking_lot::{Mutex, RwLock};
 
-use crate::bucket::{Bucket, hash_name};
+use crate::bucket::Bucket;
 use crate::compaction::Compactor;
-use crate::disk::root::Root;
-use crate::disk::segment::Segments;
-use crate::disk::{self, manifest::Extent};
-use crate::error::{At, Error, Failure, Result};
+use crate::error::{Error, Failure, Result};
 use crate::flush::Flusher;
 use crate::follow::Followers;
-use crate::lane::Lane;
+use crate::load::load;
 use crate::maintenance::Bell;
 use crate::read::KillCache;
 use crate::state::State;
@@ -28,7 +24,7 @@ use crate::{BucketKey, Head, Options, Snapshot, transfer};
 /// Background work holds the state's lock for this many buckets at a time: some tens of microseconds.
 pub(crate) const SLOTS_PER_LOCK: usize = 256;
 
-/// Blocking and thread-safe. It starts no threads: see [`Maintenance`](crate::Maintenance).
+/// Blocking and thread-safe. It keeps no threads: see [`Maintenance`](crate::Maintenance).
 pub struct Store {
     pub(crate) dir: PathBuf,
     pub(crate) options: Options,
@@ -151,39 +147,4 @@ impl Store {
         self.for_each_bucket(|state, slot, bucket| slots.extend(is_wanted(state, bucket).then_some(slot)));
         slots
     }
-}
-
-/// Reads the state that the root in `dir` leads to, and deletes the files that it does not.
-pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {
-    let root = match Root::read(dir)? {
-        Some(root) => root,
-        None if fs::read_dir(dir).at(dir)?.flatten().any(|entry| entry.path().extension().is_none()) => {
-            return Err(Error::Damaged(format!("{} has lost its root file", dir.display())));
-        }
-        None => {
-            Root::default().commit(dir)?;
-            dir.parent().map_or(Ok(()), disk::sync_dir)?;
-            Root::default()
-        }
-    };
-    let (cut, sealed) = (root.timeline.last_id(), root.timeline.published);
-    let mut state =
-        State { timeline: root.timeline, cut, sealed, swept_ms: root.swept_ms, ..State::default() };
-    root.manifest.read(dir, |slot, bucket| state.buckets.restore(slot, bucket))?;
-    root.manifest.delete_others(dir)?;
-    state.buckets.index_names();
-
-    let buckets = || (0..state.buckets.end()).filter_map(|slot| Some((slot, state.buckets.get(slot)?)));
-    let pages = buckets().flat_map(|(slot, bucket)| bucket.pages.iter().map(move |page| (slot, *page)));
-    state.segments = Segments::open(dir, pages)?;
-    for (slot, bucket) in buckets() {
-        if bucket.horizons.stripped > sealed {
-            return Err(Error::Damaged(format!("{} is compacted past the last checkpoint", bucket.name)));
-        }
-        state.lanes[Lane::of(slot)].add(bucket);
-        if bucket.heads.newest.last_op > sealed {
-            state.unannounced.push(hash_name(&bucket.name));
-        }
-    }
-    Ok((state, root.manifest))
 }

@@ -17,7 +17,7 @@ use crate::disk::root::{self, FORMAT, Root};
 use crate::disk::{sync_dir, sync_file};
 use crate::error::{At, Error, Result};
 use crate::flush::Flusher;
-use crate::store::load;
+use crate::load::load;
 
 const INCOMING: &str = "incoming";
 const READY: &str = "ready";

@@ -71,10 +71,12 @@ impl Store {
         self.flush()?;
         let effort = Effort::Purge { fold_all };
         let sweep = Sweep::begin(self, effort);
-        for lane in sweep.lanes {
+        for (nth, lane) in sweep.lanes.into_iter().enumerate() {
+            if nth > 0 {
+                // Frees the last lane's old segments, so that no more than one lane is on the disk twice.
+                self.flush()?;
+            }
             self.note(self.compactor.lock().pass_now(self, lane, effort, &mut report))?;
-            // Frees the lane's old segments, so that no more than one lane is on the disk twice.
-            self.flush()?;
         }
         self.state.write().swept_ms = sweep.began_ms;
         self.flush()?;

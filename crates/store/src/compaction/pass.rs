@@ -75,7 +75,7 @@ impl Pass {
     fn next_slots(&self, store: &Store) -> (Vec<Slot>, u32) {
         let state = store.state.read();
         let (mut slots, mut visited, mut bytes) = (Vec::new(), self.visited, 0);
-        for slot in self.lane.slots(self.visited).take(STEP_SLOTS as usize) {
+        for slot in (self.visited..self.visited + STEP_SLOTS).map(|rank| self.lane.slot(rank)) {
             if slot >= state.buckets.end() || bytes >= STEP_BYTES {
                 break;
             }
@@ -121,7 +121,9 @@ fn copy(store: &Store, writer: &mut SegmentWriter, pages: &[(Slot, Stored)]) -> 
                 *page = copy.page;
                 state.segments.release(&old.page);
                 state.segments.claim(&copy.page);
-                state.unsaved.push(*slot);
+                if state.unsaved.last() != Some(slot) {
+                    state.unsaved.push(*slot);
+                }
             }
         }
     }

@@ -76,6 +76,11 @@ impl Policy {
         Self { cut: state.cut, sealed: state.sealed, ..*self }
     }
 
+    /// The same policy, for when the flush that is under way has sealed every tail.
+    pub fn once_sealed(self, checkpoint: OpId) -> Self {
+        Self { sealed: checkpoint, ..self }
+    }
+
     pub fn fold_eras(&self) -> (Era, Era) {
         (self.may_fold, self.must_fold)
     }

@@ -41,7 +41,7 @@ impl Rewriter {
         let mut jobs = Vec::new();
         for slots in slots.chunks(JOBS_PER_LOCK) {
             let state = store.state.read();
-            state.buckets.warm(slots);
+            state.buckets.warm(slots, |bucket| (bucket.name.bytes().next(), bucket.sealed_through()));
             jobs.extend(slots.iter().filter_map(|&slot| plan(store, &state, slot, policy)));
         }
         for job in jobs.iter().filter(|job| job.is_held_back) {

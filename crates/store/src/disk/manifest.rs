@@ -1,4 +1,8 @@
-//! The manifest: frames of bucket records, each frame behind its length and CRC.
+//! The manifest: frames of [records](super::record), each frame for one lane.
+//!
+//! ```text
+//! length | crc | lane | records
+//! ```
 //!
 //! A flush appends the records that changed. Once those outweigh a full set, it starts a new file.
 
@@ -7,18 +11,18 @@ use std::io::{BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
-use bucketsync_model::{Checksum, Digest, Era, OpId};
+use bucketsync_model::codec::{Malformed, Reader, put_varint};
 use serde::{Deserialize, Serialize};
 
-use super::page::Point;
-use super::segment::PageRef;
-use crate::bucket::{Bucket, Head, Heads, Horizons, Weight};
+use super::record::{self, Record};
 use crate::error::{At, Result};
-use crate::table::Slot;
+use crate::lane::Lane;
+use crate::table::{Column, Slot};
 
 const PREFIX: &str = "manifest-";
-const FRAME_HEADER_LEN: u64 = 8;
+const FRAME_HEADER_LEN: usize = 8;
+/// A frame is written once it has this much.
+const FRAME_BYTES: usize = 256 << 10;
 
 /// The part of a manifest file that counts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,10 +46,10 @@ impl Extent {
         Self { number: self.number + 1, ..Self::default() }
     }
 
-    /// Whether a new file is due, rather than this many more records. A bucket with a long page list has a
-    /// long record, so bytes count too.
+    /// Whether a new file is due, rather than this many more whole records. Records count as well as bytes,
+    /// since the store may have shrunk.
     pub fn is_outgrown(&self, more_records: usize, buckets: usize) -> bool {
-        self.records + more_records as u64 > 2 * buckets as u64 || self.len / 3 > self.first_len
+        self.len / 5 * 2 > self.first_len || self.records > 4 * buckets as u64 || more_records > buckets / 2
     }
 
     pub fn delete_others(&self, dir: &Path) -> Result<()> {
@@ -57,8 +61,8 @@ impl Extent {
         Ok(())
     }
 
-    /// Visits every record in order. A bucket with no name means that its slot was vacated.
-    pub fn read(&self, dir: &Path, mut visit: impl FnMut(Slot, Bucket)) -> Result<()> {
+    /// Visits every frame in order, once it has passed its CRC.
+    pub fn read(&self, dir: &Path, mut visit: impl FnMut(Frame) -> Result<()>) -> Result<()> {
         if self.len == 0 {
             return Ok(());
         }
@@ -69,29 +73,44 @@ impl Extent {
             }
             file => file.at(&path)?,
         };
-        let mut input = BufReader::with_capacity(1 << 20, file).take(self.len);
-        let mut frame = Vec::new();
+        let mut input = BufReader::new(file).take(self.len);
         while input.limit() > 0 {
-            let mut read = |len: u64, frame: &mut Vec<u8>| {
-                frame.clear();
-                let is_whole = input.by_ref().take(len).read_to_end(frame).at(&path)? as u64 == len;
-                is_whole.then_some(()).ok_or(Malformed("it is cut short")).at(&path)
+            let mut read = |len: u64| {
+                let mut bytes = Vec::with_capacity((len as usize).min(2 * FRAME_BYTES));
+                let is_whole = input.by_ref().take(len).read_to_end(&mut bytes).at(&path)? as u64 == len;
+                is_whole.then_some(bytes).ok_or(Malformed("it is cut short")).at(&path)
             };
-            read(FRAME_HEADER_LEN, &mut frame)?;
-            let mut header = Reader(&frame);
+            let header = read(FRAME_HEADER_LEN as u64)?;
+            let mut header = Reader(&header);
             let (len, crc) = (header.u32().at(&path)?, header.u32().at(&path)?);
-            read(len.into(), &mut frame)?;
-            if crc32fast::hash(&frame) != crc {
+            let bytes = read(len.into())?;
+            if crc32fast::hash(&bytes) != crc {
                 return Err(Malformed("a frame fails its CRC")).at(&path);
             }
-            let mut reader = Reader(&frame);
-            while !reader.is_empty() {
-                let slot = reader.varint32().at(&path)?;
-                if slot >= self.slots {
-                    return Err(Malformed("a record is for a slot that the root does not know")).at(&path);
-                }
-                visit(slot, decode_bucket(&mut reader).at(&path)?);
+            let lane = bytes.first().and_then(|number| Lane::numbered((*number).into()));
+            let lane = lane.ok_or(Malformed("a frame is for no lane")).at(&path)?;
+            visit(Frame { lane, slots: self.slots, bytes })?;
+        }
+        Ok(())
+    }
+}
+
+pub struct Frame {
+    pub lane: Lane,
+    slots: Slot,
+    bytes: Vec<u8>,
+}
+
+impl Frame {
+    /// Applies the records to the buckets of the frame's lane.
+    pub fn replay(&self, column: &mut Column) -> Result<(), Malformed> {
+        let mut reader = Reader(&self.bytes[1..]);
+        while !reader.is_empty() {
+            let slot = reader.varint32()?;
+            if slot >= self.slots || Lane::of(slot) != self.lane {
+                return Err(Malformed("a record is for a slot that its frame cannot hold"));
             }
+            record::replay(&mut reader, column.entry(slot))?;
         }
         Ok(())
     }
@@ -102,122 +121,59 @@ pub struct ManifestWriter {
     extent: Extent,
     path: PathBuf,
     file: File,
-    frame: Vec<u8>,
+    /// Frames that are not written yet. The last is open, and starts at `frame_start`.
+    buffer: Vec<u8>,
+    frame_start: usize,
+    frame_lane: Option<Lane>,
 }
 
 impl ManifestWriter {
     pub fn open(dir: &Path, extent: Extent) -> Result<Self> {
         let path = extent.path(dir);
         let file = File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        Ok(Self { extent, path, file, frame: Vec::new() })
+        Ok(Self { extent, path, file, buffer: Vec::new(), frame_start: 0, frame_lane: None })
     }
 
-    /// Adds a record to the frame in memory. `None` vacates the slot.
-    pub fn record(&mut self, slot: Slot, bucket: Option<(&Bucket, &Heads)>) {
+    /// Adds a record in memory. Each change of lane costs a frame's header.
+    pub fn record(&mut self, slot: Slot, record: Record) {
+        let lane = Lane::of(slot);
+        if self.frame_lane != Some(lane) {
+            self.end_frame();
+            (self.frame_start, self.frame_lane) = (self.buffer.len(), Some(lane));
+            self.buffer.extend([0; FRAME_HEADER_LEN]);
+            self.buffer.push(lane.number() as u8);
+        }
         self.extent.records += 1;
         self.extent.slots = self.extent.slots.max(slot + 1);
-        put_varint(&mut self.frame, slot.into());
-        match bucket {
-            Some((bucket, heads)) => encode_bucket(&mut self.frame, bucket, heads),
-            None => put_bytes(&mut self.frame, b""),
+        put_varint(&mut self.buffer, slot.into());
+        record.encode(&mut self.buffer);
+    }
+
+    fn end_frame(&mut self) {
+        if self.frame_lane.take().is_some() {
+            let (header, body) = self.buffer[self.frame_start..].split_at_mut(FRAME_HEADER_LEN);
+            header.copy_from_slice(
+                [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes).as_flattened(),
+            );
         }
     }
 
-    /// Returns the bytes written.
-    pub fn write_frame(&mut self) -> Result<usize> {
-        let header = [self.frame.len() as u32, crc32fast::hash(&self.frame)].map(u32::to_le_bytes);
-        let bytes = [header.as_flattened(), &self.frame].concat();
-        self.file.write_all_at(&bytes, self.extent.len).at(&self.path)?;
-        self.extent.len += bytes.len() as u64;
-        self.frame.clear();
-        Ok(bytes.len())
+    pub fn write_if_full(&mut self) -> Result<()> {
+        if self.buffer.len() >= FRAME_BYTES { self.write() } else { Ok(()) }
     }
 
-    pub fn finish(self) -> Result<Extent> {
+    fn write(&mut self) -> Result<()> {
+        self.end_frame();
+        self.file.write_all_at(&self.buffer, self.extent.len).at(&self.path)?;
+        self.extent.len += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Extent> {
+        self.write()?;
         super::sync_file(&self.file, &self.path)?;
         let Extent { len, first_len, .. } = self.extent;
         Ok(Extent { first_len: if first_len == 0 { len } else { first_len }, ..self.extent })
     }
-}
-
-fn encode_bucket(out: &mut Vec<u8>, bucket: &Bucket, heads: &Heads) {
-    put_bytes(out, bucket.name.as_bytes());
-    encode_head(out, &heads.newest);
-    out.push(heads.shadowed.is_some().into());
-    if let Some(head) = &heads.shadowed {
-        encode_head(out, head);
-    }
-    let (Horizons { stripped, folded, lost_remove }, weight) = (bucket.horizons, bucket.weight);
-    let horizons = [stripped.0, folded.id.0, folded.sum.0.into(), lost_remove.0];
-    let sizes =
-        [weight.row_bytes, weight.history_bytes, weight.oldest_history.0.into(), bucket.pages.len() as u64];
-    horizons.into_iter().chain(sizes).for_each(|number| put_varint(out, number));
-    let mut previous = OpId::ZERO;
-    for page in &bucket.pages {
-        put_varint(out, page.last_op.0 - previous.0);
-        for number in [page.segment, page.offset, page.len, page.directory_end] {
-            put_varint(out, number.into());
-        }
-        previous = page.last_op;
-    }
-}
-
-fn decode_bucket(reader: &mut Reader) -> Result<Bucket, Malformed> {
-    let name = reader.str()?;
-    if name.is_empty() {
-        return Ok(Bucket::default());
-    }
-    let heads = Heads {
-        newest: decode_head(reader)?,
-        shadowed: if reader.u8()? != 0 { Some(Box::new(decode_head(reader)?)) } else { None },
-    };
-    let horizons = Horizons {
-        stripped: OpId(reader.varint()?),
-        folded: Point { id: OpId(reader.varint()?), sum: Checksum(reader.varint32()?) },
-        lost_remove: OpId(reader.varint()?),
-    };
-    let weight = Weight {
-        row_bytes: reader.varint()?,
-        history_bytes: reader.varint()?,
-        oldest_history: Era(reader.varint32()?),
-    };
-    let page_count = reader.varint32()? as usize;
-    let mut pages = Vec::with_capacity(page_count.min(reader.0.len()));
-    let mut last_op = OpId::ZERO;
-    for _ in 0..page_count {
-        last_op = OpId(last_op.0.saturating_add(reader.varint()?));
-        pages.push(PageRef {
-            last_op,
-            segment: reader.varint32()?,
-            offset: reader.varint32()?,
-            len: reader.varint32()?,
-            directory_end: reader.varint32()?,
-        });
-    }
-    let is_ordered = pages.is_sorted_by(|a, b| a.last_op < b.last_op) && last_op <= OpId::MAX;
-    if !is_ordered || horizons.lost_remove > horizons.folded.id || horizons.folded.id > horizons.stripped {
-        return Err(Malformed("a bucket's ids are out of order"));
-    }
-    if pages.iter().any(|page| page.directory_end > page.len) {
-        return Err(Malformed("a page is shorter than its directory"));
-    }
-    Ok(Bucket { name: name.into(), heads, pages, horizons, weight, ..Bucket::default() })
-}
-
-fn encode_head(out: &mut Vec<u8>, head: &Head) {
-    put_varint(out, head.last_op.0);
-    out.extend_from_slice(&head.checksum.0.to_le_bytes());
-    put_varint(out, head.live_rows.into());
-    out.extend_from_slice(&head.digest.0.to_le_bytes());
-    put_varint(out, head.live_bytes);
-}
-
-fn decode_head(reader: &mut Reader) -> Result<Head, Malformed> {
-    Ok(Head {
-        last_op: OpId(reader.varint()?),
-        checksum: Checksum(reader.u32()?),
-        live_rows: reader.varint32()?,
-        digest: Digest(reader.u64()?),
-        live_bytes: reader.varint()?,
-    })
 }

@@ -12,11 +12,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bucketsync_model::OpId;
+use bucketsync_model::codec::Malformed;
 use bytes::Bytes;
 
 use crate::error::{At, Error, Result};
 use crate::lane::Lane;
-use crate::table::Slot;
 
 const PREFIX: &str = "segment-";
 /// Reading this much between two pages costs about as much as another system call.
@@ -162,30 +162,40 @@ pub struct Segments {
 }
 
 impl Segments {
-    /// Opens the files that `pages` lead to, and deletes the others.
-    pub fn open(dir: &Path, pages: impl Iterator<Item = (Slot, PageRef)>) -> Result<Self> {
-        let numbers = super::numbered_files(dir, PREFIX)?;
-        let damaged = |number, how| Error::Damaged(format!("{} {how}", path_of(dir, number).display()));
+    /// Opens the files that one lane's `pages` lead to.
+    pub fn open_lane(dir: &Path, lane: Lane, pages: impl Iterator<Item = PageRef>) -> Result<Vec<Usage>> {
         let mut by_number = BTreeMap::new();
-        for (slot, page) in pages {
+        for page in pages {
             let usage = match by_number.entry(page.segment) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(_) if !numbers.contains(&page.segment) => {
-                    return Err(damaged(page.segment, "is missing"));
-                }
                 Entry::Vacant(entry) => {
-                    let segment = Segment::open(dir, page.segment, Lane::of(slot), false)?;
-                    entry.insert(Usage { segment, live_bytes: 0 })
+                    let path = path_of(dir, page.segment);
+                    if !path.try_exists().at(&path)? {
+                        return Err(Malformed("it is missing")).at(&path);
+                    }
+                    entry.insert(Usage {
+                        segment: Segment::open(dir, page.segment, lane, false)?,
+                        live_bytes: 0,
+                    })
                 }
             };
             usage.live_bytes += u64::from(page.len);
             if usage.live_bytes.max(u64::from(page.offset) + u64::from(page.len)) > usage.segment.len() {
-                return Err(damaged(page.segment, "is cut short"));
-            }
-            if usage.segment.lane != Lane::of(slot) {
-                return Err(damaged(page.segment, "holds pages of two lanes"));
+                return Err(Malformed("it is cut short")).at(&usage.segment.path);
             }
         }
+        Ok(by_number.into_values().collect())
+    }
+
+    /// Takes the segments of all lanes, and deletes the other files.
+    pub fn keep_only(dir: &Path, used: impl Iterator<Item = Usage>) -> Result<Self> {
+        let mut by_number = BTreeMap::new();
+        for usage in used {
+            if let Some(other) = by_number.insert(usage.segment.number, usage) {
+                return Err(Malformed("two lanes list it")).at(&other.segment.path);
+            }
+        }
+        let numbers = super::numbered_files(dir, PREFIX)?;
         for &number in numbers.iter().filter(|number| !by_number.contains_key(number)) {
             let path = path_of(dir, number);
             fs::remove_file(&path).at(&path)?;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use bucketsync_model::codec::put_varint;
+use bucketsync_model::codec::{Reader, put_varint};
 use bucketsync_model::{Era, OpId};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -161,16 +161,24 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(500))]
 
     #[test]
-    fn a_damaged_manifest_is_refused_or_can_be_read(splices in splices()) {
+    fn a_damaged_manifest_is_refused_or_can_be_read(splices in splices(), victim: Index) {
         let (home, dir) = sample_store();
         let mut root = Root::read(&dir).unwrap().unwrap();
         let path = root.manifest.path(&dir);
-        let bytes = fs::read(&path).unwrap();
-        let (header, rest) = bytes.split_first_chunk::<4>().unwrap();
-        let frame = apply(&splices, &rest[4..][..u32::from_le_bytes(*header) as usize]);
-        let header = [frame.len() as u32, crc32fast::hash(&frame)].map(u32::to_le_bytes);
-        fs::write(&path, [header.as_flattened(), &frame].concat()).unwrap();
-        root.manifest.len = 8 + frame.len() as u64;
+        let (bytes, mut frames) = (fs::read(&path).unwrap(), Vec::new());
+        let mut reader = Reader(&bytes);
+        while let (Ok(len), Ok(_crc)) = (reader.u32(), reader.u32()) {
+            frames.push(reader.take(len as usize).unwrap().to_vec());
+        }
+        let frame = victim.get_mut(&mut frames);
+        *frame = apply(&splices, frame);
+        let mend = |frame: &Vec<u8>| {
+            let header = [frame.len() as u32, crc32fast::hash(frame)].map(u32::to_le_bytes);
+            [header.as_flattened(), frame].concat()
+        };
+        let bytes: Vec<_> = frames.iter().flat_map(mend).collect();
+        fs::write(&path, &bytes).unwrap();
+        root.manifest.len = bytes.len() as u64;
         write_root(&dir, FORMAT, &serde_json::to_vec(&root).unwrap());
         prop_assert!(is_sound_or_refused(&open_and_read(home.path())));
     }
