@@ -22,7 +22,7 @@ const MAX_THREADS: usize = 8;
 /// A smaller share of the manifest is not worth a thread.
 const BYTES_PER_THREAD: u64 = 1 << 20;
 /// How many frames may wait for each thread. A pass leaves long runs of them for one lane.
-const WAITING_FRAMES: usize = 32;
+const WAITING_FRAMES: usize = 8;
 
 /// Reads the state that the root in `dir` leads to, and deletes the files that it does not.
 pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {

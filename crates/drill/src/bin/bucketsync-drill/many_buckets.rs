@@ -62,10 +62,13 @@ pub fn run(size: &Size) -> Result<()> {
 
     let (before, mut meter) = (replica.store.stats(), Meter::start()?);
     for pass in 1..=size.overwrites {
-        let began = Instant::now();
+        let (began, mut largest) = (Instant::now(), 0);
         write(&mut source, &replica, &mut meter, rows, |source, nth| {
             if size.rate > 0 && nth % CHANGES_PER_CHECKPOINT == 0 {
                 thread::sleep((Duration::from_secs(nth.into()) / size.rate).saturating_sub(began.elapsed()));
+            }
+            if nth % (10 * CHANGES_PER_CHECKPOINT) == 0 {
+                largest = replica.store.stats().disk_bytes.max(largest);
             }
             let id = crate::skewed(&mut rng, rows);
             match rng.random_range(0..20) {
@@ -77,11 +80,13 @@ pub fn run(size: &Size) -> Result<()> {
         let stats = replica.store.stats();
         let ratio = stats.disk_bytes as f64 / (stats.live_rows as f64 * json_per_row);
         println!(
-            "overwritten {pass} times, at {:.0} changes/s: {:.0} MB on disk, {ratio:.2} times a fresh download; {:.0} MB in pages, {} buckets queued",
+            "overwritten {pass} times, at {:.0} changes/s: {:.0} MB on disk, {ratio:.2} times a fresh download; at most {:.2} times the live rows; {:.0} MB in pages, {} buckets queued, {} rewritten",
             f64::from(rows) / began.elapsed().as_secs_f64(),
             megabytes(stats.disk_bytes),
+            largest as f64 / stats.live_bytes as f64,
             megabytes(stats.page_bytes),
             stats.compaction_queue,
+            stats.buckets_compacted,
         );
     }
     meter.report(replica.store.stats().ops_applied - before.ops_applied, &replica)?;
@@ -163,12 +168,13 @@ fn report(
     replica: &Replica,
     source: &Source,
 ) -> Result<()> {
-    let read_before = figure("io", "read_bytes")?;
+    let (read_before, pages_before) = (figure("io", "read_bytes")?, replica.store.stats().pages_read);
     let (times, sent) = sync_all(cache, readers, replica, source)?;
     let kilobytes = (figure("io", "read_bytes")? - read_before) / 1000 / sent.len() as u64;
     let ops = sent.iter().map(Counters::ops).sum::<u64>() / sent.len() as u64;
+    let pages = (replica.store.stats().pages_read - pages_before) / sent.len() as u64;
     println!(
-        "{what}: p50 {:.2?}, p99 {:.2?}, {ops} ops and {kilobytes} kB of disk reads a tablet",
+        "{what}: p50 {:.2?}, p99 {:.2?}, {ops} ops, {pages} pages and {kilobytes} kB of disk reads a tablet",
         times[times.len() / 2],
         times[times.len() * 99 / 100]
     );
