@@ -38,6 +38,10 @@ pub enum Failure {
 }
 
 impl Error {
+    pub(crate) fn is_for_want_of_room(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::StorageFull)
+    }
+
     pub(crate) fn failure(&self) -> Option<Failure> {
         match self {
             Self::Damaged(_) | Self::BadEntry { .. } => Some(Failure::Damaged(self.to_string())),

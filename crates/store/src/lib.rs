@@ -23,6 +23,7 @@ mod load;
 mod maintenance;
 mod options;
 mod read;
+mod reserve;
 #[cfg(test)]
 mod sample;
 mod scrub;

@@ -38,6 +38,7 @@ pub struct Store {
     pub(crate) manifest_bytes: AtomicU64,
     pub(crate) failure: Mutex<Option<Failure>>,
     pub(crate) compaction_paused: AtomicBool,
+    pub(crate) is_disk_tight: AtomicBool,
     pub(crate) flush_wanted: Bell,
     pub(crate) compaction_wanted: Bell,
     pub(crate) counters: Counters,
@@ -48,7 +49,7 @@ impl Store {
     pub fn open(home: impl AsRef<Path>, options: Options) -> Result<Arc<Self>> {
         let dir = transfer::settle(home.as_ref())?;
         let (state, manifest) = load(&dir)?;
-        Ok(Arc::new(Self {
+        let store = Arc::new(Self {
             dir,
             options,
             compactor: Mutex::default(),
@@ -61,10 +62,14 @@ impl Store {
             kill_cache: KillCache::default(),
             failure: Mutex::default(),
             compaction_paused: false.into(),
+            is_disk_tight: false.into(),
             flush_wanted: Bell::default(),
             compaction_wanted: Bell::default(),
             counters: Counters::default(),
-        }))
+        });
+        // The node may have stopped for a full disk, and has files to write before it can run again.
+        store.tend_reserve();
+        Ok(store)
     }
 
     pub fn snapshot(&self) -> Snapshot<'_> {
@@ -119,8 +124,11 @@ impl Store {
         self.failure().map_or(Ok(()), |failure| Err(Error::Stopped(failure)))
     }
 
-    /// Stops the store if the error leaves its contents in doubt.
+    /// Stops the store if the error leaves its contents in doubt, and makes room if it is for want of that.
     pub(crate) fn note<T>(&self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(Error::is_for_want_of_room) {
+            self.tend_reserve();
+        }
         if let Some(failure) = result.as_ref().err().and_then(Error::failure) {
             self.failure.lock().get_or_insert_with(|| {
                 tracing::error!(%failure, "the bucket store has stopped");

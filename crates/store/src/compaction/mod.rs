@@ -178,7 +178,7 @@ impl Compactor {
             state.swept_ms = state.timeline.published_ms;
         }
         let since_sweep = state.timeline.published_ms.abs_diff(state.swept_ms);
-        let wasteful = self.budget.lane_to_pass(&state, &store.options, store.manifest_bytes.load(SeqCst));
+        let wasteful = self.budget.lane_to_pass(store, &state);
         drop(state);
 
         if self.sweep.is_none() && u128::from(since_sweep) >= store.options.sweep_interval.as_millis() {

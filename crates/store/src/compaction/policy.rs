@@ -5,13 +5,14 @@
 //! the more one rewrite drops. Between them, a bucket is rewritten only to keep it quick to read.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_model::{Era, OpId};
 
-use crate::Options;
 use crate::bucket::{Bucket, Weight};
 use crate::lane::{Lane, PerLane};
 use crate::state::State;
+use crate::{Options, Store};
 
 /// Pages that a bucket may have beyond those that its size calls for. Each costs a reader one read.
 const SPARE_PAGES: u64 = 6;
@@ -135,8 +136,9 @@ impl Budget {
     /// twice their size is room for the pass itself, and for a new manifest.
     ///
     /// A quarter of the lane must be waste. So a store that cannot meet the budget, as one of tiny rows, still
-    /// writes at most three bytes for each that it frees.
-    pub fn lane_to_pass(&mut self, state: &State, options: &Options, manifest_bytes: u64) -> Option<Lane> {
+    /// writes at most three bytes for each that it frees. On a disk that is nearly full, an eighth is enough, at any size.
+    pub fn lane_to_pass(&mut self, store: &Store, state: &State) -> Option<Lane> {
+        let (page_bytes, is_tight) = (store.options.page_bytes as u64, store.is_disk_tight.load(SeqCst));
         let (mut bytes, mut waste) = (PerLane::<u64>::default(), PerLane::<u64>::default());
         for usage in state.segments.iter().filter(|usage| !usage.is_spent()) {
             bytes[usage.segment.lane] += usage.segment.len();
@@ -147,11 +149,12 @@ impl Budget {
             self.left_behind[lane] = self.left_behind[lane].min(garbage);
             waste[lane] += garbage - self.left_behind[lane];
         }
-        let budget = state.total().live_bytes * 17 / 10 + 8 * options.page_bytes as u64;
-        if bytes.0.iter().sum::<u64>() + manifest_bytes <= budget {
+        let budget = state.total().live_bytes * 17 / 10 + 8 * page_bytes;
+        if bytes.0.iter().sum::<u64>() + store.manifest_bytes.load(SeqCst) <= budget && !is_tight {
             return None;
         }
-        let repays = |lane: &Lane| waste[*lane] > bytes[*lane] / 4 + options.page_bytes as u64 / 2;
+        let repays =
+            |lane: &Lane| waste[*lane] > bytes[*lane] / if is_tight { 8 } else { 4 } + page_bytes / 2;
         Lane::all().filter(repays).max_by_key(|lane| waste[*lane] * 1024 / bytes[*lane].max(1))
     }
 }

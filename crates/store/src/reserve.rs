@@ -1,0 +1,108 @@
+//! Keeps room for compaction on a disk that is filling up.
+//!
+//! A pass writes a lane before it frees one, so it cannot start on a full disk. While free space is limited, the
+//! store therefore holds a file of the size that a pass and its flush need, and deletes it when the disk is
+//! full. The first pass then frees the room for the next. A disk with plenty of space pays nothing.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+
+use crate::Store;
+use crate::lane::LANES;
+
+/// In the store's home, as an import replaces the folder below it.
+const NAME: &str = "reserve";
+/// A smaller store could free too little to matter.
+const LEAST_STORE_BYTES: u64 = 32 << 20;
+/// No other program is likely to take this much between two looks.
+const PLENTY_BYTES: u64 = 8 << 30;
+
+#[derive(Debug, PartialEq, Eq)]
+struct Plan {
+    reserve: u64,
+    /// Whether compaction should free all that it can, however far the store is from its budget.
+    is_tight: bool,
+}
+
+impl Plan {
+    /// `needed` is the room for a pass and its flush, and `held` the size of the reserve now.
+    fn new(needed: u64, free: u64, held: u64) -> Self {
+        let room = free + held;
+        let reserve = if room >= PLENTY_BYTES + 4 * needed || free < needed / 4 {
+            0
+        } else if room < 2 * needed || (needed * 7 / 8..needed * 2).contains(&held) {
+            // What was given up is taken again only once there is as much to spare.
+            held
+        } else {
+            needed
+        };
+        Self { reserve, is_tight: room < 3 * needed }
+    }
+}
+
+impl Store {
+    /// Takes or gives up the reserve, by how much of the disk is free.
+    pub(crate) fn tend_reserve(&self) {
+        if let Err(error) = self.try_tend_reserve() {
+            // Some file systems cannot allocate ahead. The store works without a reserve.
+            tracing::debug!(%error, "could not reserve room for compaction");
+        }
+    }
+
+    fn try_tend_reserve(&self) -> io::Result<()> {
+        let (segments, manifest) =
+            (self.state.read().segments.total_bytes(), self.manifest_bytes.load(SeqCst));
+        let unflushed = (4 * self.options.flush_bytes as u64).min(segments / 4);
+        let needed =
+            if segments < LEAST_STORE_BYTES { 0 } else { segments / u64::from(LANES) + manifest + unflushed };
+
+        let (disk, path) = (statvfs(&self.dir)?, self.dir.with_file_name(NAME));
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let held = size_of_file(&path)?;
+        let Plan { reserve, is_tight } = Plan::new(needed, free, held);
+        if !self.is_disk_tight.swap(is_tight, SeqCst) && is_tight {
+            tracing::warn!(free_bytes = free, "the disk is nearly full; compacting all that can be");
+            self.compaction_wanted.ring();
+        }
+        if reserve == held {
+            return Ok(());
+        }
+        if reserve == 0 {
+            return fs::remove_file(&path);
+        }
+        Ok(fallocate(File::create(&path)?, FallocateFlags::empty(), 0, reserve)?)
+    }
+}
+
+fn size_of_file(path: &Path) -> io::Result<u64> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+        metadata => Ok(metadata?.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_is_taken_as_the_disk_fills_spent_when_it_is_full_and_not_taken_back_too_soon() {
+        let (needed, mut held) = (1000, 0);
+        let mut with_room = |room: u64| {
+            let plan = Plan::new(needed, room - held, held);
+            held = plan.reserve;
+            (plan.reserve, plan.is_tight)
+        };
+        assert_eq!(with_room(2 * PLENTY_BYTES), (0, false));
+        assert_eq!(with_room(50_000), (1000, false));
+        assert_eq!(with_room(1500), (1000, true));
+        assert_eq!(with_room(1100), (0, true));
+        assert_eq!(with_room(1900), (0, true));
+        assert_eq!(with_room(3500), (1000, false));
+        assert_eq!(with_room(2 * PLENTY_BYTES), (0, false));
+    }
+}
