@@ -1,6 +1,7 @@
 //! Full-size benchmarks of the store and of compaction. Each checks its answers, and fails on a wrong one.
 //! Data goes to the temporary folder, which `TMPDIR` sets.
 
+mod churn;
 mod downloads;
 mod hot_bucket;
 mod many_buckets;
@@ -20,6 +21,8 @@ const BODY_BYTES: usize = 260;
 #[derive(Parser)]
 #[command(about)]
 enum Command {
+    /// Writes as Fieldline does to the store alone, and reports CPU, disk, writes and a restart.
+    Churn(churn::Size),
     /// What a fresh tablet downloads when one old row stands in front of a long history.
     Downloads(downloads::Size),
     /// Compacts one huge bucket while thousands of tablets page through it and writes land.
@@ -37,6 +40,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Churn(size) => churn::run(&size),
         Command::Downloads(size) => downloads::run(&size),
         Command::HotBucket(size) => hot_bucket::run(&size),
         Command::ManyBuckets(size) => many_buckets::run(&size),

@@ -29,11 +29,17 @@ impl Meter {
 
     /// Applies the source's log, and then frees it.
     pub fn apply(&mut self, replica: &Replica, source: &mut Source) {
+        self.time(|| replica.catch_up(source));
+        source.trim();
+    }
+
+    /// Counts what `apply` takes as the store's.
+    pub fn time<T>(&mut self, apply: impl FnOnce() -> T) -> T {
         let (began, cpu_before) = (Instant::now(), cpu(ClockId::ThreadCPUTime));
-        replica.catch_up(source);
+        let result = apply();
         self.applying += cpu(ClockId::ThreadCPUTime) - cpu_before;
         self.waits.push(began.elapsed());
-        source.trim();
+        result
     }
 
     /// Waits for the background work that the changes have left, and reports the cost of each.
