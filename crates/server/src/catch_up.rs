@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use crate::priority::Priority;
+
 /// A night's changes (half a megabyte) give way for 0.1 s, and a fresh tablet's 5 MB for a second.
 const DELAY_PER_BYTE: Duration = Duration::from_nanos(200);
 /// A step is due at most this far before or after it is queued.
@@ -22,8 +24,6 @@ const MAX_LATENESS: Duration = Duration::from_secs(5);
 
 /// With cold caches the regular threads mostly wait for the disk, so a reserve joins in when a backlog forms.
 const RESERVE_THREADS: usize = 16;
-/// If it is processors that are short, the whole reserve counts for less than two ordinary threads.
-const RESERVE_NICENESS: i32 = 10;
 
 type Step = Box<dyn FnOnce() + Send>;
 
@@ -58,10 +58,7 @@ impl CatchUps {
         for index in 0..threads + RESERVE_THREADS {
             let (pool, is_reserve) = (this.0.clone(), index >= threads);
             std::thread::Builder::new().name("catch-up".into()).spawn(move || {
-                // Only on Linux does a thread have a priority of its own.
-                if is_reserve && cfg!(target_os = "linux") {
-                    let _ = rustix::process::nice(RESERVE_NICENESS);
-                }
+                if is_reserve { Priority::Reserve } else { Priority::Downloads }.take();
                 pool.work(&pool.shifts[usize::from(is_reserve)]);
             })?;
         }

@@ -74,7 +74,7 @@ impl Server {
 
     /// Accepts connections until the future is dropped. Requests that are not the protocol's go to `admin`.
     ///
-    /// Thousands of its tasks wake at once, so give it a runtime that consensus does not share.
+    /// Thousands of its tasks wake at once, so give it a [`runtime`](crate::runtime) of its own.
     pub async fn serve(&self, listener: TcpListener, admin: Router) -> io::Result<()> {
         socket::tune(&listener)?;
         let shared = self.0.clone();

@@ -57,7 +57,7 @@ pub fn serve(ServeOptions { loaded, data_dir, listen, peering }: ServeOptions) -
     }
 
     // Thousands of tablets wake at once, and must not delay readiness, forwarding or a change of leader.
-    let tablets = runtime::Builder::new_multi_thread().thread_name("tablets").enable_all().build()?;
+    let tablets = bucketsync_server::runtime()?;
     let control =
         runtime::Builder::new_multi_thread().thread_name("control").worker_threads(2).enable_all().build()?;
     let data_dir = DataDir::open(&data_dir)?;

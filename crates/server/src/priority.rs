@@ -1,0 +1,34 @@
+//! Who gets the processors when they are short: first the log, then live updates, then downloads.
+//!
+//! A tablet cannot be served before its node has passed a read barrier, and nothing is new before ingest has run.
+//! So serving that took their time would only delay itself, and on a leader, every other node too. The kernel
+//! enforces the order, and gives serving all the time that is left.
+
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
+
+/// How far below the process's own priority a thread runs, in steps of niceness. Each step is a fifth less time.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// Connections, and their live updates.
+    Streams = 5,
+    Downloads = 7,
+    /// Threads that are there to wait for the disk.
+    Reserve = 17,
+}
+
+impl Priority {
+    /// Applies to the calling thread. Only on Linux does a thread have a priority of its own.
+    pub fn take(self) {
+        let niceness = |thread: Option<Pid>| getpriority_process(thread).unwrap_or(0);
+        if cfg!(target_os = "linux") {
+            // A sandbox may forbid it, and then threads are equals.
+            let _ = setpriority_process(None, niceness(Some(getpid())) + self as i32);
+        }
+    }
+}
+
+/// A runtime for [`Server::serve`](crate::Server::serve), whose threads give way to the rest of the process.
+pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.thread_name("tablets").on_thread_start(|| Priority::Streams.take()).enable_all().build()
+}
