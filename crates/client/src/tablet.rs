@@ -158,6 +158,8 @@ impl Tablet {
             raw_data: bool,
             live_digest: bool,
             client_id: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            streams: Option<Value>,
             #[serde(flatten)]
             fields: &'a Map<String, Value>,
         }
@@ -172,6 +174,9 @@ impl Tablet {
             // Light tablets do not ask, so that a fleet of them costs a server what stock clients would.
             live_digest: self.rows.is_some(),
             client_id: &self.client_id,
+            // As the stock SDKs' core does.
+            streams: (!fields.contains_key("streams"))
+                .then(|| serde_json::json!({"include_defaults": true, "subscriptions": []})),
             fields,
         };
         serde_json::to_vec(&request).expect("a request has only string keys")

@@ -3,7 +3,7 @@
 use bucketsync_model::WireId;
 use bucketsync_rules::Reference;
 use bucketsync_store::{Changes, Position, Snapshot};
-use bucketsync_wire::{BucketEntry, BucketPosition, LiveRows, Reason};
+use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
 use crate::hub::Rules;
@@ -35,12 +35,14 @@ pub(crate) struct Buckets {
     /// The request's positions, until the first checkpoint makes the tablet drop the rest.
     claims: foldhash::HashMap<String, WireId>,
     wants_live_rows: bool,
+    /// Whether lines may leave out what the client does not read, or assumes.
+    pub is_terse: bool,
 }
 
 impl Buckets {
-    pub fn new(claims: Vec<BucketPosition>, wants_live_rows: bool) -> Self {
+    pub fn new(claims: Vec<BucketPosition>, wants_live_rows: bool, is_terse: bool) -> Self {
         let claims = claims.into_iter().map(|claim| (claim.name, claim.after)).collect();
-        Self { all: Vec::new(), reasons: Vec::new(), claims, wants_live_rows }
+        Self { all: Vec::new(), reasons: Vec::new(), claims, wants_live_rows, is_terse }
     }
 
     pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
@@ -116,7 +118,7 @@ impl Buckets {
                 bucket: key.name(),
                 checksum: head.checksum,
                 count: head.fresh_op_count(),
-                priority: *priority,
+                priority: Some(*priority).filter(|&priority| !self.is_terse || priority != DEFAULT_PRIORITY),
                 subscriptions: &self.reasons[*reasons as usize],
                 live: self
                     .wants_live_rows

@@ -11,7 +11,7 @@ pub(crate) struct Following {
     pub hub: Arc<Hub>,
     pub follower: Arc<Follower>,
     pub checkpoint: OpId,
-    rewinds: u64,
+    pub rewinds: u64,
 }
 
 /// A bucket that a session follows, and its head when the session last looked.

@@ -1,34 +1,59 @@
 //! Encodes data lines, once for all the tablets that want the same one.
+//!
+//! A line is found in one of two ways. Before anything is read: by its bucket's head, if it is all that a
+//! returning tablet lacks. Or once its ops are chosen: by those ops, if it is long. Neither kind of entry can
+//! become stale, so nothing invalidates one.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_store::{Line, Store};
-use bucketsync_wire::{Block, Body, Encoding, Format};
+use bucketsync_model::OpId;
+use bucketsync_store::{Line, Position, Store};
+use bucketsync_wire::{Block, Body, Encoding, Format, Span};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::following::{Following, Watched};
 use crate::{Error, Hub};
 
-/// A shorter line compresses better together with its neighbours, and costs little to encode again.
-const WORTH_SHARING: usize = 8 << 10;
+/// A shorter line compresses better together with its neighbours, so it is kept uncompressed.
+const WORTH_COMPRESSING_ALONE: usize = 8 << 10;
+/// What the cache itself takes for an entry.
+const ENTRY_BYTES: u64 = 192;
 
-/// A line is keyed by the ops in it, so an entry can never be stale, and nothing invalidates one.
-type Key = (u128, Format, Encoding);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    /// A [`Line::fingerprint`], and whether the line is terse.
+    Ops(u128, bool),
+    /// A [`Position::journey`], and how often the store had been rewound.
+    Journey(u128, u64),
+}
+
+type Key = (Subject, Format, Encoding);
 
 #[derive(Clone)]
-struct BlockBytes;
+struct Encoded {
+    block: Block,
+    op_count: usize,
+    /// Its [`Line::suits`].
+    suits: Range<OpId>,
+}
 
-impl Weighter<Key, Block> for BlockBytes {
-    fn weight(&self, _: &Key, block: &Block) -> u64 {
-        block.len() as u64
+#[derive(Clone)]
+struct Bytes;
+
+impl Weighter<Key, Encoded> for Bytes {
+    fn weight(&self, _: &Key, encoded: &Encoded) -> u64 {
+        encoded.block.len() as u64 + ENTRY_BYTES
     }
 }
 
-pub(crate) struct LineCache(Cache<Key, Block, BlockBytes>);
+pub(crate) struct LineCache(Cache<Key, Encoded, Bytes, foldhash::quality::RandomState>);
 
 impl LineCache {
     pub fn new(bytes: u64) -> Self {
-        Self(Cache::with_weighter((bytes / WORTH_SHARING as u64) as usize + 1, bytes, BlockBytes))
+        let entries = (bytes / WORTH_COMPRESSING_ALONE as u64) as usize + 1;
+        Self(Cache::with(entries, bytes, Bytes, Default::default(), Default::default()))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -36,25 +61,68 @@ impl LineCache {
     }
 }
 
-impl Hub {
-    pub(crate) fn send(&self, bucket: &str, line: &Line, body: &mut Body) -> Result<(), Error> {
-        let counters = &self.counters;
-        counters.ops_sent.fetch_add(line.op_count() as u64, Relaxed);
+/// Writes one tablet's data lines.
+pub(crate) struct Sender<'a> {
+    pub following: &'a Following,
+    pub body: &'a mut Body,
+    /// Whether the tablet's client can do without a [`Span`].
+    pub is_terse: bool,
+}
+
+impl Sender<'_> {
+    /// Sends all that the tablet lacks of the bucket, if that is a line which another tablet was sent.
+    /// Returns its number of ops.
+    pub fn send_again(&mut self, bucket: &Watched, from: Position) -> Option<usize> {
+        let Hub { cache, counters, .. } = &*self.following.hub;
+        let (key, start) = self.journey(bucket, from)?;
+        let Encoded { block, op_count, .. } = cache.0.get(&key).filter(|line| line.suits.contains(&start))?;
+        self.body.block(&block);
+        counters.ops_sent.fetch_add(op_count as u64, Relaxed);
+        counters.shared_lines.fetch_add(1, Relaxed);
+        Some(op_count)
+    }
+
+    pub fn send(&mut self, bucket: &Watched, from: Position, line: &Line) -> Result<(), Error> {
+        let hub = &*self.following.hub;
+        let (store, counters, op_count) = (hub.store(), &hub.counters, line.op_count());
+        counters.ops_sent.fetch_add(op_count as u64, Relaxed);
         if line.resets {
             counters.resets.fetch_add(1, Relaxed);
             counters.restarted_downloads.fetch_add(line.restarts.into(), Relaxed);
         }
-        if line.row_bytes < WORTH_SHARING {
-            return on_the_wire(self.store(), bucket, line, |line| body.line(line));
+        let (name, is_terse) = (bucket.key.name(), self.is_terse);
+        let (format, encoding) = (self.body.format(), self.body.encoding());
+        let journey = if line.suits.is_empty() { None } else { self.journey(bucket, from) };
+        let is_long = line.row_bytes >= WORTH_COMPRESSING_ALONE;
+        if !is_long && journey.is_none() {
+            return on_the_wire(store, name, line, is_terse, |line| self.body.line(line));
         }
-        let (format, encoding) = (body.format(), body.encoding());
+
         counters.shared_lines.fetch_add(1, Relaxed);
-        let block = self.cache.0.get_or_insert_with(&(line.fingerprint(), format, encoding), || {
+        let encode = |encoding| {
             counters.cache_misses.fetch_add(1, Relaxed);
-            on_the_wire(self.store(), bucket, line, |line| Block::encode(line, format, encoding))
-        })?;
-        body.block(&block);
+            let block =
+                on_the_wire(store, name, line, is_terse, |line| Block::encode(line, format, encoding))?;
+            Ok::<_, Error>(Encoded { block, op_count, suits: line.suits.clone() })
+        };
+        let block = if is_long {
+            let key = (Subject::Ops(line.fingerprint(), is_terse), format, encoding);
+            hub.cache.0.get_or_insert_with(&key, || encode(encoding))?.block
+        } else {
+            encode(Encoding::Identity)?.block
+        };
+        self.body.block(&block);
+        if let Some((key, _)) = journey {
+            hub.cache.0.insert(key, Encoded { block, op_count, suits: line.suits.clone() });
+        }
         Ok(())
+    }
+
+    /// A line with a span names its tablet's position, so only terse ones suit a range of positions.
+    fn journey(&self, bucket: &Watched, from: Position) -> Option<(Key, OpId)> {
+        let (journey, start) = from.journey(&bucket.key, &bucket.head).filter(|_| self.is_terse)?;
+        let subject = Subject::Journey(journey, self.following.rewinds);
+        Some(((subject, self.body.format(), self.body.encoding()), start))
     }
 }
 
@@ -62,9 +130,11 @@ fn on_the_wire<T>(
     store: &Store,
     bucket: &str,
     line: &Line,
+    is_terse: bool,
     encode: impl FnOnce(&bucketsync_wire::Line) -> T,
 ) -> Result<T, Error> {
     let mut ops = Vec::with_capacity(line.op_count());
     line.ops(store, |op| ops.push(op))?;
-    Ok(encode(&bucketsync_wire::Line::Data { bucket, after: line.after, has_more: line.has_more, ops: &ops }))
+    let span = (!is_terse).then_some(Span { after: line.after, has_more: line.has_more });
+    Ok(encode(&bucketsync_wire::Line::Data { bucket, span, ops: &ops }))
 }

@@ -2,15 +2,18 @@
 
 use bucketsync_model::OpId;
 use bucketsync_store::{Cursor, Position, Step};
-use bucketsync_wire::{Body, Line};
+use bucketsync_wire::Line;
 
 use crate::Error;
 use crate::buckets::Buckets;
 use crate::following::Following;
+use crate::lines::Sender;
 
 pub(crate) enum Sent {
     /// Some work was done, and more is left.
     Part,
+    /// The next step may take seconds.
+    BeforeScan,
     All,
     /// Compaction has passed the checkpoint.
     Overtaken,
@@ -45,29 +48,33 @@ impl Round {
     }
 
     /// Sends at most one data line.
-    pub fn step(
-        &mut self,
-        buckets: &mut Buckets,
-        following: &Following,
-        body: &mut Body,
-    ) -> Result<Sent, Error> {
+    pub fn step(&mut self, buckets: &mut Buckets, mut sender: Sender) -> Result<Sent, Error> {
+        let following = sender.following;
         let Following { hub, checkpoint, .. } = following;
         while let Some(&at) = self.queue.last() {
             let bucket = &mut buckets.all[at];
             let (key, head, priority) = (&bucket.watched.key, bucket.watched.head, bucket.priority);
             if !bucket.position.has(&head) {
-                let cursor =
-                    self.cursor.get_or_insert_with(|| Cursor::new(bucket.position, head, *checkpoint));
                 // Before, so that the cursor does not take missing ops for damage.
                 following.ensure_not_rewound()?;
+                if self.cursor.is_none()
+                    && let Some(op_count) = sender.send_again(&bucket.watched, bucket.position)
+                {
+                    self.ops_sent += op_count;
+                    bucket.position = Position::at(&head);
+                    return Ok(Sent::Part);
+                }
+                let cursor =
+                    self.cursor.get_or_insert_with(|| Cursor::new(bucket.position, head, *checkpoint));
                 let step = cursor.step(hub.store(), key)?;
                 following.ensure_not_rewound()?;
                 match step {
                     Step::Line(line) => {
-                        hub.send(key.name(), &line, body)?;
+                        sender.send(&bucket.watched, bucket.position, &line)?;
                         self.ops_sent += line.op_count();
                         bucket.position = cursor.position();
                     }
+                    Step::Skipped if cursor.is_about_to_scan() => return Ok(Sent::BeforeScan),
                     Step::Skipped | Step::Done => {}
                     Step::Overtaken => return Ok(Sent::Overtaken),
                 }
@@ -77,10 +84,10 @@ impl Round {
             self.cursor = None;
             self.queue.pop();
             if self.priority(buckets).is_some_and(|next| next > priority) {
-                body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
+                sender.body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
             }
         }
-        body.line(&Line::Complete { last_op_id: checkpoint.wire() });
+        sender.body.line(&Line::Complete { last_op_id: checkpoint.wire() });
         Ok(Sent::All)
     }
 }

@@ -11,6 +11,7 @@ use serde_json::Value;
 use crate::access::{Access, Asker};
 use crate::buckets::Buckets;
 use crate::following::{Following, Watched};
+use crate::lines::Sender;
 use crate::round::{Round, Sent};
 use crate::{Error, Hub};
 
@@ -67,8 +68,8 @@ impl Session {
         });
         let mut session = Self {
             following,
+            buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             access: Access::new(rules, &Asker::new(claims, request.parameters, request.streams)),
-            buckets: Buckets::new(request.buckets, request.live_digest),
             write_bucket,
             write_checkpoint: None,
             write_read_at: OpId::ZERO,
@@ -83,6 +84,7 @@ impl Session {
     }
 
     /// Appends whole lines until the body holds `budget` bytes or the tablet is up to date. It may read the disk.
+    /// It stops short of any long scan, which the next call then begins with.
     pub fn advance(&mut self, body: &mut Body, budget: usize) -> Result<Progress, Error> {
         if self.should_interrupt() {
             self.interruptions += 1;
@@ -97,7 +99,9 @@ impl Session {
                 return Ok(Progress::Idle);
             };
             let counters = &self.following.hub.counters;
-            match round.step(&mut self.buckets, &self.following, body)? {
+            let sender = Sender { following: &self.following, body, is_terse: self.buckets.is_terse };
+            match round.step(&mut self.buckets, sender)? {
+                Sent::BeforeScan => break,
                 Sent::Part if body.len() >= budget => break,
                 Sent::Part => {}
                 Sent::Overtaken => {
@@ -134,6 +138,11 @@ impl Session {
     /// Whether the next [`Session::advance`] is part of a download, rather than of keeping up.
     pub fn is_catching_up(&self) -> bool {
         self.round.is_some() || self.buckets.all.iter().any(|bucket| bucket.is_behind())
+    }
+
+    /// Whether a checkpoint is announced and not yet complete.
+    pub fn is_in_round(&self) -> bool {
+        self.round.is_some()
     }
 
     /// The last checkpoint completed.

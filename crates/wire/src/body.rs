@@ -1,5 +1,6 @@
 //! A response body, put together from shared blocks and a connection's own lines.
 
+use std::cell::RefCell;
 use std::mem;
 
 use bytes::Bytes;
@@ -10,8 +11,30 @@ use crate::{Encoding, Format, Line, compress};
 /// A shorter block is copied, which is cheaper than a reference count and a slot in a vectored write.
 const WORTH_SHARING: usize = 2048;
 
-/// Lines that are encoded and compressed, ready to go into any [`Body`] of the same format and encoding.
-/// Cloning one copies nothing.
+/// A larger buffer is freed after use.
+const MAX_SPARE_BYTES: usize = 512 << 10;
+
+thread_local! {
+    /// Plain lines are written to the same memory each time, which is then still in the processor's cache.
+    /// One buffer is for a body, and one for a block that is encoded meanwhile.
+    static SPARES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+fn spare() -> Vec<u8> {
+    SPARES.with_borrow_mut(Vec::pop).unwrap_or_default()
+}
+
+fn recycle(mut buffer: Vec<u8>) {
+    buffer.clear();
+    SPARES.with_borrow_mut(|spares| {
+        if spares.len() < 2 && buffer.capacity() <= MAX_SPARE_BYTES {
+            spares.push(buffer);
+        }
+    });
+}
+
+/// Lines that are ready to go into any [`Body`] of the same format and encoding. An uncompressed block suits
+/// any encoding, and is compressed together with its neighbours. Cloning one copies nothing.
 #[derive(Clone, Debug)]
 pub struct Block {
     bytes: Bytes,
@@ -27,17 +50,21 @@ impl Block {
     }
 
     pub fn encode_all(lines: &[Line<'_>], format: Format, encoding: Encoding) -> Self {
-        let mut plain = Vec::new();
+        let mut plain = spare();
         lines.iter().for_each(|line| line.write(format, &mut plain));
         let plain_len = plain.len() as u32;
         let crc = if encoding == Encoding::Gzip { crc32fast::hash(&plain) } else { 0 };
-        let mut encoded = Vec::new();
-        match encoding {
-            Encoding::Identity => encoded = plain,
-            _ => compress::append(encoding, &plain, &mut encoded),
-        }
+        let mut compressed = Vec::new();
+        let encoded = if encoding == Encoding::Identity {
+            &plain
+        } else {
+            compress::append(encoding, &plain, &mut compressed);
+            &compressed
+        };
         // Blocks are cached by their length, so they must hold no spare capacity.
-        Self { bytes: Bytes::copy_from_slice(&encoded), plain_len, crc, kind: (format, encoding) }
+        let bytes = Bytes::copy_from_slice(encoded);
+        recycle(plain);
+        Self { bytes, plain_len, crc, kind: (format, encoding) }
     }
 
     /// Its size on the wire, and in memory.
@@ -88,13 +115,16 @@ impl Body {
 
     /// Appends a line that no other connection wants.
     pub fn line(&mut self, line: &Line<'_>) {
-        let out = if self.encoding == Encoding::Identity { &mut self.tail } else { &mut self.plain };
-        line.write(self.format, out);
+        let format = self.format;
+        line.write(format, if self.encoding == Encoding::Identity { &mut self.tail } else { self.plain() });
     }
 
     /// # Panics
     /// If the block was made for another format or encoding.
     pub fn block(&mut self, block: &Block) {
+        if block.kind == (self.format, Encoding::Identity) && self.encoding != Encoding::Identity {
+            return self.plain().extend_from_slice(&block.bytes);
+        }
         assert_eq!(block.kind, (self.format, self.encoding), "a block must suit its body");
         self.compress_pending();
         if self.encoding == Encoding::Gzip {
@@ -123,7 +153,6 @@ impl Body {
     pub fn take(&mut self) -> Vec<Bytes> {
         self.compress_pending();
         self.cut_tail();
-        self.plain = Vec::new();
         self.chunks_len = 0;
         mem::take(&mut self.chunks)
     }
@@ -148,7 +177,14 @@ impl Body {
             self.plain_total = self.plain_total.wrapping_add(self.plain.len() as u32);
         }
         compress::append(self.encoding, &self.plain, &mut self.tail);
-        self.plain.clear();
+        recycle(mem::take(&mut self.plain));
+    }
+
+    fn plain(&mut self) -> &mut Vec<u8> {
+        if self.plain.capacity() == 0 {
+            self.plain = spare();
+        }
+        &mut self.plain
     }
 
     fn cut_tail(&mut self) {

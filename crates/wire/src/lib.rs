@@ -15,7 +15,7 @@ mod request;
 pub use body::{Block, Body};
 pub use bson::{split_documents, take_document};
 pub use bucketsync_model::WireOp;
-pub use line::{BucketEntry, Line, LiveRows, Reason, StreamEntry, StreamError};
+pub use line::{BucketEntry, DEFAULT_PRIORITY, Line, LiveRows, Reason, Span, StreamEntry, StreamError};
 pub use request::{BucketPosition, StreamRequest, Streams, Subscription};
 
 /// How lines are written.

@@ -23,11 +23,9 @@ pub enum Line<'a> {
         updated: &'a [BucketEntry<'a>],
         removed: &'a [&'a str],
     },
-    /// `next_after` is written too: the last op's id, or `after` if there are no ops.
     Data {
         bucket: &'a str,
-        after: WireId,
-        has_more: bool,
+        span: Option<Span>,
         ops: &'a [WireOp<'a>],
     },
     Complete {
@@ -41,12 +39,23 @@ pub enum Line<'a> {
     TokenExpiresIn(i32),
 }
 
+/// Where a data line lies in its bucket. No client reads it, but old ones fail to parse a line without it.
+/// `next_after` is written too: the last op's id, or `after` if there are no ops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub after: WireId,
+    pub has_more: bool,
+}
+
+/// What a client assumes for a bucket whose entry has no priority.
+pub const DEFAULT_PRIORITY: u8 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BucketEntry<'a> {
     pub bucket: &'a str,
     pub checksum: Checksum,
     pub count: u64,
-    pub priority: u8,
+    pub priority: Option<u8>,
     pub subscriptions: &'a [Reason],
     /// Only for a request with `live_digest`.
     pub live: Option<LiveRows>,
@@ -114,7 +123,9 @@ impl BucketEntry<'_> {
         out.text(key!("bucket"), self.bucket);
         out.integer(key!("checksum"), self.checksum.0.cast_signed().into());
         out.integer(key!("count"), self.count.cast_signed());
-        out.integer(key!("priority"), self.priority.into());
+        if let Some(priority) = self.priority {
+            out.integer(key!("priority"), priority.into());
+        }
         out.objects(key!("subscriptions"), self.subscriptions, |out, reason| match *reason {
             Reason::Default(index) => out.integer(key!("default"), index.into()),
             Reason::Subscription(index) => out.integer(key!("sub"), index.into()),
@@ -187,11 +198,13 @@ impl Line<'_> {
                     out.texts(key!("removed_buckets"), removed);
                 });
             }
-            Self::Data { bucket, after, has_more, ops } => out.object(key!("data"), |out| {
+            Self::Data { bucket, span, ops } => out.object(key!("data"), |out| {
                 out.text(key!("bucket"), bucket);
-                out.decimal(key!("after"), after.0);
-                out.decimal(key!("next_after"), ops.last().map_or(after, WireOp::id).0);
-                out.boolean(key!("has_more"), has_more);
+                if let Some(Span { after, has_more }) = span {
+                    out.decimal(key!("after"), after.0);
+                    out.decimal(key!("next_after"), ops.last().map_or(after, WireOp::id).0);
+                    out.boolean(key!("has_more"), has_more);
+                }
                 out.objects(key!("data"), ops, |out, op| describe_op(op, out));
             }),
             Self::Complete { last_op_id } => {

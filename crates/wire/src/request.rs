@@ -45,11 +45,14 @@ pub struct Streams {
     pub include_defaults: bool,
     #[serde(deserialize_with = "null_as_default")]
     pub subscriptions: Vec<Subscription>,
+    /// Whether the request had this object. Clients that send it need no field that they do not read.
+    #[serde(skip, default = "given")]
+    pub is_given: bool,
 }
 
 impl Default for Streams {
     fn default() -> Self {
-        Self { include_defaults: true, subscriptions: Vec::new() }
+        Self { include_defaults: true, subscriptions: Vec::new(), is_given: false }
     }
 }
 
@@ -59,6 +62,10 @@ pub struct Subscription {
     #[serde(default, deserialize_with = "null_as_default")]
     pub parameters: Map<String, Value>,
     pub override_priority: Option<u8>,
+}
+
+fn given() -> bool {
+    true
 }
 
 fn null_as_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(from: D) -> Result<T, D::Error> {

@@ -36,7 +36,7 @@ fn every_line_has_the_protocols_shape() {
         bucket: r#"mine["u1"]"#,
         checksum: Checksum(3_266_335_066),
         count: 1 << 40,
-        priority: 3,
+        priority: Some(3),
         subscriptions: &[Reason::Default(0), Reason::Subscription(2)],
         live: Some(LiveRows { rows: 7, digest: Digest(0x0123_4567_89ab_cdef) }),
     }];
@@ -66,13 +66,17 @@ fn every_line_has_the_protocols_shape() {
         WireOp::Move { id: WireId(4), checksum: Checksum(0) },
     ];
     assert_written_as(
-        Line::Data { bucket: "b", after: WireId(0), has_more: true, ops },
+        Line::Data { bucket: "b", span: Some(Span { after: WireId(0), has_more: true }), ops },
         json!({"data": {"bucket": "b", "after": "0", "next_after": "4", "has_more": true, "data": [
             {"op_id": "1", "op": "CLEAR", "checksum": u32::MAX},
             {"op_id": "2", "op": "PUT", "checksum": u32::MAX, "object_type": "t", "object_id": "1", "subkey": "",
                 "data": "{}"},
             {"op_id": "3", "op": "REMOVE", "checksum": u32::MAX, "object_type": "t", "object_id": "1", "subkey": ""},
             {"op_id": "4", "op": "MOVE", "checksum": 0}]}}),
+    );
+    assert_written_as(
+        Line::Data { bucket: "b", span: None, ops: &ops[3..] },
+        json!({"data": {"bucket": "b", "data": [{"op_id": "4", "op": "MOVE", "checksum": 0}]}}),
     );
     assert_written_as(Line::Complete { last_op_id }, json!({"checkpoint_complete": {"last_op_id": id}}));
     assert_written_as(
@@ -96,6 +100,7 @@ fn requests_take_nulls_and_unknown_fields_but_no_bad_position() {
     assert_eq!(request.buckets, [BucketPosition { name: "a[]".into(), after: WireId(103) }]);
     assert_eq!(request.streams.subscriptions[0].override_priority, Some(1));
     assert!(!request.streams.include_defaults);
+    assert!(request.streams.is_given && !StreamRequest::default().streams.is_given);
 
     for after in [json!("-1"), json!("9223372036854775808"), json!("1.5"), json!(""), json!(7), json!(null)] {
         assert!(parse(json!({"buckets": [{"name": "a", "after": after}]})).is_err(), "{after}");
@@ -134,7 +139,7 @@ proptest! {
             for (text, shared, take) in &steps {
                 let row = Row { data: text, ..Row::default() };
                 let ops = &[WireOp::Put { id: WireId(1), checksum: Checksum(1), row }];
-                let line = Line::Data { bucket: "b", after: WireId(0), has_more: false, ops };
+                let line = Line::Data { bucket: "b", span: None, ops };
                 line.write(format, &mut plain);
                 if *shared { body.block(&Block::encode(&line, format, encoding)) } else { body.line(&line) }
                 if *take {

@@ -35,6 +35,7 @@ bucket_definitions:
 
 pub struct Node {
     pub server: Server,
+    pub hub: Arc<Hub>,
     pub address: SocketAddr,
     pub cluster: Arc<Cluster>,
     _serving: JoinSet<std::io::Result<()>>,
@@ -89,13 +90,14 @@ impl Node {
         batch.event(Event::Activate(Catalog { version: 1, config: SYNC_CONFIG.into(), prefixes }));
         cluster.publish(batch);
 
-        let server = Server::new(options, Hub::new(store, Default::default()), cluster.clone()).unwrap();
+        let hub = Hub::new(store, Default::default());
+        let server = Server::new(options, hub.clone(), cluster.clone()).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let admin = Router::new().route("/admin/hello", axum::routing::get(async || "hello"));
         let (mut serving, handle) = (JoinSet::new(), server.clone());
         serving.spawn(async move { handle.serve(listener, admin).await });
-        Self { server, address, cluster, _serving: serving, _directory: directory }
+        Self { server, hub, address, cluster, _serving: serving, _directory: directory }
     }
 
     pub fn bucket(user: &str) -> String {

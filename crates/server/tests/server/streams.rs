@@ -187,3 +187,40 @@ async fn tls_carries_a_download_that_fills_its_buffers() {
     let lines = serde_json::Deserializer::from_slice(&body).into_iter::<Value>().map_while(Result::ok);
     assert_eq!(lines.filter_map(|line| Some(line["data"]["data"].as_array()?.len())).sum::<usize>(), 2000);
 }
+
+#[tokio::test]
+async fn a_returning_tablet_gets_anothers_line_only_if_it_lacks_the_same_ops() {
+    let node = Node::start(options()).await;
+    let transport = Transport::Http(bucketsync_client::Format::Bson, bucketsync_client::Encoding::Gzip);
+    let mut away = Vec::new();
+    // The second and third stop at different checkpoints, with no op of their bucket between them.
+    for (user, ids) in [("ann", 0..3), ("ann", 1..2), ("bob", 0..1), ("ann", 2..4)] {
+        node.write(user, ids, 50);
+        let mut device = node.connect("ann", transport).await;
+        node.assert_catches_up(&mut device, "ann").await;
+        away.push(device.tablet);
+    }
+    node.write("ann", 1..2, 50);
+    for (index, is_shared) in [(1, false), (2, true), (3, false), (0, false)] {
+        let (mut tablet, hits) = (away[index].clone(), node.hub.stats().cache_hits);
+        let connection = node.open(&token("ann"), &tablet.connect(), transport).await.unwrap();
+        node.assert_catches_up(&mut Device { tablet, connection, transport }, "ann").await;
+        assert_eq!(node.hub.stats().cache_hits - hits, u64::from(is_shared), "tablet {index}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_client_that_sends_streams_is_spared_the_fields_that_it_does_not_read() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..1, 50);
+    for (request, is_terse) in [(r#"{"streams":{}}"#, true), ("{}", false)] {
+        let mut connection =
+            node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
+        let mut next = async || -> serde_json::Value {
+            serde_json::from_slice(connection.next_line().await.unwrap().unwrap()).unwrap()
+        };
+        assert_eq!(next().await["checkpoint"]["buckets"][0]["priority"].is_null(), is_terse);
+        let data = &next().await["data"];
+        assert_eq!(["after", "next_after", "has_more"].map(|field| data[field].is_null()), [is_terse; 3]);
+    }
+}

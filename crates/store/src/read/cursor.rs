@@ -3,11 +3,13 @@
 //! A cursor holds ids and no pages, so it gains from a rewrite at its next step. After every line the
 //! tablet's sum is the bucket's checksum at the line's last id, so it can be cut off and resume anywhere.
 
+use std::ops::Range;
+
 use bucketsync_model::{Checksum, Era, OpId};
 
 use super::kills::Dead;
 use super::position::Holds;
-use super::query::checksum_at;
+use super::query::{checksum_at, next_op};
 use super::view::{View, adjoin};
 use super::{Line, Position};
 use crate::bucket::Horizons;
@@ -37,6 +39,9 @@ pub struct Cursor {
     dead: Option<Dead>,
     /// A CLEAR is due, and this is the position that it gives up.
     reset_from: Option<Position>,
+    /// Until the first line: the positions that hold the same ops as the one at which it began.
+    alike: Range<OpId>,
+    is_about_to_scan: bool,
 }
 
 impl Cursor {
@@ -50,6 +55,8 @@ impl Cursor {
             scanned: Point { id: position.id.op(), sum: Checksum(0) },
             dead: None,
             reset_from: None,
+            alike: OpId::ZERO..OpId((position == Position::EMPTY).into()),
+            is_about_to_scan: false,
         };
         match position.holds {
             Holds::Sum(sum) => cursor.scanned.sum = sum,
@@ -64,12 +71,18 @@ impl Cursor {
         self.reset_from.unwrap_or(self.position)
     }
 
-    /// Does a bounded amount of work, once the first step has found out which ops are superseded.
+    /// Whether the next step finds out which ops of a long stretch are superseded, which may take seconds.
+    pub fn is_about_to_scan(&self) -> bool {
+        self.is_about_to_scan
+    }
+
+    /// Does a bounded amount of work, unless it [is about to scan](Cursor::is_about_to_scan).
     pub fn step(&mut self, store: &Store, key: &BucketKey) -> Result<Step> {
         store.note(self.try_step(store, key))
     }
 
     fn try_step(&mut self, store: &Store, key: &BucketKey) -> Result<Step> {
+        let may_scan = std::mem::take(&mut self.is_about_to_scan);
         if self.position.has(&self.head) {
             return Ok(match self.reset_from.take() {
                 Some(old) => Step::Line(Line { after: old.id, resets: true, ..Line::default() }),
@@ -99,17 +112,15 @@ impl Cursor {
         }
         self.dead.take_if(|dead| dead.stripped > horizons.stripped);
         if self.dead.is_none() && !is_whole {
-            self.dead = Some(store.dead_between(key, self.scanned.id, self.head.last_op)?);
+            if may_scan {
+                self.dead = Some(store.dead_between(key, self.scanned.id, self.head.last_op)?);
+            }
+            self.is_about_to_scan = !may_scan;
             return Ok(Step::Skipped);
         }
         if self.dead.is_none() {
             unread.try_for_each(|page| page.map(|page| read.push(page)))?;
-            let entries = read.iter().flat_map(|page| &page.entries);
-            self.dead.insert(Dead::new(horizons.stripped)).own.add(
-                entries,
-                self.scanned.id,
-                self.head.last_op,
-            );
+            self.dead = Some(Dead::among(&read, horizons.stripped, self.scanned.id, self.head.last_op));
         }
         let line = self.pick(store, key, read.into_iter().map(Ok).chain(unread))?;
         self.close(store, key, line)
@@ -134,6 +145,14 @@ impl Cursor {
         }
         self.position.holds = Holds::Sum(point.sum);
         self.scanned.sum = point.sum;
+        if !self.position.is_tagged() {
+            // Below the fold, an op that is not in the page may have been forgotten.
+            self.alike = if horizons.folded.id <= self.began {
+                point.id.max(OpId(1))..next_op(page, self.began)?
+            } else {
+                self.began..OpId(self.began.0 + 1)
+            };
+        }
         Ok(true)
     }
 
@@ -207,12 +226,17 @@ impl Cursor {
         let left_out = line.entries().fold(end.sum - held, |sum, entry| sum - entry.checksum);
         // A fresh tablet was promised this MOVE in `Head::fresh_op_count`.
         let is_promised = self.began == OpId::ZERO && self.head.has_history();
-        if line.has_more || is_promised || left_out != Checksum(0) || last_sent != Some(end) {
+        line.ends_with_move = !line.has_more && (is_promised || last_sent != Some(end));
+        if line.has_more || line.ends_with_move || left_out != Checksum(0) {
             line.closing = Some((end.id.tagged(tag), left_out));
         }
         line.after = self.position().id;
         if let Some(old) = self.reset_from.take() {
             (line.resets, line.restarts) = (true, old.is_tagged());
+        }
+        let alike = std::mem::take(&mut self.alike);
+        if !line.has_more && !line.resets {
+            line.suits = alike;
         }
         self.position = Position::sent(end, tag);
         Ok(Step::Line(line))

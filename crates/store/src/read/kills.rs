@@ -22,11 +22,7 @@ pub(crate) struct Kills(Vec<(Era, RoaringTreemap)>);
 impl Kills {
     /// Takes entries in id order, and counts those above `after` through `through`.
     pub fn add<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>, after: OpId, through: OpId) {
-        for entry in entries {
-            if entry.replaces != OpId::ZERO && after < entry.id && entry.id <= through {
-                self.insert(entry.id.era(), entry.replaces);
-            }
-        }
+        killers(entries, after, through).for_each(|entry| self.insert(entry.id.era(), entry.replaces));
     }
 
     fn insert(&mut self, era: Era, victim: OpId) {
@@ -56,6 +52,16 @@ impl Kills {
     }
 }
 
+fn killers<'a>(
+    entries: impl IntoIterator<Item = &'a Entry>,
+    after: OpId,
+    through: OpId,
+) -> impl Iterator<Item = &'a Entry> {
+    let is_killer =
+        move |entry: &&Entry| entry.replaces != OpId::ZERO && after < entry.id && entry.id <= through;
+    entries.into_iter().filter(is_killer)
+}
+
 /// All that a reader must leave out.
 #[derive(Debug)]
 pub(super) struct Dead {
@@ -63,16 +69,32 @@ pub(super) struct Dead {
     /// suit less compacted pages, which a peer's copy of the store can bring.
     pub stripped: OpId,
     shared: Option<Arc<Kills>>,
-    pub own: Kills,
+    own: Kills,
+    /// Sorted. For a short stretch, this is far quicker to make than bitmaps.
+    few: Vec<OpId>,
 }
 
 impl Dead {
-    pub fn new(stripped: OpId) -> Self {
-        Self { stripped, shared: None, own: Kills::default() }
+    fn new(stripped: OpId) -> Self {
+        Self { stripped, shared: None, own: Kills::default(), few: Vec::new() }
+    }
+
+    /// The PUTs above `after` that are superseded at `through`, for a stretch that lies within `pages`.
+    pub fn among(pages: &[Page], stripped: OpId, after: OpId, through: OpId) -> Self {
+        let killers = killers(pages.iter().flat_map(|page| &page.entries), after, through);
+        let mut few: Vec<_> = killers.map(|entry| entry.replaces).filter(|&victim| victim > after).collect();
+        few.sort_unstable();
+        Self { few, ..Self::new(stripped) }
     }
 
     pub fn contains(&self, id: OpId) -> bool {
-        self.shared.as_deref().into_iter().chain([&self.own]).any(|kills| kills.era_of_death(id).is_some())
+        self.few.binary_search(&id).is_ok()
+            || self
+                .shared
+                .as_deref()
+                .into_iter()
+                .chain([&self.own])
+                .any(|kills| kills.era_of_death(id).is_some())
     }
 }
 

@@ -1,6 +1,8 @@
 //! One data line, chosen but not yet read: a line that is cached needs none of its rows.
 
-use bucketsync_model::{Checksum, Row, WireId, WireOp};
+use std::ops::Range;
+
+use bucketsync_model::{Checksum, OpId, Row, WireId, WireOp};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::Store;
@@ -17,14 +19,18 @@ pub struct Line {
     /// Whether that CLEAR discards a download that had not finished.
     pub restarts: bool,
     pub row_bytes: usize,
+    /// The untagged positions from which these ops are all that a tablet lacks. Empty if that is not known.
+    pub suits: Range<OpId>,
     pub(super) name_hash: u64,
     pub(super) pages: Vec<Page>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
-    /// The tablet's next position, and the checksums of all that the line leaves out. The last line sends
-    /// them as a MOVE. Any other adds them to its last op, so that the number of ops, which is what clients
-    /// show progress by, does not depend on where lines are cut.
+    /// The tablet's next position, and the checksums of all that the line leaves out. They are added to its last
+    /// op if that can be, so that the number of ops, which is what clients show progress by, does not depend
+    /// on where lines are cut.
     pub(super) closing: Option<(WireId, Checksum)>,
+    /// Whether `closing` is sent as a MOVE instead.
+    pub(super) ends_with_move: bool,
 }
 
 impl Line {
@@ -33,7 +39,7 @@ impl Line {
     }
 
     fn closing_move(&self) -> Option<(WireId, Checksum)> {
-        self.closing.filter(|_| !self.has_more)
+        self.closing.filter(|_| self.ends_with_move)
     }
 
     pub(super) fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
@@ -43,7 +49,8 @@ impl Line {
     /// Equal for lines that have the same contents. Ids would not do alone: an import can bring another history.
     pub fn fingerprint(&self) -> u128 {
         let (end, left_out) = self.closing.unwrap_or_default();
-        let flags = u64::from(self.has_more) | u64::from(self.resets) << 1;
+        let flags =
+            u64::from(self.has_more) | u64::from(self.resets) << 1 | u64::from(self.ends_with_move) << 2;
         let words = [self.after.0, flags, end.0, left_out.0.into()].into_iter();
         let ops = self.entries().flat_map(|entry| [entry.id.0, entry.checksum.0.into()]);
         let words: Vec<_> = words.chain(ops).map(u64::to_le_bytes).collect();
@@ -62,7 +69,7 @@ impl Line {
             let damaged = |reason| Error::Damaged(format!("op {}: {reason}", entry.id));
             let row = store.note(page.row(index).and_then(|bytes| Row::decode(bytes).map_err(damaged)))?;
             let (id, checksum) = match self.closing {
-                Some((id, left_out)) if self.has_more && at + 1 == self.picks.len() => {
+                Some((id, left_out)) if !self.ends_with_move && at + 1 == self.picks.len() => {
                     (id, entry.checksum + left_out)
                 }
                 _ => (entry.id.wire(), entry.checksum),

@@ -1,9 +1,10 @@
 //! Where a tablet stands in one bucket.
 
 use bucketsync_model::{Checksum, Era, OpId, WireId};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::disk::page::Point;
-use crate::{Head, Snapshot};
+use crate::{BucketKey, Head, Snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
@@ -52,6 +53,16 @@ impl Position {
     /// The tablet needs no REMOVE at or before this id.
     pub fn floor(&self) -> OpId {
         if *self == Self::EMPTY { OpId::MAX } else { self.id.op().max(self.id.tag().start()) }
+    }
+
+    /// For a tablet that is new or returning: a name for its way to `head`, and the id that it starts from.
+    /// A line that took one tablet that way will do for another, if it [suits](super::Line::suits) that id.
+    pub fn journey(&self, key: &BucketKey, head: &Head) -> Option<(u128, OpId)> {
+        let is_fresh = *self == Self::EMPTY;
+        (is_fresh || self.holds == Holds::Claim && !self.is_tagged()).then(|| {
+            let words = [is_fresh.into(), head.last_op.0, head.checksum.0.into(), head.digest.0];
+            (xxh3_128_with_seed(words.map(u64::to_le_bytes).as_flattened(), key.hash), self.id.op())
+        })
     }
 
     /// Whether it was cut off in a download that began from nothing.

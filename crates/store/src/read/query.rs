@@ -26,6 +26,13 @@ pub(super) fn checksum_at(page: &Page, horizons: &Horizons, id: OpId) -> Result<
     Ok((point, point.id == id || (id >= folded.id && id >= page.start.id)))
 }
 
+/// The first op after `id`, stripped or not, in the page that follows `id`.
+pub(super) fn next_op(page: &Page, id: OpId) -> Result<OpId> {
+    let entry = page.entries.iter().map(|entry| entry.id).find(|&other| other > id);
+    let marker = page.markers()?.iter().map(|marker| marker.point.id).find(|&other| other > id);
+    Ok(entry.into_iter().chain(marker).fold(page.end.id, OpId::min))
+}
+
 impl Store {
     pub fn checksum_at(&self, name: &str, checkpoint: OpId) -> Result<PastChecksum> {
         let key = BucketKey::new(name);
