@@ -88,6 +88,10 @@ async fn read_end(node: &Node) -> Result<u64, Error> {
 }
 
 pub async fn pass(node: &Node) -> Result<(), Error> {
+    // With no peer port, nothing is committed anywhere but on this disk, so there is nobody to ask.
+    if node.is_alone() && node.barrier.is_in_touch() && node.applier.end() >= node.log.progress().durable {
+        return node.tasks.unless_stopped(async {}).await;
+    }
     let mut obstacle = Error::unavailable("the leader has not answered");
     let passed = async {
         loop {

@@ -11,6 +11,7 @@
 mod auth;
 mod backend;
 mod catch_up;
+mod echo;
 mod http;
 mod link;
 mod metrics;

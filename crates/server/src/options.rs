@@ -48,6 +48,9 @@ pub struct Limits {
     pub live_writes_per_second: u32,
     /// Threads that read and encode history for tablets that are behind.
     pub catch_up_threads: usize,
+    /// Once the node's queues are this late, half of the tablets that come for one are asked to connect again, in the
+    /// hope of another node. Absent if there is no other.
+    pub refer_when_late: Option<Duration>,
     /// Ended connections that are remembered, over all users.
     pub remembered_connections: usize,
 }
@@ -64,6 +67,7 @@ impl Default for Limits {
             // Four cores that do nothing else manage 48,000 small socket writes a second.
             live_writes_per_second: 10_000 * cores as u32,
             catch_up_threads: cores,
+            refer_when_late: None,
             remembered_connections: 32_768,
         }
     }

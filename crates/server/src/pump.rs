@@ -23,6 +23,12 @@ use crate::socket::LINGER;
 /// A client that is told that its token has at most 30 s left gets a new one and reconnects without its usual wait.
 const RENEWAL_NOTICE: Duration = Duration::from_secs(20);
 
+/// A referred tablet may well come back here, and a whole cluster may be late. At this share, that costs each
+/// tablet one more connection on average.
+const REFERRED_SHARE: f64 = 0.5;
+/// A client that has not left by then is served after all.
+const REFERRAL_WAIT: Duration = Duration::from_secs(1);
+
 const STEP_BYTES: usize = 256 << 10;
 /// For when many sockets are full. A step is still at least one line.
 const STEP_BYTES_UNDER_PRESSURE: usize = 16 << 10;
@@ -71,7 +77,9 @@ impl Pump {
     }
 
     pub async fn run(mut self: Box<Self>, shared: &Shared) {
-        let end = {
+        let end = if self.should_refer(shared) && Box::pin(self.ask_to_reconnect(REFERRAL_WAIT)).await {
+            End::Referred
+        } else {
             let mut timer = pin!(sleep_until(self.next_notice));
             loop {
                 if let Err(end) = self.round(shared, timer.as_mut()).await {
@@ -80,11 +88,31 @@ impl Pump {
             }
         };
         shared.metrics.ended.count(end.name());
-        if end != End::Stalled && (end != End::ClientLeft || self.link.expects_goodbye()) {
+        let has_left = matches!(end, End::ClientLeft | End::Referred);
+        if end != End::Stalled && (!has_left || self.link.expects_goodbye()) {
             Box::pin(self.say_goodbye(end)).await;
         }
         self.count_written(shared);
         self.registration.end(end.name(), self.failure.map(|failure| failure.description.into()));
+    }
+
+    fn should_refer(&mut self, shared: &Shared) -> bool {
+        shared.limits.refer_when_late.is_some_and(|limit| shared.lateness() >= limit)
+            && self.source().session.is_catching_up()
+            && rand::random_bool(REFERRED_SHARE)
+    }
+
+    /// A stream that is refused or merely ends costs its client a retry wait of 5 s. This notice does not,
+    /// provided that the stream is still open when the client has its new token. Returns whether it left.
+    async fn ask_to_reconnect(&mut self, patience: Duration) -> bool {
+        let Source { session, body } = self.source();
+        session.stalled();
+        body.line(&Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32));
+        let notice = body.take();
+        self.link.queue(notice);
+        let has_left = timeout(patience, poll_fn(|cx| self.link.poll_end(cx))).await.is_ok();
+        self.download.0 = Instant::now();
+        has_left
     }
 
     /// Brings the tablet up to date, and waits until it no longer is.
@@ -137,8 +165,15 @@ impl Pump {
     async fn step(&mut self, shared: &Shared) -> Result<Progress, End> {
         let has_room = shared.metrics.bytes_unsent.get() < shared.limits.max_unsent_bytes / 4;
         let bytes = if has_room { STEP_BYTES } else { STEP_BYTES_UNDER_PRESSURE };
-        let outcome = if let Some(mut source) = self.source.take_if(|source| source.session.is_catching_up())
+        let source = self.source();
+        let outcome = if !source.session.is_catching_up() {
+            source.step(bytes)
+        } else if !source.session.is_in_round()
+            && let Some(outcome) = shared.catch_ups.try_in_place(|| source.step(bytes))
         {
+            outcome
+        } else {
+            let mut source = self.source.take().expect("it was just there");
             let (began, sent_before) = self.download;
             let had = self.registration.record.bytes_sent.load(Relaxed) - sent_before;
             let step = shared.catch_ups.run(began.into(), had, move || {
@@ -148,8 +183,6 @@ impl Pump {
             let (source, outcome) = step.await.map_err(|_| End::Failed)?;
             self.source = Some(source);
             outcome
-        } else {
-            self.source().step(bytes)
         };
         outcome.map_err(|error| {
             let failure = self.failure.insert(error.into());
@@ -232,26 +265,21 @@ impl Pump {
     }
 
     async fn say_goodbye(&mut self, end: End) {
+        if end == End::Drained {
+            self.ask_to_reconnect(LINGER).await;
+        }
         // The session is dropped first, so that a lingering socket holds nothing back.
         if let Some(Source { mut body, .. }) = self.source.take().map(|source| *source)
             && self.failure.is_none()
         {
-            match end {
-                End::TokenExpired => body.line(&Line::TokenExpiresIn(0)),
-                // A stream that merely ends costs its client a retry wait of 5 s. This notice does not, provided
-                // that the stream is still open when the client has its new token.
-                End::Drained => {
-                    body.line(&Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32));
-                    self.link.queue(body.take());
-                    let _ = timeout(LINGER, poll_fn(|cx| self.link.poll_end(cx))).await;
-                }
-                _ => {}
+            if end == End::TokenExpired {
+                body.line(&Line::TokenExpiresIn(0));
             }
             body.finish();
             self.link.queue(body.take());
         }
         let explanation = self.failure.clone().or(match end {
-            End::ClientLeft | End::Stalled => None,
+            End::ClientLeft | End::Referred | End::Stalled => None,
             End::ProtocolError => Some(Reason::BadRequest.because("A frame is malformed or out of place")),
             End::TokenExpired => Some(Reason::TokenExpired.because("The token has expired")),
             End::Drained | End::NotReady => Some(Reason::NotReady.because("This node stopped serving")),

@@ -44,6 +44,7 @@ pub struct Shared {
     tls: Option<TlsAcceptor>,
     readiness: watch::Receiver<Result<(), Unavailable>>,
     draining: AtomicBool,
+    task_lateness: Mutex<Duration>,
     token_refusal_logged: Mutex<Option<Instant>>,
 }
 
@@ -64,6 +65,7 @@ impl Server {
             metrics: Metrics::default(),
             readiness: backend.readiness(),
             draining: AtomicBool::new(false),
+            task_lateness: Mutex::default(),
             token_refusal_logged: Mutex::default(),
             limits,
             timeouts,
@@ -234,10 +236,19 @@ impl Shared {
         }
     }
 
+    /// How long work waits for its turn now, among downloads or among connections.
+    pub fn lateness(&self) -> Duration {
+        self.catch_ups.lateness().max(*self.task_lateness.lock())
+    }
+
     async fn pace(&self) {
+        let mut overslept_before = Duration::ZERO;
         loop {
             let start = Instant::now();
             sleep(Pacer::PERIOD).await;
+            // Once is a hiccup, and twice is a queue.
+            let overslept = start.elapsed().saturating_sub(Pacer::PERIOD);
+            *self.task_lateness.lock() = overslept.min(std::mem::replace(&mut overslept_before, overslept));
             self.pacer.adjust(start.elapsed(), self.metrics.streams.get());
         }
     }

@@ -15,7 +15,9 @@ use tracing::info;
 use super::{Ingest, Node};
 
 /// Only how soon probes and open streams learn of a change: each new stream is checked for itself.
-const READINESS_POLL: Duration = Duration::from_millis(20);
+/// Losing touch is noticed at once.
+const POLL_WHILE_READY: Duration = Duration::from_millis(250);
+const POLL_UNTIL_READY: Duration = Duration::from_millis(20);
 
 pub struct Backend {
     pub cluster: Cluster,
@@ -89,8 +91,10 @@ impl Node {
 }
 
 pub async fn track_readiness(node: &Node) {
+    let mut in_touch = node.cluster.in_touch();
     loop {
         node.refresh_readiness();
-        tokio::time::sleep(READINESS_POLL).await;
+        let pause = if node.readiness.borrow().is_ok() { POLL_WHILE_READY } else { POLL_UNTIL_READY };
+        let _ = tokio::time::timeout(pause, in_touch.changed()).await;
     }
 }

@@ -98,7 +98,7 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
     let mut leadership = node.cluster.leadership();
     loop {
         let next = leadership.wait_for(|leader| leader.as_ref().is_some_and(|leader| !leader.is_ended()));
-        let next = stop.run_until_cancelled(next.map(|leader| leader.ok()?.clone())).await;
+        let next = stop.run_until_cancelled(async { next.await.ok()?.clone() }).await;
         let Some(leader) = next.flatten() else { return Ok(()) };
 
         info!(term = leader.term(), "this node leads, and reads from the source");

@@ -72,9 +72,11 @@ pub fn serve(ServeOptions { loaded, data_dir, listen, peering }: ServeOptions) -
     let maintenance = Maintenance::spawn(node.machine.store.clone());
     let (server, routes) = (node.server.clone(), admin::routes(node.clone()));
     let serving = tablets.spawn(async move { server.serve(listener, routes).await });
+    // On a worker, since each of its timers would otherwise wake a worker and then this thread.
+    let running = control.spawn(async move { run(&node).await });
     let outcome = control.block_on(async {
         tokio::select! {
-            outcome = run(&node) => outcome,
+            outcome = running => outcome?,
             ended = serving => ended?.context("the client port failed"),
         }
     });
@@ -139,7 +141,7 @@ fn assemble(
     let backend =
         Backend { cluster: cluster.clone(), store, ingest: ingest.clone(), readiness: readiness.subscribe() };
     Ok(Arc::new(Node {
-        server: Server::new(settings::server(&config), hub.clone(), Arc::new(backend))?,
+        server: Server::new(settings::server(&config, has_peers), hub.clone(), Arc::new(backend))?,
         config,
         address,
         started,

@@ -1,7 +1,12 @@
 //! Turns `service.yaml` into the options of each part.
 
+use std::time::Duration;
+
 use bucketsync_config::{Config, Secret};
 use bucketsync_server::{AuthOptions, TlsOptions, supabase_jwks_uri};
+
+/// About what it costs a tablet to fetch a token and connect again.
+const REFER_WHEN_LATE: Duration = Duration::from_millis(150);
 
 fn reveal(secret: &Secret) -> String {
     secret.0.clone()
@@ -19,9 +24,10 @@ pub fn auth(config: &Config) -> AuthOptions {
     }
 }
 
-pub fn server(config: &Config) -> bucketsync_server::Options {
+pub fn server(config: &Config, has_peers: bool) -> bucketsync_server::Options {
     let mut options = bucketsync_server::Options { auth: auth(config), ..Default::default() };
     options.limits.max_streams = config.limits.max_connections;
+    options.limits.refer_when_late = has_peers.then_some(REFER_WHEN_LATE);
     options.tls = config.tls.as_ref().map(|tls| TlsOptions {
         certificate_chain: tls.certificate.clone(),
         private_key: reveal(&tls.private_key),

@@ -85,6 +85,7 @@ impl Figures {
         self.millis("commit_to_tablet_", &tally.from_commit, &[P50, P99, MAX]);
         self.millis("due_to_tablet_", &tally.from_due, &[P99]);
         self.count("refusals", tally.refusals);
+        self.count("renewals", tally.renewals);
         self.count("failures", tally.failures);
     }
 

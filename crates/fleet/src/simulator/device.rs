@@ -52,6 +52,8 @@ pub enum Step {
     Verified {
         needed_bytes: u64,
     },
+    /// The token is said to be about to expire, so a stock SDK connects again without its retry wait.
+    Renew,
     Other,
 }
 
@@ -145,6 +147,7 @@ impl Device {
                     needed_bytes: completion.changes.iter().map(|row| u64::from(row.op_bytes)).sum(),
                 }
             }
+            Event::TokenExpiresIn(1..30) => Step::Renew,
             _ => Step::Other,
         });
         let counters @ Counters { regressions, .. } = self.tablet.take_counters();

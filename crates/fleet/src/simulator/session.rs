@@ -13,11 +13,15 @@ use super::{Arrival, Device, Download, Shared};
 use crate::clock;
 use crate::fieldline::technician_id;
 
+/// What an app's backend is taken to need for a new token.
+const TOKEN_FETCH: Duration = Duration::from_millis(100);
+
 /// Why a connection ended.
 enum End {
     /// The visit is over.
     Done,
     DroppedOut,
+    Renewing,
     Failed(Failure),
 }
 
@@ -66,6 +70,13 @@ impl Session {
             match self.sync(server).await {
                 End::Done => return,
                 End::DroppedOut => self.dawdle(around(habits.offline)).await,
+                End::Renewing => {
+                    self.shared.tally(self.index).renewals += 1;
+                    sleep(TOKEN_FETCH).await;
+                    // A load balancer does not know which server the tablet has just left.
+                    server = rand::random_range(0..servers);
+                    continue;
+                }
                 End::Failed(failure) => {
                     self.record(server, failure);
                     sleep(habits.retry).await;
@@ -122,6 +133,7 @@ impl Session {
             match step {
                 Err(fault) => return End::Failed(Failure::WrongAnswer(fault.to_string())),
                 Ok(Step::Verified { needed_bytes }) if self.arrive(needed_bytes) => return End::Done,
+                Ok(Step::Renew) => return End::Renewing,
                 Ok(Step::Data) if unruly && rand::random_bool(habits.cut_chance) => return End::DroppedOut,
                 Ok(Step::Data) if stalls && rand::random_bool(0.2) => {
                     stalls = false;

@@ -61,6 +61,8 @@ pub struct Tally {
     pub connections: u64,
     /// Attempts that a server declined.
     pub refusals: u64,
+    /// Connections that a tablet left because it was told to renew its token.
+    pub renewals: u64,
     /// Attempts and streams that the network or the server ended.
     pub failures: u64,
     /// For each [`Class`](super::Class): from when a tablet was due until its first verified checkpoint.
@@ -84,6 +86,7 @@ impl Tally {
         self.counters += other.counters;
         self.wire_bytes += other.wire_bytes;
         self.connections += other.connections;
+        self.renewals += other.renewals;
         self.refusals += other.refusals;
         self.failures += other.failures;
         self.arrivals.iter_mut().zip(&other.arrivals).for_each(|(ours, theirs)| ours.merge(theirs));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bucketsync_client::{Encoding, Format, Transport};
+use bucketsync_client::{Encoding, Event, Format, Transport};
 use bucketsync_server::Unavailable;
 use serde_json::json;
 
@@ -67,6 +67,38 @@ async fn a_node_that_is_not_ready_lets_its_tablets_go_and_refuses_until_it_is() 
 
     node.cluster.readiness.send_replace(Ok(())).unwrap_err();
     assert_eq!(node.try_stream(&token("ann")).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_late_node_asks_some_downloads_to_reconnect_and_serves_those_that_stay() {
+    let mut options = options();
+    options.limits.refer_when_late = Some(Duration::ZERO);
+    let node = Node::start(options).await;
+    let is_referred = async |device: &mut Device| {
+        let line = device.connection.next_line().await.unwrap().unwrap();
+        matches!(device.tablet.receive(device.transport.format(), line).unwrap(), Event::TokenExpiresIn(20))
+    };
+    let referred = async |user, transport| {
+        node.write(user, 0..10, 50);
+        for _ in 0..100 {
+            let mut device = node.connect(user, transport).await;
+            if is_referred(&mut device).await {
+                return device;
+            }
+        }
+        panic!("none was referred");
+    };
+    for transport in [Transport::default(), Transport::WebSocket] {
+        let mut stays = referred("ann", transport).await;
+        node.write("ann", 5..15, 50);
+        node.assert_catches_up(&mut stays, "ann").await;
+    }
+    drop(referred("bob", Transport::default()).await);
+    assert_eq!(node.end_of("bob").await, "referred");
+    for _ in 0..20 {
+        let mut lacks_nothing = node.connect("cy", Transport::default()).await;
+        assert!(!is_referred(&mut lacks_nothing).await);
+    }
 }
 
 #[tokio::test]
