@@ -81,6 +81,9 @@ pub enum Event {
     ResetsAllowed,
     /// Opens a period, for which the verdict has figures of its own.
     Note(String),
+    /// A fault is in force that should not stop checkpoints, and stays so until [`Event::Withstood`].
+    Struck,
+    Withstood,
     /// The faults and the writes are over, and every tablet has had time to catch up.
     Ended {
         source: State,

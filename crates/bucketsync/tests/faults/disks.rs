@@ -83,7 +83,7 @@ async fn damage_every_kind_of_file(part: Part) {
         if leader.index() != node.index() {
             // A handover would always choose the same voter, whereas either may win an election.
             leader.kill();
-            rig.recorder.advance().await.unwrap();
+            rig.recorder.advance_under_fault().await.unwrap();
             rig.heal().await.unwrap();
         }
         leader.index() == node.index()
@@ -123,7 +123,7 @@ async fn a_node_whose_disk_is_full_or_cannot_sync_stops_and_the_others_carry_on(
             rig.trouble(&part.within(&leader.data_dir()), trouble).unwrap();
             if part == Part::Log {
                 wait_until("the node to stop", async || leader.exit_status().is_some()).await;
-                rig.recorder.advance().await.unwrap();
+                rig.recorder.advance_under_fault().await.unwrap();
             } else {
                 // These are written out only now and then, but always before a clean stop.
                 run_for(&rig, 50).await;

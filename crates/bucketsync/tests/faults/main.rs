@@ -13,7 +13,7 @@ mod voters;
 
 use std::time::Duration;
 
-use bucketsync_checker::{Fault, Rig, Setup, Verdict};
+use bucketsync_checker::{Fault, Period, Rig, Setup, Verdict};
 use bucketsync_testkit::{Node, wait_for};
 use tokio::time::{Instant, sleep};
 
@@ -21,21 +21,32 @@ use tokio::time::{Instant, sleep};
 const MANY_ITEMS: i32 = 60_000;
 /// Several election timeouts.
 const LONG_ENOUGH_TO_ELECT: Duration = Duration::from_secs(4);
+const TAIL: &str = "after the faults";
+const TAIL_COMMITS: u64 = 20;
 
 fn setup() -> Setup {
     Setup::new(env!("CARGO_BIN_EXE_bucketsync"))
 }
 
-/// Runs on for a few checkpoints, and makes sure that the judge had something to judge.
+/// Runs on for a few checkpoints, and makes sure that the judge had something to judge at every stage.
 async fn finish(rig: Rig) -> Verdict {
     rig.recorder.set_writing(true).await;
     rig.heal().await.unwrap();
-    for _ in 0..20 {
+    rig.recorder.note(TAIL);
+    for _ in 0..TAIL_COMMITS {
         rig.recorder.advance().await.unwrap();
     }
     let verdict = rig.finish().await.unwrap();
     println!("{verdict}");
     assert!(verdict.checkpoints > 20 && verdict.rows_compared > 10_000, "{verdict}");
+    // Each note opens a period, so neither the start nor the tail can stand in for a fault. A test that notes its
+    // faults may do so as soon as it is running.
+    let is_idle = |(period, next): (&Period, &Period)| {
+        period.fresh_commits == 0 && (period.note != Rig::RUNNING || next.note == TAIL)
+    };
+    assert!(!verdict.periods.iter().zip(&verdict.periods[1..]).any(is_idle), "{verdict}");
+    assert!(!verdict.fresh_commits_under_faults.contains(&0), "{verdict:?}");
+    assert!(verdict.period(TAIL).unwrap().fresh_commits >= TAIL_COMMITS, "{verdict}");
     verdict
 }
 

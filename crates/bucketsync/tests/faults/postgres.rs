@@ -53,7 +53,7 @@ async fn a_repair_after_a_lost_slot_outlives_its_leader() {
         rig.cluster.nodes().iter().for_each(|node| node.start().unwrap());
         wait_until("the repair to begin", async || copied().await > 0.0).await;
         rig.cluster.leader().await.unwrap().kill();
-        rig.recorder.advance().await.unwrap();
+        rig.recorder.advance_under_fault().await.unwrap();
         let left_over = copied().await;
         rig.heal().await.unwrap();
         left_over > f64::from(MANY_ITEMS / 2)

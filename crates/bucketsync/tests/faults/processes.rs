@@ -83,7 +83,7 @@ async fn a_cut_off_node_fails_its_probe_and_lets_its_tablets_go() {
         rig.cut_off(node, true, true).unwrap();
         wait_until("it to fail its probe", async || !node.is_ready().await).await;
         wait_until("it to end its streams", async || tablets().await == 0.0).await;
-        rig.recorder.advance().await.unwrap();
+        rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
     }
     let one_way = |victims| [true, false].map(|outgoing| CutOff { victims, outgoing, incoming: !outgoing });

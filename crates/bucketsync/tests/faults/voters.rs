@@ -53,6 +53,6 @@ async fn a_lagging_survivor_recovers_from_a_lost_majority_without_going_back() {
         change(survivor, "add", &[node]).await;
     }
     survivor.kill();
-    rig.recorder.advance().await.unwrap();
+    rig.recorder.advance_under_fault().await.unwrap();
     finish(rig).await;
 }

@@ -83,7 +83,11 @@ impl Judge {
         self.seconds = seconds;
         match event {
             Event::Began { unix_seconds, .. } => self.verdict.began_unix_seconds = unix_seconds,
-            Event::Transaction { .. } | Event::Rewound { .. } => {}
+            Event::Transaction { tick, .. } | Event::Rewound { tick, .. } => self.pace.begun(tick),
+            Event::Struck => self.pace.struck(),
+            Event::Withstood => {
+                self.verdict.fresh_commits_under_faults.push(self.pace.fresh_commits_under_fault())
+            }
             Event::Committed { tick } => {
                 self.verdict.commits += 1;
                 self.pace.committed(tick, seconds);

@@ -16,11 +16,34 @@ pub struct Pace {
     unseen: VecDeque<(Tick, f64)>,
     row_ops: HashMap<TabletId, u64>,
     period: Period,
+    /// The newest tick that has been sent to the source.
+    begun: Tick,
+    in_period: Fresh,
+    under_fault: Fresh,
+}
+
+/// Counts the commits that tablets have shown, of those begun since it was opened.
+#[derive(Default)]
+struct Fresh {
+    after: Tick,
+    count: u64,
 }
 
 impl Pace {
     pub fn newest(&self) -> Tick {
         self.newest.map_or(0, |(tick, _)| tick)
+    }
+
+    pub fn begun(&mut self, tick: Tick) {
+        self.begun = self.begun.max(tick);
+    }
+
+    pub fn struck(&mut self) {
+        self.under_fault = Fresh { after: self.begun, count: 0 };
+    }
+
+    pub fn fresh_commits_under_fault(&self) -> u64 {
+        self.under_fault.count
     }
 
     pub fn committed(&mut self, tick: Tick, seconds: f64) {
@@ -41,6 +64,9 @@ impl Pace {
                 verdict.gaps.push((since, seconds - since));
             }
         }
+        for fresh in [&mut self.in_period, &mut self.under_fault] {
+            fresh.count += u64::from(tick > fresh.after);
+        }
         while self.unseen.pop_front_if(|(unseen, _)| *unseen <= tick).is_some() {}
         self.newest = Some((tick, seconds));
     }
@@ -53,6 +79,8 @@ impl Pace {
     /// Closes the present period, and opens another.
     pub fn turn(&mut self, note: String, began_seconds: f64) -> Period {
         self.period.most_row_ops = self.row_ops.drain().map(|(_, ops)| ops).max().unwrap_or(0);
+        self.period.fresh_commits =
+            std::mem::replace(&mut self.in_period, Fresh { after: self.begun, count: 0 }).count;
         std::mem::replace(&mut self.period, Period { note, began_seconds, ..Period::default() })
     }
 }

@@ -59,6 +59,8 @@ pub struct Period {
     pub most_row_ops: u64,
     /// Buckets that tablets were told to download again.
     pub resets: u64,
+    /// Commits that were begun in the period, and that a tablet was the first to show at a judged checkpoint in it.
+    pub fresh_commits: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -77,6 +79,8 @@ pub struct Verdict {
     pub cut_downloads: u64,
     pub write_checkpoints: u64,
     pub periods: Vec<Period>,
+    /// For each fault that should not have stopped checkpoints, the fresh commits while it was in force.
+    pub fresh_commits_under_faults: Vec<u64>,
     /// When each gap of over half a second began, and how long it lasted.
     pub gaps: Vec<(f64, f64)>,
 }
@@ -105,17 +109,18 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(out, "    at s   gap s  delay s  resets")?;
+        writeln!(out, "    at s   gap s  delay s  resets   fresh")?;
         for Period {
             note,
             began_seconds: at,
             longest_gap_seconds: gap,
             longest_delay_seconds: delay,
             resets,
+            fresh_commits: fresh,
             ..
         } in &self.periods
         {
-            writeln!(out, "{at:8.1} {gap:7.2} {delay:8.2} {resets:7}  {note}")?;
+            writeln!(out, "{at:8.1} {gap:7.2} {delay:8.2} {resets:7} {fresh:7}  {note}")?;
         }
         let Self {
             commits, checkpoints, rows_compared, connections, cut_downloads, write_checkpoints, ..

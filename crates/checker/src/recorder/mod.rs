@@ -175,6 +175,14 @@ impl Recorder {
         self.wait_until_seen(self.committed() + 2).await
     }
 
+    /// As [`advance`](Self::advance), while a fault is in force. The verdict says what tablets got meanwhile.
+    pub async fn advance_under_fault(&self) -> Result<()> {
+        self.run.record.enter(Event::Struck);
+        self.advance().await?;
+        self.run.record.enter(Event::Withstood);
+        Ok(())
+    }
+
     /// Makes a last commit and lets every tablet catch up, along with a fresh one on each node. All nodes
     /// should be up. A tablet that does not catch up is for the judge to find.
     pub async fn finish(mut self) -> Result<()> {

@@ -116,7 +116,7 @@ impl Rig {
             }
             sleep(length).await;
             if victims.len() == 1 && self.voters >= 3 {
-                self.recorder.advance().await?;
+                self.recorder.advance_under_fault().await?;
             }
             if let (Fault::Damage(..), [node]) = (fault, &victims[..]) {
                 // Damage that lay unread would strike during some later fault, and make two at once.

@@ -66,6 +66,7 @@ impl Setup {
     pub async fn start(self) -> Result<Rig> {
         let rig = self.launch().await?;
         rig.heal().await?;
+        rig.recorder.note(Rig::RUNNING);
         Ok(rig)
     }
 }
@@ -81,6 +82,9 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// The note that [`Setup::start`] ends with.
+    pub const RUNNING: &str = "running";
+
     /// A voter that does not lead.
     pub async fn follower(&self) -> Result<&Node> {
         Ok(self.cluster.node((self.cluster.leader().await?.index() + 1) % self.voters))
