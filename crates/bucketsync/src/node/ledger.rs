@@ -3,12 +3,13 @@
 //! The store holds only the newest head of each bucket, but the sums are additive. While a `verify` runs, the
 //! ledger notes what each checkpoint added, and subtracts it again. At other times it costs nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::mem;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bucketsync_ingest::DefinitionTotal;
-use bucketsync_model::{Batch, Change, Digest, OpId, bucket_prefix};
+use bucketsync_model::{Batch, Change, Digest, Op, OpId, bucket_prefix};
 
 /// A ledger that nobody renews is dropped, so a `verify` that died leaks nothing.
 pub const LEDGER_LEASE: Duration = Duration::from_secs(60);
@@ -29,13 +30,58 @@ impl Totals {
         self.of(bucket_prefix(bucket)).add(bucket, rows, digest);
     }
 
+    /// Adds what an op does to its bucket or, with a `sign` of -1, takes it away.
+    fn add_op(&mut self, op: &Op, sign: i64) {
+        let signed = |sign, digest| if sign < 0 { Digest(0) - digest } else { digest };
+        if let Change::Put { .. } = op.change {
+            self.add(op.bucket, sign, signed(sign, op.digest));
+        }
+        if let Some(replaced) = op.change.replaces() {
+            self.add(op.bucket, -sign, signed(-sign, replaced.digest));
+        }
+    }
+
     pub fn into_vec(self) -> Vec<DefinitionTotal> {
         self.0.into_values().collect()
     }
 }
 
+/// The batches that the store takes while its heads are visited, which may be seen at any of their checkpoints.
+pub struct Tap {
+    arriving: mpsc::Receiver<Batch>,
+    batches: Vec<Batch>,
+}
+
+impl Tap {
+    /// Takes `totals` back to `checkpoint`, given the last op at which each bucket that had `moved` on was seen.
+    /// Fails if the tap lacks some of their ops.
+    pub fn undo(
+        &mut self,
+        totals: &mut Totals,
+        checkpoint: OpId,
+        moved: &HashMap<String, OpId>,
+    ) -> Option<()> {
+        loop {
+            match self.arriving.try_recv() {
+                Ok(batch) => self.batches.push(batch),
+                Err(mpsc::TryRecvError::Empty) => break,
+                // The store has been replaced.
+                Err(mpsc::TryRecvError::Disconnected) => return None,
+            }
+        }
+        (moved.is_empty() || self.batches.first()?.after <= checkpoint).then_some(())?;
+        for op in self.batches.iter().flat_map(|batch| batch.ops().map_while(Result::ok)) {
+            if op.id > checkpoint && moved.get(op.bucket).is_some_and(|&seen| op.id <= seen) {
+                totals.add_op(&op, -1);
+            }
+        }
+        Some(())
+    }
+}
+
 #[derive(Default)]
 pub struct Ledger {
+    taps: Vec<mpsc::Sender<Batch>>,
     expires: Option<Instant>,
     /// Every op after this checkpoint has been noted.
     complete_after: Option<OpId>,
@@ -49,8 +95,15 @@ impl Ledger {
         self.expires = Some(Instant::now() + LEDGER_LEASE);
     }
 
+    pub fn tap(&mut self) -> Tap {
+        let (sender, arriving) = mpsc::channel();
+        self.taps.push(sender);
+        Tap { arriving, batches: Vec::new() }
+    }
+
     /// Notes a batch that the store has taken. `before` was the store's checkpoint until then.
     pub fn record(&mut self, batch: &Batch, before: OpId) {
+        self.taps.retain(|tap| tap.send(batch.clone()).is_ok());
         match self.expires {
             None => return,
             Some(expires) if expires < Instant::now() => return *self = Self::default(),
@@ -60,12 +113,7 @@ impl Ledger {
             self.complete_after.get_or_insert(before);
         }
         for op in batch.ops().map_while(Result::ok) {
-            if let Change::Put { .. } = op.change {
-                self.unpublished.add(op.bucket, 1, op.digest);
-            }
-            if let Some(replaced) = op.change.replaces() {
-                self.unpublished.add(op.bucket, -1, Digest(0) - replaced.digest);
-            }
+            self.unpublished.add_op(&op, 1);
         }
         if batch.publishes {
             self.complete_after.get_or_insert(batch.last_id());
@@ -73,11 +121,12 @@ impl Ledger {
         }
     }
 
-    /// Takes the newest checkpoint's `totals` back to `checkpoint`, if the ledger reaches that far.
-    pub fn rewind(&self, totals: &mut Totals, checkpoint: OpId) -> Option<()> {
-        let known = self.complete_after?..=self.published.last()?.0;
+    /// Takes the `totals` of checkpoint `from` back to `checkpoint`, if the ledger reaches that far.
+    pub fn rewind(&self, totals: &mut Totals, from: OpId, checkpoint: OpId) -> Option<()> {
+        let known = self.complete_after?..=from;
         known.contains(&checkpoint).then_some(())?;
-        let later = self.published.iter().filter(|(published, _)| *published > checkpoint);
+        let later =
+            self.published.iter().filter(|(published, _)| checkpoint < *published && *published <= from);
         for added in later.flat_map(|(_, added)| added) {
             let total = totals.of(&added.prefix);
             total.live_rows = total.live_rows.wrapping_sub(added.live_rows);
@@ -126,7 +175,7 @@ mod tests {
 
         let mut now = totals(&[("a[2]", 5)]);
         assert_ne!(totals(&[("a[2]", 5)]).into_vec(), totals(&[("a[1]", 5)]).into_vec());
-        ledger.rewind(&mut now, start).unwrap();
+        ledger.rewind(&mut now, moved.last_id(), start).unwrap();
         assert_eq!(now.into_vec(), totals(&[("a[1]", 5)]).into_vec());
     }
 
@@ -137,7 +186,7 @@ mod tests {
         let mut ledger = Ledger::default();
         ledger.renew();
         ledger.record(&end, checkpoint);
-        assert_eq!(ledger.rewind(&mut Totals::default(), checkpoint), None);
-        assert_eq!(ledger.rewind(&mut Totals::default(), end.last_id()), Some(()));
+        assert_eq!(ledger.rewind(&mut Totals::default(), end.last_id(), checkpoint), None);
+        assert_eq!(ledger.rewind(&mut Totals::default(), end.last_id(), end.last_id()), Some(()));
     }
 }

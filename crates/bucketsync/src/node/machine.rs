@@ -3,6 +3,7 @@
 //! Each part remembers its own last entry and skips what it has, so they need not agree after a crash or an
 //! import: replay starts from the one that is further behind.
 
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use bucketsync_store::{Failure, Store};
 use parking_lot::Mutex;
 
 use super::activity::Activity;
-use super::ledger::{Ledger, Totals};
+use super::ledger::{Ledger, Tap, Totals};
 
 const EXPORT_FORMAT: u8 = 1;
 
@@ -36,17 +37,32 @@ impl Machine {
         self.ledger.lock().renew();
     }
 
-    /// What the buckets of each prefix added up to at a checkpoint. Applying waits while it visits every head.
+    /// What the buckets of each prefix added up to at a checkpoint. Applying goes on while it visits every head.
     pub fn totals_at(&self, checkpoint: OpId) -> Result<Vec<DefinitionTotal>> {
-        let ledger = self.ledger.lock();
-        let mut totals = Totals::default();
-        self.store.heads("", |name, head| totals.add(name, head.live_rows.into(), head.digest));
-        if self.store.published() != checkpoint {
-            ledger.rewind(&mut totals, checkpoint).ok_or_else(|| {
-                anyhow!("it was not following the log at checkpoint {checkpoint}; run `verify` again")
-            })?;
+        let lost = || anyhow!("it was not following the log at checkpoint {checkpoint}; run `verify` again");
+        let mut tap = self.ledger.lock().tap();
+        // A first visit fails if it began inside a transaction that has since ended, which a second one cannot.
+        let (mut totals, visited) =
+            self.visit_heads(&mut tap).or_else(|| self.visit_heads(&mut tap)).ok_or_else(lost)?;
+        if visited != checkpoint {
+            self.ledger.lock().rewind(&mut totals, visited, checkpoint).ok_or_else(lost)?;
         }
         Ok(totals.into_vec())
+    }
+
+    /// The totals at the checkpoint that is the newest now, and that checkpoint.
+    fn visit_heads(&self, tap: &mut Tap) -> Option<(Totals, OpId)> {
+        let (checkpoint, mut totals, mut moved) = (self.store.published(), Totals::default(), HashMap::new());
+        self.store.heads("", |name, head| {
+            totals.add(name, head.live_rows.into(), head.digest);
+            if head.last_op > checkpoint {
+                moved.insert(name.to_owned(), head.last_op);
+            }
+        });
+        // The last batch that the store took may not have reached the tap yet.
+        drop(self.ledger.lock());
+        tap.undo(&mut totals, checkpoint, &moved)?;
+        Some((totals, checkpoint))
     }
 
     /// A damaged store serves nobody and is about to be replaced. An error would stop the node before that.
@@ -114,5 +130,52 @@ impl bucketsync_cluster::Machine for Machine {
             self.index.clear(store).map_err(io::Error::other)?;
         }
         Ok(index.map_or(store, |index| index.min(store)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_cluster::Machine as _;
+    use bucketsync_model::{BatchBuilder, Change, Digest, Era, Row};
+
+    use super::*;
+
+    #[test]
+    fn heads_add_up_to_one_checkpoint_while_transactions_go_on() {
+        const BUCKETS: u64 = 50_000;
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let store = Store::open(dirs[0].path(), Default::default()).unwrap();
+        let _maintenance = bucketsync_store::Maintenance::spawn(store.clone());
+        let machine = Machine::new(store, RowIndex::open(dirs[1].path()).unwrap());
+        let (mut last_id, mut index, mut rows) = (Era::FIRST.start(), 0, 0u64);
+        let mut insert = |count, publishes, totals: &mut Totals| {
+            let mut batch = BatchBuilder::new(last_id);
+            for _ in 0..count {
+                rows += 1;
+                let (bucket, id) = (format!("a[{}]", rows * 7919 % BUCKETS), rows.to_string());
+                let row = Row { object_id: &id, ..Row::default() };
+                batch.push(&bucket, Change::Put { replaces: None }, &row, row.digest());
+                totals.add(&bucket, 1, row.digest());
+            }
+            let (shared, last) = batch.finish(publishes, 0).unwrap();
+            (last_id, index) = (last, index + 1);
+            machine.apply(index, &Entry { shared, voters_only: Default::default() }).unwrap();
+            last
+        };
+        let mut expected = Totals::default();
+        let checkpoint = insert(BUCKETS, true, &mut expected);
+        let expected = expected.into_vec();
+        assert_ne!(expected[0].digest, Digest(0));
+
+        machine.keep_ledger();
+        std::thread::scope(|scope| {
+            let verifier = scope
+                .spawn(|| (0..20).for_each(|_| assert_eq!(machine.totals_at(checkpoint).unwrap(), expected)));
+            while !verifier.is_finished() {
+                [false, false, true]
+                    .into_iter()
+                    .for_each(|publishes| _ = insert(20, publishes, &mut Totals::default()));
+            }
+        });
     }
 }
