@@ -58,6 +58,18 @@ describe.each(CLIENTS)('$name', (client) => {
     await device.expectSynced();
   });
 
+  test('moves over while it waits for a write checkpoint and holds no bucket', async () => {
+    const { user, list } = await source.user(30);
+    const device = await newDevice(client, user, 1);
+    device.endpoint = await startOldService(list, []);
+    await device.connect({ transport: 'http' });
+    await device.addTodo(randomUUID(), list, ' uploaded ');
+    await expect.poll(() => storedValues(device)).toContain(OLD_WRITE_CHECKPOINT);
+
+    await changeUrl(device);
+    await device.expectSynced();
+  });
+
   test('logs a wrong checksum in the words that every other test watches for', async () => {
     const { device } = await deviceOnOldService(client, { checksumError: 1 });
     await expect.poll(() => device.checksumFailures()).not.toEqual([]);

@@ -10,7 +10,8 @@ export const OLD_WRITE_CHECKPOINT = '471100';
 
 /**
  * Returns the URL of a service that has these todos in one bucket, named and numbered as by PowerSync Service.
- * It hands out a write checkpoint and never publishes it, as when it is shut down at that moment.
+ * With no todos it has no bucket. It hands out a write checkpoint and never publishes it, as when it is
+ * shut down at that moment.
  */
 export async function startOldService(list: string, todos: Row[], { checksumError = 0 } = {}) {
   const bucket = `1#by_list${JSON.stringify([list])}`;
@@ -23,15 +24,15 @@ export async function startOldService(list: string, todos: Row[], { checksumErro
     checksum: 1,
     data: JSON.stringify(row),
   }));
-  const last_op_id = ops.at(-1)?.op_id;
+  const last_op_id = ops.at(-1)?.op_id ?? '0';
   const lines = [
     {
       checkpoint: {
         last_op_id,
-        buckets: [{ bucket, checksum: ops.length + checksumError, count: ops.length }],
+        buckets: ops.length ? [{ bucket, checksum: ops.length + checksumError, count: ops.length }] : [],
       },
     },
-    { data: { bucket, data: ops } },
+    ...(ops.length ? [{ data: { bucket, data: ops } }] : []),
     { checkpoint_complete: { last_op_id } },
   ];
 

@@ -143,12 +143,10 @@ impl Engine {
     }
 
     fn vouch(&mut self) {
-        // A cluster that has never served has lost no write checkpoint.
-        if self.ledger.state_mut().vouched.replace(self.incarnation).is_some() {
-            let floor = WriteFloor::at(self.era());
-            self.ledger.state_mut().write_floor = floor;
-            self.ledger.event(Event::RaiseWriteFloor(floor));
-        }
+        // Even a new cluster has clients that wait for a number it does not know: those of another service.
+        let (floor, state) = (WriteFloor::at(self.era()), self.ledger.state_mut());
+        (state.vouched, state.write_floor) = (Some(self.incarnation), floor);
+        self.ledger.event(Event::RaiseWriteFloor(floor));
         self.ledger.event(Event::Vouch { incarnation: self.incarnation });
     }
 

@@ -14,10 +14,10 @@ pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
     format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([user_id, client_id]))
 }
 
-/// A number above all that the server chose before the last cold start.
+/// A number above all that were chosen before the cluster's founding or last cold start.
 ///
-/// Disks that were rolled back have forgotten numbers, and a client that waits for one never asks again. So after
-/// a cold start every client counts as having been given this one.
+/// We do not know another service's numbers, disks that were rolled back have forgotten ours, and a client that waits
+/// for one never asks again. So every client counts as having been given this one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteFloor(pub Option<u64>);
 

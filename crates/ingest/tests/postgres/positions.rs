@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketsync_ingest::{Phase, Refusal, Reply, Request};
-use bucketsync_model::{Era, bucket_prefix};
+use bucketsync_model::{Era, WriteFloor, bucket_prefix};
 use bucketsync_testkit::Proxy;
 use futures::future::join_all;
 
@@ -276,9 +276,10 @@ async fn write_checkpoints_only_rise_and_outlive_the_leader() {
     let mut rig = with_items(0).await;
     let mut numbers = join_all((0..200).map(|_| rig.write_checkpoint("a", None))).await;
     numbers.sort_unstable();
-    assert!(numbers.into_iter().eq((1 << 40)..(1 << 40) + 200));
+    let first = WriteFloor::at(rig.disks.model.lock().last_id.era()).0.unwrap() + 1;
+    assert!(numbers.into_iter().eq(first..first + 200));
     rig.change_leader().await;
-    assert_eq!(rig.write_checkpoint("a", Some(5)).await, (1 << 40) + 199);
+    assert_eq!(rig.write_checkpoint("a", Some(5)).await, first + 199);
     assert_eq!(rig.write_checkpoint("b", Some(5)).await, 5);
     assert_eq!(rig.write_checkpoint("b", Some(i64::MAX as u64)).await, i64::MAX as u64);
     assert_eq!(rig.write_checkpoint("b", None).await, i64::MAX as u64);
