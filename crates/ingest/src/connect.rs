@@ -40,6 +40,7 @@ impl Engine {
         };
         let ((described, probe, source), mut link) =
             self.serve_during(async { tokio::try_join!(sql, replication()) }).await??;
+        self.claim(&source).await?;
         let publication = usable(described, &options)?;
 
         if self.ledger.state().slot.is_none() {

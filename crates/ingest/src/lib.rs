@@ -33,6 +33,7 @@ mod prepare;
 mod reconcile;
 mod record;
 mod request;
+mod rival;
 mod rules;
 mod session;
 mod state;

@@ -108,6 +108,10 @@ impl Markers {
         Self { sender: Arc::new(sender), waiting: VecDeque::from([(1, Waiter::Vouch)]) }
     }
 
+    pub fn ask_to_vouch(&mut self) {
+        self.waiting.push_back((self.sender.request(), Waiter::Vouch));
+    }
+
     pub fn is_crowded(&self, ledger: &Ledger) -> bool {
         self.waiting.len() + ledger.waiters() >= MAX_WAITING
     }

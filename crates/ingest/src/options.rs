@@ -24,6 +24,8 @@ pub struct Options {
     pub heartbeat_interval: Duration,
     /// How often a new era is opened.
     pub era_length: Duration,
+    /// How long another cluster must have left the source alone, once we have met it there, before we read it.
+    pub rival_absence: Duration,
 }
 
 impl Options {
@@ -40,6 +42,7 @@ impl Options {
             catalog_interval: Duration::from_secs(1),
             heartbeat_interval: Duration::from_secs(1),
             era_length: Duration::from_secs(3600),
+            rival_absence: Duration::from_secs(60),
         }
     }
 }

@@ -60,6 +60,9 @@ pub struct State {
     pub write_floor: WriteFloor,
     /// The incarnation in which we were told to leave the source alone.
     pub torn_down: Option<u64>,
+    /// The incarnation in which we found another cluster reading the source, until it has gone.
+    #[serde(default)]
+    pub yielded: Option<u64>,
     pub era_opened_ms: u64,
     /// When the eras opened on request will have been paid for by time passing.
     pub eras_paid_ms: u64,

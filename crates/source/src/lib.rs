@@ -2,7 +2,7 @@
 //!
 //! | To | Use |
 //! | --- | --- |
-//! | read the catalog, validate, look after slots, write markers | [`Source`], an ordinary SQL connection |
+//! | read the catalog, validate, claim the source, look after slots, write markers | [`Source`], an ordinary SQL connection |
 //! | prove continuity, create a slot, start streaming | [`Replication`], a replication connection |
 //! | copy tables as of a slot's creation | [`Snapshot`] |
 //! | follow changes | [`Stream`] |
@@ -12,6 +12,7 @@
 //! connects again, because only it knows from where to resume.
 
 mod catalog;
+mod claim;
 mod error;
 mod lsn;
 mod net;
@@ -29,6 +30,7 @@ mod value;
 pub use catalog::{
     CatalogProbe, Column, Drift, Heap, Identity, Look, Oid, Publication, Table, TableName, Unstreamed,
 };
+pub use claim::{Claim, Claimant};
 pub use error::{Error, Result};
 pub use lsn::Lsn;
 pub use options::{ConnectOptions, Secret, SslMode};

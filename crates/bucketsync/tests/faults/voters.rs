@@ -56,3 +56,29 @@ async fn a_lagging_survivor_recovers_from_a_lost_majority_without_going_back() {
     rig.recorder.advance_under_fault().await.unwrap();
     finish(rig).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_voter_that_is_emptied_after_the_cluster_has_left_it_serves_no_second_cluster() {
+    let rig = Setup { voters: 1, replicas: 1, ..setup() }.start().await.unwrap();
+    let [first, successor] = rig.cluster.nodes() else { unreachable!() };
+    change(first, "replace", &[first, successor]).await;
+    rig.heal().await.unwrap();
+    let slots = || {
+        rig.postgres.sql("SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'").unwrap()
+    };
+    let before = slots();
+
+    // Its `--peers` names only itself, and no call tells it otherwise.
+    first.wipe().unwrap();
+    rig.cut_off(first, false, true).unwrap();
+    first.start().unwrap();
+    wait_until("it to meet the real cluster", async || first.log().contains("another cluster is reading"))
+        .await;
+    assert_refuse_to_serve(&[first]).await;
+    rig.recorder.advance_under_fault().await.unwrap();
+    assert_eq!(slots(), before);
+
+    first.wipe().unwrap();
+    rig.heal().await.unwrap();
+    assert_eq!(finish(rig).await.resets(), 0);
+}

@@ -120,10 +120,10 @@ async fn a_later_deploy_replaces_an_unfinished_one() {
     rig.begin_deploy(&format!("{BY_LIST}{EVERYTHING}")).await;
     rig.deposed().await;
     rig.at_every_checkpoint(|it| assert_eq!(it.prefix("everything"), None));
-    rig.postgres.freeze().unwrap();
+    rig.postgres_mut().freeze().unwrap();
     rig.lead();
     let version = rig.begin_deploy(BY_LIST).await.version;
-    rig.postgres.thaw().unwrap();
+    rig.postgres_mut().thaw().unwrap();
     rig.active(version).await;
     rig.until("its buckets to go", async || (rig.disks.model.lock().dropped.len() == 1).then_some(())).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;

@@ -3,6 +3,7 @@
 mod deploys;
 mod positions;
 mod random;
+mod rivals;
 mod rows;
 mod schema;
 mod silent_ddl;

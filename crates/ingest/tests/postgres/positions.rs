@@ -116,13 +116,13 @@ async fn what_a_crashed_postgres_offers_again_is_not_appended_again() {
     let mut rig = with_items(100).await;
     rig.sql("UPDATE items SET list = 'a'; UPDATE items SET list = 'b';");
     rig.catch_up().await;
-    rig.postgres.crash().unwrap();
+    rig.postgres_mut().crash().unwrap();
     rig.status_until("the outage", |status| status.phase == Phase::Stopped).await;
     let request =
         Request::WriteCheckpoint { user_id: "user".into(), client_id: "client".into(), requested: None };
     assert!(matches!(rig.ask(request).await, Err(Refusal::Unavailable(_))));
 
-    rig.postgres.restart().unwrap();
+    rig.postgres_mut().restart().unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     let status = rig.handle().status();
     assert_eq!((rig.ops(), status.counters.rows_copied, status.stopped_because), (500, 100, None));
@@ -215,9 +215,9 @@ async fn a_failover_that_loses_commits_takes_their_rows_back() {
     rig.sql(&format!("DELETE FROM items WHERE id <= 5; {}", insert_items(101, 105)));
     rig.catch_up().await;
     standby.sql("UPDATE items SET body = 'on the new primary' WHERE id = 50").unwrap();
-    rig.postgres.crash().unwrap();
-    std::mem::swap(&mut rig.postgres, &mut standby);
-    rig.postgres.take_address_of(standby).unwrap();
+    rig.postgres_mut().crash().unwrap();
+    std::mem::swap(rig.postgres_mut(), &mut standby);
+    rig.postgres_mut().take_address_of(standby).unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(rig.ops(), 100 + 10 + 11);
 }

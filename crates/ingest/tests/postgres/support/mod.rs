@@ -71,7 +71,7 @@ struct Term {
 }
 
 pub struct Rig {
-    pub postgres: Postgres,
+    pub postgres: Arc<Postgres>,
     pub disks: Arc<Disks>,
     pub options: Options,
     pub incarnation: u64,
@@ -82,7 +82,7 @@ pub struct Rig {
 impl Rig {
     /// With a leader that has no config yet. All tables are published, unless `schema` makes the publication.
     pub fn new(schema: &str) -> Self {
-        let postgres = Postgres::start().unwrap();
+        let postgres = Arc::new(Postgres::start().unwrap());
         run_sql(&postgres, schema).unwrap();
         if !schema.contains("CREATE PUBLICATION") {
             run_sql(&postgres, "CREATE PUBLICATION powersync FOR ALL TABLES").unwrap();
@@ -101,6 +101,17 @@ impl Rig {
             Self { postgres, disks: Disks::holding(&[]), options, incarnation: 1, terms: 0, term: None };
         rig.lead();
         rig
+    }
+
+    /// Another cluster on the same source, with no leader yet.
+    pub fn beside(&self, disks: Arc<Disks>) -> Self {
+        let (postgres, options) = (self.postgres.clone(), self.options.clone());
+        Self { postgres, disks, options, incarnation: self.incarnation + 1, terms: 0, term: None }
+    }
+
+    /// For faults of the server, which must not be shared.
+    pub fn postgres_mut(&mut self) -> &mut Postgres {
+        Arc::get_mut(&mut self.postgres).unwrap()
     }
 
     /// With the config active.
