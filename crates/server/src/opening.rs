@@ -100,7 +100,9 @@ pub async fn open(
         if registration.record.dismissal().is_some() {
             return Err(Reason::NotReady.because("This node stopped serving"));
         }
-        Ok(shared.hub.open(request, claims)?)
+        let mut session = shared.hub.open(request, claims)?;
+        session.fetched().await?;
+        Ok(session)
     };
     match session.await {
         Ok(session) => {

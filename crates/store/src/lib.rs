@@ -22,6 +22,7 @@ mod lane;
 mod load;
 mod maintenance;
 mod options;
+mod partial;
 mod read;
 mod reserve;
 #[cfg(test)]

@@ -11,6 +11,7 @@ mod freshness;
 mod leader;
 mod ledger;
 mod machine;
+mod partial;
 mod peer;
 mod repair;
 mod serve;
