@@ -100,9 +100,7 @@ pub async fn open(
         if registration.record.dismissal().is_some() {
             return Err(Reason::NotReady.because("This node stopped serving"));
         }
-        let mut session = shared.hub.open(request, claims)?;
-        session.fetched().await?;
-        Ok(session)
+        Ok(shared.hub.open(request, claims)?)
     };
     match session.await {
         Ok(session) => {

@@ -88,7 +88,7 @@ impl From<bucketsync_stream::Error> for Refusal {
             Error::NoConfig | Error::Rewound => Reason::NotReady.because(error.to_string()),
             Error::Limit(_) => Reason::TooManyBuckets.because(error.to_string()),
             // These name files and quote the config, which is for the operator to see.
-            Error::BadConfig(_) | Error::Fetch(_) | Error::Store(_) => {
+            Error::BadConfig(_) | Error::Store(_) => {
                 tracing::error!("a stream failed: {error}");
                 Reason::Failed.because("This node could not serve the stream; its log says why")
             }

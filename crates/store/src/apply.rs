@@ -1,7 +1,7 @@
 //! Applies the replicated log: appends ops to tails, moves heads and announces checkpoints.
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Batch, Op, OpId};
+use bucketsync_model::{Batch, Op};
 use bytes::Bytes;
 
 use crate::Store;
@@ -36,7 +36,7 @@ impl Store {
         // Readers wait for the lock, so all that can be done without it comes first.
         let batch = Batch::decode(entry)?;
         let hashed = |op: Result<_, _>| op.map(|op: Op| (hash_name(op.bucket), op));
-        let mut ops = batch.ops().map(hashed).collect::<Result<Vec<_>, _>>()?;
+        let ops = batch.ops().map(hashed).collect::<Result<Vec<_>, _>>()?;
 
         for ops in ops.chunks(SLOTS_PER_LOCK) {
             let buckets = &self.state.read().buckets;
@@ -49,13 +49,7 @@ impl Store {
             return Ok(0);
         }
         state.timeline.check(&batch)?;
-        let published = state.timeline.published;
-        if self.options.is_partial {
-            state.recent.push(&batch, published, ops.iter().map(|(hash, _)| *hash).collect());
-            ops.retain(|(hash, op)| state.buckets.find(*hash, op.bucket).is_some());
-        }
-        if let Err(reason) = ops.iter().try_for_each(|(hash, op)| state.append(*hash, op, &batch, published))
-        {
+        if let Err(reason) = ops.iter().try_for_each(|(hash, op)| state.append(*hash, op, &batch)) {
             // Some heads have moved past the checkpoint. Without a catalog, no reader uses them.
             state.timeline.catalog = None;
             return Err(reason);
@@ -80,14 +74,13 @@ impl Store {
 }
 
 impl State {
-    /// `published` is the last checkpoint before the batch.
-    pub fn append(&mut self, hash: u64, op: &Op, batch: &Batch, published: OpId) -> Result<(), Malformed> {
+    fn append(&mut self, hash: u64, op: &Op, batch: &Batch) -> Result<(), Malformed> {
         if op.bucket.is_empty() {
             return Err(Malformed("a bucket has no name"));
         }
         let slot = self.buckets.find_or_add(hash, op.bucket);
         let bucket = &mut self.buckets[slot];
-        let before = bucket.heads.newest;
+        let (before, published) = (bucket.heads.newest, self.timeline.published);
         bucket.append(op, batch.buffer().slice_ref(op.row), self.cut, published, !batch.publishes)?;
         self.lanes[Lane::of(slot)].replace_head(&before, &bucket.heads.newest);
         if before.last_op <= self.cut {

@@ -169,7 +169,7 @@ impl Bucket {
     ) -> Result<(), Malformed> {
         let (before, after) = (self.heads.newest, self.heads.newest.after(op)?);
         let tail = self.tail.get_or_insert_default();
-        if before.last_op <= cut || tail.ops.is_empty() {
+        if before.last_op <= cut {
             tail.heads_at_cut = self.heads.clone();
         }
         if before.last_op <= published {

@@ -22,8 +22,6 @@ pub enum Error {
     /// The log holds an entry that cannot follow the ones before it.
     #[error("log entry {index} cannot be applied: {reason}")]
     BadEntry { index: u64, reason: Malformed },
-    #[error("this node holds only some buckets, and {0}")]
-    Partial(&'static str),
     #[error("the bucket store has stopped: {0}")]
     Stopped(Failure),
 }
@@ -48,7 +46,7 @@ impl Error {
         match self {
             Self::Damaged(_) | Self::BadEntry { .. } => Some(Failure::Damaged(self.to_string())),
             Self::Sync { .. } => Some(Failure::Io(self.to_string())),
-            Self::Io { .. } | Self::Format { .. } | Self::Partial(_) | Self::Stopped(_) => None,
+            Self::Io { .. } | Self::Format { .. } | Self::Stopped(_) => None,
         }
     }
 }

@@ -84,7 +84,6 @@ impl Flusher {
         drop(state);
         // The order in which a pass will read the pages.
         self.unsealed.sort_unstable_by_key(|&slot| (Lane::of(slot), slot));
-        self.unsealed.dedup();
         self.finish(store)
     }
 

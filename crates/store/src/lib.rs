@@ -22,7 +22,6 @@ mod lane;
 mod load;
 mod maintenance;
 mod options;
-mod partial;
 mod read;
 mod reserve;
 #[cfg(test)]

@@ -15,7 +15,6 @@ use crate::disk::segment::{Segments, Usage};
 use crate::disk::sync_dir;
 use crate::error::{At, Error, Result};
 use crate::lane::{Lane, PerLane};
-use crate::partial::Recent;
 use crate::state::{State, Tally};
 use crate::table::{Column, Slot, Table};
 
@@ -26,14 +25,13 @@ const BYTES_PER_THREAD: u64 = 1 << 20;
 const WAITING_FRAMES: usize = 8;
 
 /// Reads the state that the root in `dir` leads to, and deletes the files that it does not.
-pub(crate) fn load(dir: &Path, is_partial: bool) -> Result<(State, Extent)> {
+pub(crate) fn load(dir: &Path) -> Result<(State, Extent)> {
     let Root { timeline, manifest, swept_ms } = read_or_create_root(dir)?;
     let (cut, sealed) = (timeline.last_id(), timeline.published);
-    let mut state =
-        State { timeline, cut, sealed, swept_ms, recent: Recent::starting_after(cut), ..State::default() };
+    let mut state = State { timeline, cut, sealed, swept_ms, ..State::default() };
 
     let (mut columns, mut names, mut segments) = (PerLane::<Column>::default(), Vec::new(), Vec::new());
-    for loaded in if is_partial { Vec::new() } else { load_lanes(dir, manifest, sealed)? } {
+    for loaded in load_lanes(dir, manifest, sealed)? {
         (columns[loaded.lane], state.lanes[loaded.lane]) = (loaded.column, loaded.tally);
         state.unannounced.extend(loaded.unannounced);
         names.push(loaded.names);

@@ -20,8 +20,6 @@ pub struct Options {
     pub keep_history: Duration,
     /// How often all garbage is purged from the disk, however little there is.
     pub sweep_interval: Duration,
-    /// Whether to hold only the buckets that were [fetched](crate::Store::unpack).
-    pub is_partial: bool,
     #[cfg(feature = "sabotage")]
     pub without: Option<Safeguard>,
 }
@@ -36,7 +34,6 @@ impl Default for Options {
             fold_after: HOUR,
             keep_history: 30 * 24 * HOUR,
             sweep_interval: 24 * HOUR,
-            is_partial: false,
             #[cfg(feature = "sabotage")]
             without: None,
         }

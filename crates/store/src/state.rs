@@ -9,7 +9,6 @@ use parking_lot::RwLockReadGuard;
 use crate::bucket::{Bucket, BucketKey, Head, Weight};
 use crate::disk::segment::Segments;
 use crate::lane::PerLane;
-use crate::partial::Recent;
 use crate::table::{Slot, Table};
 use crate::timeline::Timeline;
 
@@ -19,8 +18,6 @@ pub(crate) struct State {
     pub buckets: Table,
     pub segments: Segments,
     pub lanes: PerLane<Tally>,
-    /// Only a partial store keeps these.
-    pub recent: Recent,
     /// The name hashes of buckets with ops that are not published yet.
     pub unannounced: Vec<u64>,
 

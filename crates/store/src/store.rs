@@ -10,7 +10,6 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::bucket::Bucket;
 use crate::compaction::Compactor;
-use crate::disk::writer::SegmentWriter;
 use crate::error::{Error, Failure, Result};
 use crate::flush::Flusher;
 use crate::follow::Followers;
@@ -31,7 +30,6 @@ pub struct Store {
     pub(crate) options: Options,
     pub(crate) compactor: Mutex<Compactor>,
     pub(crate) flusher: Mutex<Flusher>,
-    pub(crate) parcel_writer: Mutex<SegmentWriter>,
     pub(crate) state: RwLock<State>,
     pub(crate) followers: Followers,
     pub(crate) kill_cache: KillCache,
@@ -50,13 +48,12 @@ impl Store {
     /// Opens or creates the store in `home`. It reads the manifest, and no page.
     pub fn open(home: impl AsRef<Path>, options: Options) -> Result<Arc<Self>> {
         let dir = transfer::settle(home.as_ref())?;
-        let (state, manifest) = load(&dir, options.is_partial)?;
+        let (state, manifest) = load(&dir)?;
         let store = Arc::new(Self {
             dir,
             options,
             compactor: Mutex::default(),
             flusher: Flusher::resume(manifest).into(),
-            parcel_writer: Mutex::default(),
             durable: state.timeline.applied.into(),
             rewinds: 0.into(),
             manifest_bytes: manifest.len.into(),

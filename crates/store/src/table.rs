@@ -105,26 +105,16 @@ impl Table {
 
     pub fn find_or_add(&mut self, hash: u64, name: &str) -> Slot {
         self.find(hash, name).unwrap_or_else(|| {
-            let slot = self.reserve();
+            if self.vacant.is_empty() {
+                let first = self.end();
+                self.grow_to(self.chunks() + 1);
+                self.vacant.extend((first..self.end()).rev());
+            }
+            let slot = self.vacant.pop().expect("a new chunk has vacant slots");
             self[slot].name = name.into();
             self.link(hash, slot);
             slot
         })
-    }
-
-    /// A slot that reads as vacant, and is given to nobody else.
-    pub fn reserve(&mut self) -> Slot {
-        if self.vacant.is_empty() {
-            let first = self.end();
-            self.grow_to(self.chunks() + 1);
-            self.vacant.extend((first..self.end()).rev());
-        }
-        self.vacant.pop().expect("a new chunk has vacant slots")
-    }
-
-    pub fn fill(&mut self, reserved: Slot, hash: u64, bucket: Bucket) {
-        self[reserved] = bucket;
-        self.link(hash, reserved);
     }
 
     pub fn remove(&mut self, slot: Slot) -> Bucket {

@@ -26,9 +26,6 @@ const CURRENT: &str = "current";
 impl Store {
     /// Writes everything applied so far, while the store carries on. Returns the log index that it is as of.
     pub fn export(&self, out: &mut dyn Write) -> Result<u64> {
-        if self.options.is_partial {
-            return Err(Error::Partial("it cannot stand in for a full node"));
-        }
         let mut flusher = self.flusher.lock();
         self.note(flusher.flush(self))?;
         // Files are only appended to or deleted, so open handles and lengths pin this commit.
@@ -58,7 +55,6 @@ impl Store {
     /// positions, unless it [rewinds](Store::rewinds). It reads nothing past the export's end, and no [`Store::apply`] may run meanwhile.
     pub fn import(&self, input: &mut dyn Read) -> Result<u64> {
         let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
-        let mut parcel_writer = self.parcel_writer.lock();
         let home = self.dir.parent().expect("a store lives in a folder of its home");
         let incoming = home.join(INCOMING);
         settle(home)?;
@@ -69,14 +65,13 @@ impl Store {
         fs::rename(&incoming, home.join(READY)).at(&incoming)?;
 
         // From here on the old files are going, so a store that cannot take up the new ones must stop.
-        let loaded = sync_dir(home).and_then(|()| load(&settle(home)?, self.options.is_partial));
+        let loaded = sync_dir(home).and_then(|()| load(&settle(home)?));
         let (state, manifest) = self.note(loaded.map_err(|error| Error::Damaged(error.to_string())))?;
         let index = state.timeline.applied;
         (*compactor, *flusher) = (Compactor::default(), Flusher::resume(manifest));
-        *parcel_writer = Default::default();
         let mut current = self.state.write();
         let published = current.timeline.published;
-        if self.options.is_partial || published != OpId::ZERO && !state.timeline.contains(published) {
+        if published != OpId::ZERO && !state.timeline.contains(published) {
             self.rewinds.fetch_add(1, SeqCst);
         }
         let replaced = std::mem::replace(&mut *current, state);
@@ -131,7 +126,7 @@ fn receive(input: &mut dyn Read, dir: &Path) -> Result<()> {
         sync_file(&file, &path)?;
     }
     Root::read(dir)?.ok_or(Malformed("a peer sent no root file")).at(dir)?;
-    load(dir, false)?;
+    load(dir)?;
     sync_dir(dir)
 }
 

@@ -9,8 +9,6 @@ pub enum Error {
     BadConfig(String),
     #[error("this node has gone back to an earlier checkpoint")]
     Rewound,
-    #[error("a bucket could not be fetched: {0}")]
-    Fetch(String),
     #[error(transparent)]
     Limit(#[from] LimitError),
     #[error(transparent)]

@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use bucketsync_model::{OpId, Row};
 use bucketsync_store::{BucketKey, Changes, Follower, Head, Snapshot};
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use parking_lot::Mutex;
 
 use crate::{Error, Hub};
 
@@ -15,11 +12,7 @@ pub(crate) struct Following {
     pub follower: Arc<Follower>,
     pub checkpoint: OpId,
     pub rewinds: u64,
-    /// Buckets that are followed, but that a partial store has yet to be asked to fetch.
-    lacking: Mutex<Vec<String>>,
 }
-
-pub(crate) type Fetch = Shared<BoxFuture<'static, Result<(), String>>>;
 
 /// A bucket that a session follows, and its head when the session last looked.
 pub(crate) struct Watched {
@@ -39,13 +32,7 @@ impl Watched {
 
 impl Following {
     pub fn new(hub: Arc<Hub>) -> Self {
-        Self {
-            rewinds: hub.store().rewinds(),
-            hub,
-            follower: Follower::new(),
-            checkpoint: OpId::ZERO,
-            lacking: Mutex::default(),
-        }
+        Self { rewinds: hub.store().rewinds(), hub, follower: Follower::new(), checkpoint: OpId::ZERO }
     }
 
     /// Vouches for all that the session has read from the store so far.
@@ -64,21 +51,7 @@ impl Following {
     pub fn follow(&self, name: String) -> Watched {
         let key = BucketKey::new(name);
         self.hub.store().follow(&key, &self.follower);
-        // Between following and reading the head: a bucket that arrives after this marks the follower.
-        if self.hub.store().lacks(&key) {
-            self.lacking.lock().push(key.name().to_owned());
-        }
         Watched { key, head: Head::default() }
-    }
-
-    pub fn lacks_any(&self) -> bool {
-        !self.lacking.lock().is_empty()
-    }
-
-    /// One fetch for all that is lacking.
-    pub fn fetch_lacking(&self) -> Option<Fetch> {
-        let lacking = Some(std::mem::take(&mut *self.lacking.lock())).filter(|names| !names.is_empty())?;
-        Some(self.hub.fetcher.get().expect("a partial store has a fetcher")(lacking).shared())
     }
 
     pub fn unwatch(&self, watched: &Watched) {

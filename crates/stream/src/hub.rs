@@ -1,14 +1,13 @@
 //! What all of a node's sessions share.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use bucketsync_model::Catalog;
 use bucketsync_rules::{Explanation, JsonObject, Plan};
 use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -90,11 +89,7 @@ impl Rules {
     }
 }
 
-/// Brings buckets that a partial store lacks into it, or says why it could not.
-pub type Fetcher = Box<dyn Fn(Vec<String>) -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
-
 pub struct Hub {
-    pub(crate) fetcher: OnceLock<Fetcher>,
     store: Arc<Store>,
     pub(crate) limits: bucketsync_rules::Limits,
     pub(crate) cache: LineCache,
@@ -105,7 +100,6 @@ pub struct Hub {
 impl Hub {
     pub fn new(store: Arc<Store>, limits: Limits) -> Arc<Self> {
         Arc::new(Self {
-            fetcher: OnceLock::new(),
             store,
             limits: bucketsync_rules::Limits {
                 buckets: limits.buckets,
@@ -120,11 +114,6 @@ impl Hub {
     /// Works out the tablet's buckets at the newest checkpoint. `claims` are those of a verified token.
     pub fn open(self: &Arc<Self>, request: StreamRequest, claims: JsonObject) -> Result<Session, Error> {
         Session::open(self.clone(), request, claims)
-    }
-
-    /// A partial store needs this before its first session.
-    pub fn fetch_with(&self, fetcher: Fetcher) {
-        self.fetcher.get_or_init(|| fetcher);
     }
 
     pub fn store(&self) -> &Arc<Store> {

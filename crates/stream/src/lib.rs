@@ -16,5 +16,5 @@ mod round;
 mod session;
 
 pub use error::Error;
-pub use hub::{Fetcher, Grant, Hub, Limits, Stats};
+pub use hub::{Grant, Hub, Limits, Stats};
 pub use session::{Progress, Session};

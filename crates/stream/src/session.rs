@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::access::{Access, Asker};
 use crate::buckets::Buckets;
-use crate::following::{Fetch, Following, Watched};
+use crate::following::{Following, Watched};
 use crate::lines::Sender;
 use crate::round::{Round, Sent};
 use crate::{Error, Hub};
@@ -53,8 +53,6 @@ pub struct Session {
     news: News,
     /// Whether [`Session::aim`] has run and its checkpoint is not announced yet.
     is_aimed: bool,
-    /// The session aims at nothing until this has brought the buckets that a partial store lacks.
-    fetch: Option<Fetch>,
     round: Option<Box<Round>>,
     interruptions: u8,
     completed: Option<OpId>,
@@ -77,7 +75,6 @@ impl Session {
             write_read_at: OpId::ZERO,
             news: News::Everything,
             is_aimed: false,
-            fetch: None,
             round: None,
             interruptions: 0,
             completed: None,
@@ -125,19 +122,7 @@ impl Session {
 
     /// Resolves once something that the tablet follows may have changed. It is cancel-safe.
     pub async fn changed(&self) {
-        match &self.fetch {
-            Some(fetch) => drop(fetch.clone().await),
-            None => self.following.follower.changed().await,
-        }
-    }
-
-    /// Waits until a partial store holds the tablet's lookups, and then its buckets.
-    pub async fn fetched(&mut self) -> Result<(), Error> {
-        while self.fetch.is_some() {
-            self.changed().await;
-            self.aim()?;
-        }
-        Ok(())
+        self.following.follower.changed().await;
     }
 
     /// Tells the session that its tablet has stopped reading. Compaction no longer waits for it, and it
@@ -188,18 +173,10 @@ impl Session {
 
     /// Brings every head, the grants and the write checkpoint to one checkpoint, the newest.
     fn aim(&mut self) -> Result<(), Error> {
-        if let Some(fetch) = &self.fetch {
-            let Some(outcome) = fetch.peek().cloned() else { return Ok(()) };
-            outcome.map_err(Error::Fetch)?;
-        }
         // A bucket that is new to the session may have changed again since the snapshot. The next attempt
         // follows it already, so only yet another new bucket can make that one fail.
-        self.fetch = None;
-        while !self.is_aimed && self.fetch.is_none() {
-            let is_whole = self.try_aim()?;
-            self.fetch = self.following.fetch_lacking();
-            self.is_aimed = is_whole && self.fetch.is_none();
-        }
+        while !self.try_aim()? {}
+        self.is_aimed = true;
         self.following.ensure_not_rewound()
     }
 
@@ -222,10 +199,6 @@ impl Session {
         }
         if self.access.is_stale {
             let Some(granted) = self.access.resolve(&self.following)? else { return Ok(false) };
-            if self.following.lacks_any() {
-                self.access.is_stale = true;
-                return Ok(false);
-            }
             self.buckets.grant(granted, &self.access.rules, &self.following);
             if !self.buckets.all.iter().all(|bucket| self.following.covers(&bucket.watched)) {
                 return Ok(false);
@@ -253,9 +226,7 @@ impl Session {
         if !self.is_aimed {
             self.aim()?;
         }
-        if !std::mem::take(&mut self.is_aimed) {
-            return Ok(false);
-        }
+        self.is_aimed = false;
         let lost = self.buckets.take_lost(&self.following);
         let news = std::mem::replace(&mut self.news, News::Entries);
         let entries = self.buckets.entries(news == News::Everything);

@@ -35,9 +35,6 @@ pub struct Serve {
         requires = "peer_listen"
     )]
     peers: Vec<String>,
-    /// An experiment, for a read replica: keep only the buckets that tablets ask for, fetched from this full peer
-    #[arg(long, value_name = "ADDR", requires = "peers", hide = true)]
-    partial_of: Option<String>,
 }
 
 fn address(text: &str) -> Result<SocketAddr, String> {
@@ -60,7 +57,6 @@ impl Serve {
             loaded,
             data_dir: self.data_dir,
             listen: self.listen,
-            partial_of: self.partial_of,
         })
     }
 }

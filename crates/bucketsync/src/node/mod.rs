@@ -11,7 +11,6 @@ mod freshness;
 mod leader;
 mod ledger;
 mod machine;
-mod partial;
 mod peer;
 mod repair;
 mod serve;

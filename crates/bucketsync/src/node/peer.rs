@@ -33,10 +33,6 @@ pub enum Question {
     Connections {
         user: String,
     },
-    /// Answered with a parcel of these buckets, which is not JSON.
-    Fetch {
-        buckets: Vec<String>,
-    },
     /// A `verify` is under way, and will ask for [`Question::Audit`].
     KeepLedger,
     /// Answered with the totals of the node's buckets at that checkpoint, once its files have been checked.
@@ -88,7 +84,6 @@ impl Node {
             }),
             Question::Report { history } => encode(Ok(Report::of(self, history))),
             Question::Connections { user } => encode(Ok(self.server.connections(&user))),
-            Question::Fetch { buckets } => super::partial::answer(self.machine.store.clone(), buckets).await,
             Question::KeepLedger => {
                 let machine = self.machine.clone();
                 super::blocking(move || machine.keep_ledger()).await;

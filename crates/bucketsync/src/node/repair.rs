@@ -24,15 +24,9 @@ fn no_peer(damage: &str) -> Error {
 }
 
 /// Also says whether the machine had to be emptied, so that the cluster must fill it from a peer.
-pub fn open_machine(
-    dir: &DataDir,
-    config: &Config,
-    has_peers: bool,
-    is_partial: bool,
-) -> Result<(Arc<Machine>, bool)> {
+pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(Arc<Machine>, bool)> {
     let open = || -> Result<Result<Machine, String>> {
-        let options = bucketsync_store::Options { is_partial, ..settings::store(config) };
-        let store = match Store::open(dir.store(), options) {
+        let store = match Store::open(dir.store(), settings::store(config)) {
             Err(error @ bucketsync_store::Error::Damaged(_)) => return Ok(Err(error.to_string())),
             store => store.context("cannot open the bucket store")?,
         };

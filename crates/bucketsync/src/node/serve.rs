@@ -25,7 +25,7 @@ use tracing::{info, warn};
 
 use super::backend::{self, Backend};
 use super::data_dir::DataDir;
-use super::{Ingest, Node, freshness, leader, partial, repair, settings};
+use super::{Ingest, Node, freshness, leader, repair, settings};
 use crate::{admin, logging};
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
@@ -41,12 +41,10 @@ pub struct ServeOptions {
     pub data_dir: PathBuf,
     pub listen: Option<SocketAddr>,
     pub peering: Option<Peering>,
-    /// The full peer that this node fetches buckets from, if it is a partial read replica.
-    pub partial_of: Option<String>,
 }
 
 /// Runs a node until it has drained, or cannot go on.
-pub fn serve(ServeOptions { loaded, data_dir, listen, peering, partial_of }: ServeOptions) -> Result<()> {
+pub fn serve(ServeOptions { loaded, data_dir, listen, peering }: ServeOptions) -> Result<()> {
     let Loaded { mut config, notices } = loaded;
     check_sync_config(&mut config)?;
     settings::auth(&config).check()?;
@@ -67,7 +65,7 @@ pub fn serve(ServeOptions { loaded, data_dir, listen, peering, partial_of }: Ser
     let listener = bind(&tablets, address).with_context(|| format!("cannot listen on {address}"))?;
     let node = {
         let _context = tablets.enter();
-        assemble(config, data_dir, listener.local_addr()?, peering, partial_of)?
+        assemble(config, data_dir, listener.local_addr()?, peering)?
     };
     info!(version = env!("CARGO_PKG_VERSION"), address = %node.address, name = node.cluster.status().name, "started");
 
@@ -129,10 +127,9 @@ fn assemble(
     data_dir: DataDir,
     address: SocketAddr,
     peering: Option<Peering>,
-    partial_of: Option<String>,
 ) -> Result<Arc<Node>> {
     let (started, has_peers) = (Instant::now(), peering.is_some());
-    let (machine, refill) = repair::open_machine(&data_dir, &config, has_peers, partial_of.is_some())?;
+    let (machine, refill) = repair::open_machine(&data_dir, &config, has_peers)?;
     let store = machine.store.clone();
     store.pause_compaction(!config.tuning.compaction_enabled);
     let options =
@@ -140,9 +137,6 @@ fn assemble(
     let cluster = Cluster::start(options, machine.clone())?;
     let ingest = Ingest::new(cluster.clone());
     let hub = Hub::new(store.clone(), settings::hub(&config));
-    if let Some(peer) = partial_of {
-        hub.fetch_with(partial::fetcher(cluster.clone(), store.clone(), peer));
-    }
     let readiness = watch::Sender::new(Err(Unavailable("this node is starting".into())));
     let backend =
         Backend { cluster: cluster.clone(), store, ingest: ingest.clone(), readiness: readiness.subscribe() };

@@ -7,33 +7,26 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use bucketsync_client::Mode;
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{Device, Layout};
 
 /// The last character is the format's version.
-const MAGIC: &[u8] = b"bucketsync tablets 2";
+const MAGIC: &[u8] = b"bucketsync tablets 1";
 
-/// Shard `i/n` has every `n`th tablet from `i`, so a crew is spread over many machines. Shard `i/n@seed`
-/// has those that a load balancer might give the `i`th of `n` nodes: each seed deals them out anew, at random.
+/// Shard `i/n` has every `n`th tablet from `i`, so a crew is spread over many machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     index: u64,
     count: u64,
-    seed: Option<u64>,
 }
 
 impl FromStr for Shard {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(index, rest): (&str, &str)| {
-            let (count, seed) =
-                rest.split_once('@').map_or((rest, None), |(count, seed)| (count, Some(seed)));
-            let seed = seed.map(str::parse).transpose().ok()?;
-            Some(Self { index: index.parse().ok()?, count: count.parse().ok()?, seed })
+        let parse = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
         };
         text.split_once('/')
             .and_then(parse)
@@ -45,16 +38,11 @@ impl FromStr for Shard {
 impl Shard {
     /// Tablets that have never synced. The first keeps rows, whatever the sample, so that every shard is judged.
     pub fn devices(self, layout: &Layout, sample: f64) -> Vec<Device> {
-        let device = |(nth, number)| match nth {
-            0 => Device::new(layout, number, Mode::Full),
-            _ => Device::sampled(layout, number, sample),
+        let device = |number| match number == self.index {
+            true => Device::new(layout, number, Mode::Full),
+            false => Device::sampled(layout, number, sample),
         };
-        let mut dealer = self.seed.map(StdRng::seed_from_u64);
-        let is_ours = |number: &u64| {
-            dealer.as_mut().map_or(number % self.count, |dealer| dealer.random_range(0..self.count))
-                == self.index
-        };
-        (0..layout.tablets).filter(is_ours).enumerate().map(device).collect()
+        (self.index..layout.tablets).step_by(self.count as usize).map(device).collect()
     }
 
     /// The tablets saved at `path`, or new ones if there is no such file.

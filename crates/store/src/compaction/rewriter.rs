@@ -72,10 +72,6 @@ impl Rewriter {
 /// Fixes a job's horizon: a published checkpoint that no advancing reader of the bucket is behind.
 fn plan(store: &Store, state: &State, slot: Slot, policy: &Policy) -> Option<Job> {
     let bucket = state.buckets.get(slot).filter(|bucket| policy.at(state).wants(bucket))?;
-    // Ops that were replayed onto a parcel can miss the flush that should have sealed them.
-    if bucket.tail_between(OpId::ZERO, state.sealed).is_some() {
-        return None;
-    }
     let pins = if store.options.keeps(Safeguard::Pins) {
         store.followers.pins(hash_name(&bucket.name))
     } else {

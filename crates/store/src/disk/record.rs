@@ -30,7 +30,7 @@ pub enum Record<'a> {
 }
 
 impl Record<'_> {
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let (bucket, heads, pages) = match *self {
             Self::Vacant => return out.push(VACANT),
             Self::Whole(bucket, heads) => {
@@ -66,7 +66,7 @@ fn put_varints(out: &mut Vec<u8>, numbers: [u64; 4]) {
 }
 
 /// Brings a bucket up to date with the next record. A vacant slot holds the default bucket.
-pub fn replay(reader: &mut Reader, bucket: &mut Bucket) -> Result<(), Malformed> {
+pub(super) fn replay(reader: &mut Reader, bucket: &mut Bucket) -> Result<(), Malformed> {
     match reader.u8()? {
         VACANT => {
             *bucket = Bucket::default();
