@@ -23,6 +23,8 @@ use crate::{Arrival, Database, Device, Fleet, Habits, Pace, Service, Writer, Wri
 const VISITORS: usize = 64;
 /// Changes that the wave held up still count as its own.
 const WAVE_TAIL: Duration = Duration::from_secs(1);
+/// Memory counts as settled once it has not fallen for this long.
+const MEMORY_SETTLES: Duration = Duration::from_secs(3);
 /// How often memory is read when its peak is wanted.
 const MEMORY_SAMPLES: Duration = Duration::from_millis(50);
 /// Files that a process needs besides one for each tablet.
@@ -60,7 +62,15 @@ impl Bench {
 
     /// Changes every synced row in one transaction, and finds the servers' peak memory until they have served it.
     pub async fn transaction(&mut self) -> Result<()> {
-        let (meter, start) = (self.meter.clone(), self.meter.read().await);
+        let (meter, mut start) = (self.meter.clone(), self.meter.read().await);
+        // Memory that a first copy has yet to give back would hide the growth.
+        loop {
+            sleep(MEMORY_SETTLES).await;
+            let earlier = std::mem::replace(&mut start, meter.read().await);
+            if start.memory >= earlier.memory.map(|bytes| bytes - bytes / 100) {
+                break;
+            }
+        }
         let mut peak = start.memory;
         let sample = async {
             loop {
