@@ -5,6 +5,9 @@
 Postgres does not say which buckets a row was in, so every change is a random read and a random write, on every voter.
 The aims were 120,000 changes/s, a first copy of 300,000 rows/s, and 5 million rows in one transaction in under 512 MB.
 
+This is the first version, on fjall. [An index made for the job](an-index-made-for-the-job.md) has since replaced the
+storage under it; the design and the lessons about memory still hold.
+
 All runs here were on a shared 32-core machine at a load average of 60 to 215. Times vary by a factor of two, so CPU
 seconds and memory are the figures to trust.
 
@@ -59,7 +62,6 @@ fjall in sorted runs from another thread.
 
 That is 17% less CPU, for a third more memory unless the allocator is tuned as well. The runs with it also went faster,
 which by itself leaves more freed memory waiting. It was left out because it broke the memory aim as the binary stands.
-It is the next thing to try if the leader's CPU is the limit.
 
 ## Two traps in fjall
 
