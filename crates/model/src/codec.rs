@@ -1,10 +1,13 @@
 //! Varints and length-prefixed bytes, from which the log and disk formats are built.
 
+const MAX_VARINT_LEN: usize = 10;
+
 /// The bytes ended early, or hold something that no writer produces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
 pub struct Malformed(pub &'static str);
 
+#[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
@@ -54,20 +57,21 @@ impl<'a> Reader<'a> {
         self.array().map(u64::from_le_bytes)
     }
 
-    #[inline]
+    // Always, or the reader lives in memory rather than in registers for the whole of a decoding loop.
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.u8()?;
-            value |= u64::from(byte & 0x7f) << shift;
+        for (at, &byte) in self.0.iter().take(MAX_VARINT_LEN).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * at);
             if byte < 0x80 {
+                self.0 = &self.0[at + 1..];
                 return Ok(value);
             }
         }
-        Err(Malformed("a varint is too long"))
+        Err(Malformed(if self.0.len() < MAX_VARINT_LEN { "it ends early" } else { "a varint is too long" }))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint32(&mut self) -> Result<u32, Malformed> {
         self.varint()?.try_into().map_err(|_| Malformed("a number is too large"))
     }

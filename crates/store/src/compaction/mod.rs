@@ -28,8 +28,9 @@ use crate::error::Result;
 use crate::lane::{Lane, PerLane};
 use crate::store::SLOTS_PER_LOCK;
 
-/// How many queued buckets are rewritten between two steps of a pass.
-const BUCKETS_PER_STEP: usize = 128;
+const QUEUED_PER_STEP: usize = 128;
+/// When writes outrun the compactor, the queue is never empty. Its rewrites free no file, so passes come first.
+const QUEUED_PER_STEP_OF_A_PASS: usize = 8;
 
 /// What one [`Store::compact`] did.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -118,7 +119,6 @@ impl Sweep {
 
 impl Compactor {
     fn step(&mut self, store: &Store) -> Result<bool> {
-        // Passes go on however long the queue is. They also shorten it, as they reach its buckets.
         Ok(self.keep_up(store)? | self.advance_pass(store)?)
     }
 
@@ -127,7 +127,8 @@ impl Compactor {
         let policy = Policy::upkeep(&store.state.read(), &store.options);
         self.refill_queue(store, &policy);
         let mut state = store.state.write();
-        let count = state.compaction_queue.len().min(BUCKETS_PER_STEP);
+        let most = if self.pass.is_some() { QUEUED_PER_STEP_OF_A_PASS } else { QUEUED_PER_STEP };
+        let count = state.compaction_queue.len().min(most);
         let mut slots: Vec<_> = state.compaction_queue.drain(..count).collect();
         slots.iter().for_each(|&slot| state.buckets[slot].queued = false);
         drop(state);

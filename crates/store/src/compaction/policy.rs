@@ -16,6 +16,8 @@ use crate::{Options, Store};
 
 /// Pages that a bucket may have beyond those that its size calls for. Each costs a reader one read.
 const SPARE_PAGES: u64 = 6;
+/// Each page of settled history holds this many times all that follows it.
+const SETTLED_RATIO: u64 = 4;
 
 /// Why a bucket is being looked at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,11 +96,27 @@ impl Policy {
             Effort::Purge { .. } => (0, 0),
         };
         let can_strip = || bucket.horizons.stripped < bucket.sealed_through().min(self.sealed);
-        let pages_needed = (weight.row_bytes + weight.history_bytes) * 8 / self.page_bytes + 1;
+        let settled_pages = (weight.history_bytes / self.least_settled())
+            .checked_ilog(SETTLED_RATIO)
+            .map_or(0, |log| log + 1);
+        let pages_needed =
+            (weight.row_bytes + weight.history_bytes) * 8 / self.page_bytes + 1 + u64::from(settled_pages);
         (bucket.garbage(self.cut) > tolerated && can_strip())
             || bucket.pages.len() as u64 > pages_needed + spare_pages
             || weight.has_history_before(self.must_fold)
             || self.has_outgrown(weight, live)
+    }
+
+    /// Whether this much history should have a page to itself, when the bucket has `later_bytes` more after it.
+    ///
+    /// A busy bucket of a few rows gathers thousands of markers in front of them, and would copy them all at
+    /// every rewrite. Set apart, each is copied a few times in its life, and a reader gets a few more pages.
+    pub fn is_settled(&self, history_bytes: u64, later_bytes: u64) -> bool {
+        history_bytes >= self.least_settled().max(SETTLED_RATIO * later_bytes)
+    }
+
+    fn least_settled(&self) -> u64 {
+        self.page_bytes.div_ceil(128)
     }
 
     /// A fold costs a long-absent tablet the bucket's live rows, and history costs disk. Keeping history

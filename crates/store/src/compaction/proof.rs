@@ -56,7 +56,7 @@ impl Proof {
             fold,
             old_end: Point::default(),
             new_end: Point::default(),
-            entries: VecDeque::new(),
+            entries: VecDeque::with_capacity(16),
             markers: VecDeque::new(),
             balance: 0,
         }

@@ -1,5 +1,6 @@
 //! Rewrites one bucket's pages for a fixed horizon, in two passes over them: the first finds what is
-//! superseded, and the second copies what is not. Large pages with nothing to lose stay where they are.
+//! superseded, and the second copies what is not. Pages with nothing to lose stay where they
+//! are, if they are large or hold settled history.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use crate::disk::page_builder::PageBuilder;
 use crate::disk::segment::Stored;
 use crate::disk::writer::SegmentWriter;
 use crate::error::{Error, Result};
-use crate::read::Kills;
+use crate::read::{Kills, killers};
 use crate::table::Slot;
 use crate::{Head, Safeguard, Store};
 
@@ -74,21 +75,23 @@ impl Job {
 
     pub fn run(
         &self,
-        kept: Vec<Page>,
+        kept: &[Page],
         store: &Store,
         policy: &Policy,
         builder: &mut PageBuilder,
         writer: &mut SegmentWriter,
     ) -> Result<Outcome> {
-        let (kills, horizon) = self.find_kills(store, &kept)?;
+        let (kills, horizon) = self.find_kills(store, kept)?;
         if self.is_held_back && !policy.effort.purges() && kills.len() < u64::from(self.head.live_rows) / 4 {
             return Ok(Outcome::NotWorthIt);
         }
-        let fold = self.choose_fold(policy, &kept)?.min(self.fold_limit).min(horizon.era());
+        let fold = self.choose_fold(policy, kept)?.min(self.fold_limit).min(horizon.era());
 
         let is_proved = store.options.keeps(Safeguard::Proof);
         let mut rewrite = Rewrite {
             store,
+            policy,
+            history_to_come: self.weight.history_bytes + kills.len() * Marker::BYTES,
             builder,
             writer,
             kills,
@@ -100,8 +103,7 @@ impl Job {
                 ..Rewritten::default()
             },
         };
-        let pages = kept.into_iter().map(Ok).chain(self.pages.iter().skip(KEPT_PAGES).map(Page::load));
-        match rewrite.run(self, pages) {
+        match rewrite.run(self, kept) {
             Ok(()) => Ok(Outcome::Rewritten(rewrite.new)),
             Err(Stop::Disproved(reason)) => Ok(Outcome::Disproved(reason.0)),
             Err(Stop::Failed(error)) => Err(error),
@@ -109,18 +111,21 @@ impl Job {
     }
 
     /// Returns the kills up to the horizon, and that horizon: the job's, unless there are too many.
-    fn find_kills(&self, store: &Store, kept: &[Page]) -> Result<(Kills, OpId)> {
+    fn find_kills(&self, store: &Store, kept: &[Page]) -> Result<(Victims, OpId)> {
         let after = self.horizons.stripped;
         let through = if store.options.keeps(Safeguard::FixedHorizon) { self.horizon } else { OpId::MAX };
+        if kept.len() == self.pages.len() {
+            return Ok((Victims::among(kept, after, through), self.horizon));
+        }
         let mut kills = Kills::default();
         kills.add(kept.iter().flat_map(|page| &page.entries), after, through);
         for pages in self.pages[kept.len()..].chunks(1024) {
             kills.scan(pages, after, through)?;
             if let Some(last) = pages.last().filter(|_| kills.len() > MAX_KILLS) {
-                return Ok((kills, last.page.last_op.min(self.horizon)));
+                return Ok((Victims::Many(kills), last.page.last_op.min(self.horizon)));
             }
         }
-        Ok((kills, self.horizon))
+        Ok((Victims::Many(kills), self.horizon))
     }
 
     fn choose_fold(&self, policy: &Policy, kept: &[Page]) -> Result<Era> {
@@ -141,11 +146,47 @@ impl Job {
     }
 }
 
+/// The PUTs that lose their rows, each with the era in which it was superseded.
+enum Victims {
+    /// Sorted. For a few pages, this is far quicker to make than bitmaps.
+    Few(Vec<(OpId, Era)>),
+    Many(Kills),
+}
+
+impl Victims {
+    fn among(pages: &[Page], after: OpId, through: OpId) -> Self {
+        let killers = killers(pages.iter().flat_map(|page| &page.entries), after, through);
+        let mut victims = Vec::with_capacity(16);
+        victims.extend(killers.map(|entry| (entry.replaces, entry.id.era())));
+        victims.sort_unstable();
+        Self::Few(victims)
+    }
+
+    fn era_of_death(&self, id: OpId) -> Option<Era> {
+        match self {
+            Self::Few(victims) => {
+                victims.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| victims[at].1)
+            }
+            Self::Many(kills) => kills.era_of_death(id),
+        }
+    }
+
+    fn len(&self) -> u64 {
+        match self {
+            Self::Few(victims) => victims.len() as u64,
+            Self::Many(kills) => kills.len(),
+        }
+    }
+}
+
 struct Rewrite<'a> {
     store: &'a Store,
+    policy: &'a Policy,
+    /// About how many bytes of history lie after the op or page in hand.
+    history_to_come: u64,
     builder: &'a mut PageBuilder,
     writer: &'a mut SegmentWriter,
-    kills: Kills,
+    kills: Victims,
     /// Whatever was dead before this era is forgotten.
     fold: Era,
     proof: Option<Proof>,
@@ -154,18 +195,26 @@ struct Rewrite<'a> {
 }
 
 impl Rewrite<'_> {
-    fn run(&mut self, job: &Job, pages: impl Iterator<Item = Result<Page>>) -> Result<(), Stop> {
+    fn run(&mut self, job: &Job, kept: &[Page]) -> Result<(), Stop> {
         self.builder.begin(job.slot, Point::default());
-        for (stored, page) in job.pages.iter().zip(pages) {
-            let page = page?;
-            if self.can_keep(&page) {
+        for (index, stored) in job.pages.iter().enumerate() {
+            let loaded;
+            let page = match kept.get(index) {
+                Some(page) => page,
+                None => {
+                    loaded = Page::load(stored)?;
+                    &loaded
+                }
+            };
+            if self.can_keep(page) {
                 self.end_page()?;
-                self.prove(|proof| proof.kept(&page))?;
+                self.prove(|proof| proof.kept(page))?;
                 self.new.pages.push(stored.clone());
                 self.new.weight += page.weight;
+                self.pass_over(page.weight);
                 self.builder.begin(job.slot, page.end);
             } else {
-                self.copy(&page)?;
+                self.copy(page)?;
             }
         }
         self.end_page()?;
@@ -174,9 +223,18 @@ impl Rewrite<'_> {
     }
 
     fn can_keep(&self, page: &Page) -> bool {
-        page.weight.row_bytes + page.weight.history_bytes >= self.store.options.page_bytes as u64 / 2
+        let Weight { row_bytes, history_bytes, .. } = page.weight;
+        let is_large = row_bytes + history_bytes >= self.store.options.page_bytes as u64 / 2;
+        // Once a page is being copied, the smaller ones after it join it.
+        let is_settled = !self.builder.covers_ops()
+            && self.policy.is_settled(history_bytes, self.history_to_come.saturating_sub(history_bytes));
+        (is_large || is_settled)
             && !page.weight.has_history_before(self.fold)
             && page.entries.iter().all(|entry| self.kills.era_of_death(entry.id).is_none())
+    }
+
+    fn pass_over(&mut self, weight: Weight) {
+        self.history_to_come = self.history_to_come.saturating_sub(weight.history_bytes);
     }
 
     fn copy(&mut self, page: &Page) -> Result<(), Stop> {
@@ -187,6 +245,7 @@ impl Rewrite<'_> {
             while let Some(marker) = markers.next_if(|marker| marker.point.id < entry.id) {
                 self.copy_marker(marker)?;
             }
+            self.pass_over(entry.weight());
             if let Some(died) = self.kills.era_of_death(entry.id) {
                 self.new.stripped += 1;
                 self.copy_marker(Marker { point: entry.point(), died })?;
@@ -194,6 +253,11 @@ impl Rewrite<'_> {
                 self.new.horizons.lost_remove = self.new.horizons.lost_remove.max(entry.id);
                 self.forget(entry.point())?;
             } else {
+                if !entry.is_remove()
+                    && self.policy.is_settled(self.builder.weight().history_bytes, self.history_to_come)
+                {
+                    self.end_page()?;
+                }
                 self.builder.entry(entry, page.row(index)?);
                 self.count_op()?;
             }
@@ -203,7 +267,9 @@ impl Rewrite<'_> {
         Ok(())
     }
 
+    #[inline(always)]
     fn copy_marker(&mut self, marker: Marker) -> Result<(), Stop> {
+        self.pass_over(marker.weight());
         if marker.died < self.fold {
             return self.forget(marker.point);
         }
@@ -220,6 +286,7 @@ impl Rewrite<'_> {
         self.count_op()
     }
 
+    #[inline(always)]
     fn count_op(&mut self) -> Result<(), Stop> {
         self.ops_in_page += 1;
         let is_full =

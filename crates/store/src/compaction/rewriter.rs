@@ -51,9 +51,14 @@ impl Rewriter {
         jobs.retain(|job| !job.is_held_back || job.horizon > job.horizons.stripped);
 
         let (mut pages, mut rewrites) = (Page::load_all(jobs.iter().flat_map(Job::first_pages))?, Vec::new());
+        let mut first = Vec::new();
         for job in &jobs {
-            let first = pages.by_ref().take(job.first_pages().len()).collect::<Result<_>>()?;
-            match job.run(first, store, policy, &mut self.builder, &mut self.writer)? {
+            first.clear();
+            pages
+                .by_ref()
+                .take(job.first_pages().len())
+                .try_for_each(|page| page.map(|page| first.push(page)))?;
+            match job.run(&first, store, policy, &mut self.builder, &mut self.writer)? {
                 Outcome::NotWorthIt => {}
                 Outcome::Rewritten(rewritten) => rewrites.push((job, rewritten)),
                 Outcome::Disproved(reason) => {

@@ -10,7 +10,6 @@
 //! Each section has its own CRC, so a reader fetches only what it needs: compaction skips the rows of a
 //! dead page, and only a tablet that resumes inside the page reads its markers.
 
-use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ops::Range;
 
@@ -308,14 +307,20 @@ impl Encoded {
 }
 
 /// The form in which rows are stored. Its length tells which it is.
-pub(super) fn pack_rows(rows: &[u8]) -> Cow<'_, [u8]> {
-    Some(lz4_flex::compress(rows)).filter(|packed| packed.len() < rows.len()).map_or(rows.into(), Cow::Owned)
+pub(super) fn pack_rows<'a>(rows: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    scratch.resize(scratch.len().max(lz4_flex::block::get_maximum_output_size(rows.len())), 0);
+    match lz4_flex::compress_into(rows, scratch) {
+        Ok(len) if len < rows.len() => &scratch[..len],
+        _ => rows,
+    }
 }
 
+#[inline(always)]
 fn before(id: OpId, reader: &mut Reader) -> Result<OpId, Malformed> {
     id.0.checked_sub(reader.varint()?).map(OpId).ok_or(Malformed("an id is below zero"))
 }
 
+#[inline(always)]
 fn within(after: OpId, through: OpId, reader: &mut Reader) -> Result<OpId, Malformed> {
     let id = after.0.checked_add(reader.varint()?).map(OpId);
     id.filter(|id| after < *id && *id <= through).ok_or(Malformed("an id is outside its page"))

@@ -29,6 +29,7 @@ pub struct PageBuilder {
     entries: Vec<u8>,
     markers: Vec<u8>,
     rows: Vec<u8>,
+    packed: Vec<u8>,
     page: Vec<u8>,
 }
 
@@ -68,6 +69,7 @@ impl PageBuilder {
         (self.last_entry, self.end) = (entry.point(), entry.point());
     }
 
+    #[inline]
     pub fn marker(&mut self, marker: Marker) {
         let Point { id, sum } = marker.point;
         put_varint(&mut self.markers, id.0 - self.last_marker.0);
@@ -86,13 +88,17 @@ impl PageBuilder {
         self.end.id > self.start.id
     }
 
+    pub fn weight(&self) -> Weight {
+        self.weight
+    }
+
     pub fn size(&self) -> usize {
         self.rows.len() + self.markers.len()
     }
 
     /// Ends the page and begins the next.
     pub fn finish(&mut self, compress: bool) -> Built<'_> {
-        let rows = if compress { pack_rows(&self.rows) } else { self.rows.as_slice().into() };
+        let rows = if compress { pack_rows(&self.rows, &mut self.packed) } else { &self.rows };
         let page = &mut self.page;
         page.clear();
         page.resize(HEADER_LEN, 0);
@@ -112,13 +118,13 @@ impl PageBuilder {
             self.markers.len() as u32,
             rows.len() as u32,
             crc32fast::hash(&self.markers),
-            crc32fast::hash(&rows),
+            crc32fast::hash(rows),
         ];
         page[4..HEADER_LEN].copy_from_slice(header.map(u32::to_le_bytes).as_flattened());
         let crc = crc32fast::hash(&page[4..]);
         page[..4].copy_from_slice(&crc.to_le_bytes());
         page.extend_from_slice(&self.markers);
-        page.extend_from_slice(&rows);
+        page.extend_from_slice(rows);
 
         let (last_op, weight) = (self.end.id, self.weight);
         self.begin(self.slot, self.end);

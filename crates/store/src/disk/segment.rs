@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use bucketsync_model::OpId;
 use bucketsync_model::codec::Malformed;
 use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
 
 use crate::error::{At, Error, Result};
 use crate::lane::Lane;
@@ -82,12 +85,22 @@ impl Segment {
 
     /// A page that cannot be read is as lost as one that reads wrong.
     pub fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
-        let mut bytes = vec![0; len];
-        match self.file.read_exact_at(&mut bytes, offset) {
-            Ok(()) => Ok(bytes.into()),
-            Err(error) if error.kind() == ErrorKind::OutOfMemory => Err(error).at(&self.path),
-            Err(error) => Err(Error::Damaged(format!("{} at byte {offset}: {error}", self.path.display()))),
+        // Straight into the spare capacity, which saves zeroing it.
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let at = offset + bytes.len() as u64;
+            let damaged = |reason: &dyn Display| {
+                Error::Damaged(format!("{} at byte {at}: {reason}", self.path.display()))
+            };
+            match pread(&self.file, spare_capacity(&mut bytes), at) {
+                Ok(0) => return Err(damaged(&"the file ends")),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(Errno::NOMEM) => return Err(io::Error::from(Errno::NOMEM)).at(&self.path),
+                Err(error) => return Err(damaged(&error)),
+            }
         }
+        bytes.truncate(len);
+        Ok(bytes.into())
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -52,7 +52,7 @@ impl Kills {
     }
 }
 
-fn killers<'a>(
+pub(crate) fn killers<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
     after: OpId,
     through: OpId,

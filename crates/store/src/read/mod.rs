@@ -11,7 +11,7 @@ mod query;
 mod view;
 
 pub use cursor::{Cursor, Step};
-pub(crate) use kills::{KillCache, Kills};
+pub(crate) use kills::{KillCache, Kills, killers};
 pub use line::Line;
 pub use position::Position;
 pub use query::PastChecksum;
