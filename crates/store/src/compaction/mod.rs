@@ -24,6 +24,7 @@ use self::pass::Pass;
 use self::policy::{Budget, Effort, Policy};
 use self::rewriter::Rewriter;
 use crate::Store;
+use crate::disk::segment::Usage;
 use crate::error::Result;
 use crate::lane::{Lane, PerLane};
 use crate::store::SLOTS_PER_LOCK;
@@ -117,8 +118,18 @@ impl Sweep {
     }
 }
 
+/// Whether a flush has yet to delete what a pass emptied, or is itself short of room.
+fn has_room_to_free(store: &Store) -> bool {
+    let state = store.state.read();
+    state.is_flushing || state.segments.iter().any(Usage::is_spent)
+}
+
 impl Compactor {
     fn step(&mut self, store: &Store) -> Result<bool> {
+        if self.pass.is_none() && store.is_disk_tight.load(SeqCst) && has_room_to_free(store) {
+            // More writing could take the room of the flush that frees it. This lets go of closed segments.
+            return self.rewriter.writer.write_out(store).map(|()| false);
+        }
         Ok(self.keep_up(store)? | self.advance_pass(store)?)
     }
 
