@@ -14,6 +14,9 @@ pub trait Backend: Send + Sync + 'static {
     /// when it stops, every open stream is closed.
     fn readiness(&self) -> watch::Receiver<Result<(), Unavailable>>;
 
+    /// Whether this node also ingests for the whole cluster.
+    fn is_leader(&self) -> bool;
+
     /// Resolves once the local store holds every checkpoint that any node published before the call.
     /// It is called for each new stream, so concurrent calls should share their round trips.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::priority::Priority;
@@ -79,7 +80,7 @@ impl CatchUps {
     pub fn try_in_place<T>(&self, step: impl FnOnce() -> T) -> Option<T> {
         let (mut booked_until, start) = (self.0.booked_until.try_lock()?, Instant::now());
         let free_at = booked_until.map_or(start, |until| until.max(start));
-        if free_at > start + MAX_BOOKED || self.waiting() > 0 {
+        if free_at > start + MAX_BOOKED || !self.is_quiet() {
             return None;
         }
         let outcome = step();
@@ -117,13 +118,14 @@ impl CatchUps {
         self.0.queue.lock().steps.len()
     }
 
-    /// How long ago the next step was due.
-    pub fn lateness(&self) -> Duration {
-        self.0.queue.lock().steps.first_key_value().map_or(Duration::ZERO, |((due, _), _)| due.elapsed())
+    /// Whether nothing waits, here or among the woken tasks of the caller's runtime.
+    pub fn is_quiet(&self) -> bool {
+        self.waiting() == 0
+            && Handle::try_current().map_or(0, |runtime| runtime.metrics().global_queue_depth()) == 0
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.lateness() > MAX_LATENESS
+        self.0.queue.lock().steps.first_key_value().is_some_and(|((due, _), _)| due.elapsed() > MAX_LATENESS)
     }
 }
 

@@ -69,7 +69,7 @@ pub async fn serve(
     match takeover {
         Some(Takeover::Stream { opened, version }) => {
             let link = Link::http(socket, version, opened.format, opened.encoding);
-            Some(Pump::new(shared, opened, link))
+            Box::pin(Pump::start(shared, opened, link)).await
         }
         Some(Takeover::WebSocket { key, origin }) => {
             let link = Link::websocket(socket, key.as_bytes(), &early);

@@ -16,6 +16,7 @@ use crate::http::MAX_HEAD_BYTES;
 use crate::link::{Content, Event, Link};
 use crate::metrics::Share;
 use crate::pump::Pump;
+use crate::referral;
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{Origin, Registration};
 use crate::server::Shared;
@@ -49,8 +50,20 @@ impl Bulk {
     }
 }
 
+pub enum Start {
+    Now(Box<Session>),
+    /// It is first asked to try another node.
+    Referred(Box<Applicant>),
+}
+
+/// Who asks, and for what.
+pub struct Applicant {
+    identity: Identity,
+    request: StreamRequest,
+}
+
 pub struct Opened {
-    pub session: Session,
+    pub start: Start,
     pub format: Format,
     pub encoding: Encoding,
     pub token_expires: Instant,
@@ -85,33 +98,45 @@ pub async fn open(
     (format, encoding): (Format, Encoding),
 ) -> Result<Box<Opened>, Refusal> {
     check_client_id(&request.client_id)?;
-    let Identity { user_id, claims, expires_in } = identity;
-    let registered = Instant::now();
-    let registration = shared.registry.register(origin, &user_id, &request.client_id);
-    let session = async {
-        // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
-        shared.readiness()?;
-        shared.ask(shared.backend.read_barrier()).await?;
-        shared.metrics.read_barrier.record(registered.elapsed());
-        if needs_write_checkpoint(shared.hub.store(), &user_id, &request) {
-            shared.ask(shared.backend.write_checkpoint(user_id, request.client_id.clone(), None)).await?;
-            shared.ask(shared.backend.read_barrier()).await?;
-        }
-        if registration.record.dismissal().is_some() {
-            return Err(Reason::NotReady.because("This node stopped serving"));
-        }
-        Ok(shared.hub.open(request, claims)?)
+    let token_expires = Instant::now() + identity.expires_in;
+    let mut registration = shared.registry.register(origin, &identity.user_id, &request.client_id);
+    let applicant = Applicant { identity, request };
+    let start = if referral::is_due(shared) {
+        Start::Referred(Box::new(applicant))
+    } else {
+        Start::Now(Box::new(applicant.open_session(shared, &mut registration).await?))
     };
-    match session.await {
-        Ok(session) => {
-            shared.metrics.streams_started.fetch_add(1, Relaxed);
-            let token_expires = registered + expires_in;
-            Ok(Box::new(Opened { session, format, encoding, token_expires, registration, admission }))
+    Ok(Box::new(Opened { start, format, encoding, token_expires, registration, admission }))
+}
+
+impl Applicant {
+    pub async fn open_session(
+        self,
+        shared: &Shared,
+        registration: &mut Registration,
+    ) -> Result<Session, Refusal> {
+        let Self { identity: Identity { user_id, claims, .. }, request } = self;
+        let began = Instant::now();
+        let session = async {
+            // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
+            shared.readiness()?;
+            shared.ask(shared.backend.read_barrier()).await?;
+            shared.metrics.read_barrier.record(began.elapsed());
+            if needs_write_checkpoint(shared.hub.store(), &user_id, &request) {
+                shared.ask(shared.backend.write_checkpoint(user_id, request.client_id.clone(), None)).await?;
+                shared.ask(shared.backend.read_barrier()).await?;
+            }
+            if registration.record.dismissal().is_some() {
+                return Err(Reason::NotReady.because("This node stopped serving"));
+            }
+            Ok(shared.hub.open(request, claims)?)
+        };
+        let session = session.await;
+        match &session {
+            Ok(_) => drop(shared.metrics.streams_started.fetch_add(1, Relaxed)),
+            Err(refusal) => registration.end(refusal.reason.name(), Some(refusal.description.to_string())),
         }
-        Err(refusal) => {
-            registration.end(refusal.reason.name(), Some(refusal.description.to_string()));
-            Err(refusal)
-        }
+        session
     }
 }
 
@@ -129,7 +154,7 @@ fn needs_write_checkpoint(store: &Store, user_id: &str, request: &StreamRequest)
 /// Takes a new WebSocket through RSocket's SETUP and REQUEST_STREAM.
 pub async fn over_rsocket(shared: &Shared, mut link: Link, origin: Origin) -> Option<Box<Pump>> {
     match rsocket_handshake(shared, &mut link, origin).await {
-        Ok(Some(opened)) => return Some(Pump::new(shared, opened, link)),
+        Ok(Some(opened)) => return Pump::start(shared, opened, link).await,
         Ok(None) => link.close(None).await,
         Err(refusal) => {
             shared.count_refusal(&refusal);

@@ -48,7 +48,7 @@ pub struct Limits {
     pub live_writes_per_second: u32,
     /// Threads that read and encode history for tablets that are behind.
     pub catch_up_threads: usize,
-    /// Once the node's queues are this late, half of the tablets that come for one are asked to connect again, in the
+    /// Once the node's queues are this late, some new streams are asked to connect again, in the
     /// hope of another node. Absent if there is no other.
     pub refer_when_late: Option<Duration>,
     /// Ended connections that are remembered, over all users.

@@ -11,23 +11,15 @@ use std::time::Duration;
 
 use bucketsync_stream::{Progress, Session};
 use bucketsync_wire::{Body, Line};
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::link::Link;
-use crate::opening::{Admission, Opened};
+use crate::opening::{Admission, Opened, Start};
+use crate::referral::{self, RENEWAL_NOTICE};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::{End, Registration};
 use crate::server::Shared;
 use crate::socket::LINGER;
-
-/// A client that is told that its token has at most 30 s left gets a new one and reconnects without its usual wait.
-const RENEWAL_NOTICE: Duration = Duration::from_secs(20);
-
-/// A referred tablet may well come back here, and a whole cluster may be late. At this share, that costs each
-/// tablet one more connection on average.
-const REFERRED_SHARE: f64 = 0.5;
-/// A client that has not left by then is served after all.
-const REFERRAL_WAIT: Duration = Duration::from_secs(1);
 
 const STEP_BYTES: usize = 256 << 10;
 /// For when many sockets are full. A step is still at least one line.
@@ -61,11 +53,36 @@ impl Source {
 }
 
 impl Pump {
-    pub fn new(shared: &Shared, opened: Box<Opened>, link: Link) -> Box<Self> {
-        let Opened { session, format, encoding, token_expires, registration, admission } = *opened;
+    /// None if the tablet was referred and went, or stayed and was refused.
+    pub async fn start(shared: &Shared, opened: Box<Opened>, mut link: Link) -> Option<Box<Self>> {
+        let Opened { start, format, encoding, token_expires, mut registration, admission } = *opened;
+        let mut body = Body::new(format, encoding);
+        let session = match start {
+            Start::Now(session) => *session,
+            Start::Referred(applicant) => {
+                if referral::ask_to_reconnect(&mut body, &mut link, referral::PATIENCE).await {
+                    shared.metrics.ended.count(End::Referred.name());
+                    registration.end(End::Referred.name(), None);
+                    if link.expects_goodbye() {
+                        link.close(None).await;
+                    }
+                    return None;
+                }
+                match applicant.open_session(shared, &mut registration).await {
+                    Ok(session) => session,
+                    Err(refusal) => {
+                        shared.count_refusal(&refusal);
+                        body.finish();
+                        link.queue(body.take());
+                        link.close(Some(&refusal)).await;
+                        return None;
+                    }
+                }
+            }
+        };
         let (now, token_expires) = (Instant::now(), token_expires.into());
-        Box::new(Self {
-            source: Some(Box::new(Source { session, body: Body::new(format, encoding) })),
+        Some(Box::new(Self {
+            source: Some(Box::new(Source { session, body })),
             link,
             token_expires,
             next_notice: next_notice(now, token_expires, shared.timeouts.keepalive),
@@ -73,13 +90,11 @@ impl Pump {
             failure: None,
             registration,
             _admission: admission,
-        })
+        }))
     }
 
     pub async fn run(mut self: Box<Self>, shared: &Shared) {
-        let end = if self.should_refer(shared) && Box::pin(self.ask_to_reconnect(REFERRAL_WAIT)).await {
-            End::Referred
-        } else {
+        let end = {
             let mut timer = pin!(sleep_until(self.next_notice));
             loop {
                 if let Err(end) = self.round(shared, timer.as_mut()).await {
@@ -88,31 +103,11 @@ impl Pump {
             }
         };
         shared.metrics.ended.count(end.name());
-        let has_left = matches!(end, End::ClientLeft | End::Referred);
-        if end != End::Stalled && (!has_left || self.link.expects_goodbye()) {
+        if end != End::Stalled && (end != End::ClientLeft || self.link.expects_goodbye()) {
             Box::pin(self.say_goodbye(end)).await;
         }
         self.count_written(shared);
         self.registration.end(end.name(), self.failure.map(|failure| failure.description.into()));
-    }
-
-    fn should_refer(&mut self, shared: &Shared) -> bool {
-        shared.limits.refer_when_late.is_some_and(|limit| shared.lateness() >= limit)
-            && self.source().session.is_catching_up()
-            && rand::random_bool(REFERRED_SHARE)
-    }
-
-    /// A stream that is refused or merely ends costs its client a retry wait of 5 s. This notice does not,
-    /// provided that the stream is still open when the client has its new token. Returns whether it left.
-    async fn ask_to_reconnect(&mut self, patience: Duration) -> bool {
-        let Source { session, body } = self.source();
-        session.stalled();
-        body.line(&Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32));
-        let notice = body.take();
-        self.link.queue(notice);
-        let has_left = timeout(patience, poll_fn(|cx| self.link.poll_end(cx))).await.is_ok();
-        self.download.0 = Instant::now();
-        has_left
     }
 
     /// Brings the tablet up to date, and waits until it no longer is.
@@ -265,15 +260,14 @@ impl Pump {
     }
 
     async fn say_goodbye(&mut self, end: End) {
-        if end == End::Drained {
-            self.ask_to_reconnect(LINGER).await;
-        }
         // The session is dropped first, so that a lingering socket holds nothing back.
         if let Some(Source { mut body, .. }) = self.source.take().map(|source| *source)
             && self.failure.is_none()
         {
-            if end == End::TokenExpired {
-                body.line(&Line::TokenExpiresIn(0));
+            match end {
+                End::TokenExpired => body.line(&Line::TokenExpiresIn(0)),
+                End::Drained => drop(referral::ask_to_reconnect(&mut body, &mut self.link, LINGER).await),
+                _ => {}
             }
             body.finish();
             self.link.queue(body.take());

@@ -167,7 +167,8 @@ impl Registry {
 }
 
 impl Registration {
-    pub fn end(mut self, reason: &'static str, detail: Option<String>) {
+    /// Notes why it ends, for when it is dropped.
+    pub fn end(&mut self, reason: &'static str, detail: Option<String>) {
         (self.reason, self.detail) = (reason, detail);
     }
 }

@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::auth::{Authenticator, Identity};
 use crate::catch_up::CatchUps;
+use crate::lateness::Lateness;
 use crate::metrics::{Metrics, Share};
 use crate::pacer::Pacer;
 use crate::pump::Pump;
@@ -37,6 +38,7 @@ pub struct Shared {
     pub backend: Arc<dyn Backend>,
     pub registry: Arc<Registry>,
     pub catch_ups: CatchUps,
+    pub lateness: Lateness,
     pub pacer: Pacer,
     pub metrics: Metrics,
     max_sockets: usize,
@@ -44,7 +46,6 @@ pub struct Shared {
     tls: Option<TlsAcceptor>,
     readiness: watch::Receiver<Result<(), Unavailable>>,
     draining: AtomicBool,
-    task_lateness: Mutex<Duration>,
     token_refusal_logged: Mutex<Option<Instant>>,
 }
 
@@ -65,7 +66,7 @@ impl Server {
             metrics: Metrics::default(),
             readiness: backend.readiness(),
             draining: AtomicBool::new(false),
-            task_lateness: Mutex::default(),
+            lateness: Lateness::default(),
             token_refusal_logged: Mutex::default(),
             limits,
             timeouts,
@@ -84,6 +85,10 @@ impl Server {
         let admin = admin.fallback(async || Reason::NotFound.because("There is nothing at this path"));
         // On a worker, whose own queue then takes the new connections' tasks, even if this future is not.
         let mut work = tokio::task::JoinSet::new();
+        if shared.limits.refer_when_late.is_some() {
+            let shared = shared.clone();
+            work.spawn(async move { shared.lateness.measure(&shared.catch_ups).await });
+        }
         work.spawn(async move {
             let first_keys = shared.authenticator.refresh();
             tokio::join!(shared.accept(listener, admin), shared.watch_readiness(), shared.pace(), first_keys);
@@ -236,19 +241,10 @@ impl Shared {
         }
     }
 
-    /// How long work waits for its turn now, among downloads or among connections.
-    pub fn lateness(&self) -> Duration {
-        self.catch_ups.lateness().max(*self.task_lateness.lock())
-    }
-
     async fn pace(&self) {
-        let mut overslept_before = Duration::ZERO;
         loop {
             let start = Instant::now();
             sleep(Pacer::PERIOD).await;
-            // Once is a hiccup, and twice is a queue.
-            let overslept = start.elapsed().saturating_sub(Pacer::PERIOD);
-            *self.task_lateness.lock() = overslept.min(std::mem::replace(&mut overslept_before, overslept));
             self.pacer.adjust(start.elapsed(), self.metrics.streams.get());
         }
     }

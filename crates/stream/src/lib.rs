@@ -12,6 +12,7 @@ mod error;
 mod following;
 mod hub;
 mod lines;
+mod reuse;
 mod round;
 mod session;
 

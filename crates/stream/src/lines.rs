@@ -14,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::following::{Following, Watched};
+use crate::reuse::Reuse;
 use crate::{Error, Hub};
 
 /// A shorter line compresses better together with its neighbours, so it is kept uncompressed.
@@ -48,16 +49,20 @@ impl Weighter<Key, Encoded> for Bytes {
     }
 }
 
-pub(crate) struct LineCache(Cache<Key, Encoded, Bytes, foldhash::quality::RandomState>);
+pub(crate) struct LineCache {
+    lines: Cache<Key, Encoded, Bytes, foldhash::quality::RandomState>,
+    reuse: Reuse,
+}
 
 impl LineCache {
     pub fn new(bytes: u64) -> Self {
         let entries = (bytes / WORTH_COMPRESSING_ALONE as u64) as usize + 1;
-        Self(Cache::with(entries, bytes, Bytes, Default::default(), Default::default()))
+        let lines = Cache::with(entries, bytes, Bytes, Default::default(), Default::default());
+        Self { lines, reuse: Reuse::default() }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.lines.weight()
     }
 }
 
@@ -74,8 +79,10 @@ impl Sender<'_> {
     /// Returns its number of ops.
     pub fn send_again(&mut self, bucket: &Watched, from: Position) -> Option<usize> {
         let Hub { cache, counters, .. } = &*self.following.hub;
-        let (key, start) = self.journey(bucket, from)?;
-        let Encoded { block, op_count, .. } = cache.0.get(&key).filter(|line| line.suits.contains(&start))?;
+        let (journey, start) = self.journey(bucket, from)?;
+        let found = cache.lines.get(&self.key(journey)).filter(|line| line.suits.contains(&start));
+        cache.reuse.note(journey, found.is_some());
+        let Encoded { block, op_count, .. } = found?;
         self.body.block(&block);
         counters.ops_sent.fetch_add(op_count as u64, Relaxed);
         counters.shared_lines.fetch_add(1, Relaxed);
@@ -92,8 +99,11 @@ impl Sender<'_> {
         }
         let (name, is_terse) = (bucket.key.name(), self.is_terse);
         let (format, encoding) = (self.body.format(), self.body.encoding());
-        let journey = if line.suits.is_empty() { None } else { self.journey(bucket, from) };
         let is_long = line.row_bytes >= WORTH_COMPRESSING_ALONE;
+        let journey = self.journey(bucket, from).map(|(journey, _)| journey);
+        let journey = journey.filter(|&journey| {
+            !line.suits.is_empty() && (is_long || hub.cache.reuse.is_worth_keeping(journey))
+        });
         if !is_long && journey.is_none() {
             return on_the_wire(store, name, line, is_terse, |line| self.body.line(line));
         }
@@ -107,22 +117,24 @@ impl Sender<'_> {
         };
         let block = if is_long {
             let key = (Subject::Ops(line.fingerprint(), is_terse), format, encoding);
-            hub.cache.0.get_or_insert_with(&key, || encode(encoding))?.block
+            hub.cache.lines.get_or_insert_with(&key, || encode(encoding))?.block
         } else {
             encode(Encoding::Identity)?.block
         };
         self.body.block(&block);
-        if let Some((key, _)) = journey {
-            hub.cache.0.insert(key, Encoded { block, op_count, suits: line.suits.clone() });
+        if let Some(journey) = journey {
+            hub.cache.lines.insert(self.key(journey), Encoded { block, op_count, suits: line.suits.clone() });
         }
         Ok(())
     }
 
     /// A line with a span names its tablet's position, so only terse ones suit a range of positions.
-    fn journey(&self, bucket: &Watched, from: Position) -> Option<(Key, OpId)> {
-        let (journey, start) = from.journey(&bucket.key, &bucket.head).filter(|_| self.is_terse)?;
-        let subject = Subject::Journey(journey, self.following.rewinds);
-        Some(((subject, self.body.format(), self.body.encoding()), start))
+    fn journey(&self, bucket: &Watched, from: Position) -> Option<(u128, OpId)> {
+        from.journey(&bucket.key, &bucket.head).filter(|_| self.is_terse)
+    }
+
+    fn key(&self, journey: u128) -> Key {
+        (Subject::Journey(journey, self.following.rewinds), self.body.format(), self.body.encoding())
     }
 }
 

@@ -48,6 +48,10 @@ impl bucketsync_server::Backend for Backend {
         self.readiness.clone()
     }
 
+    fn is_leader(&self) -> bool {
+        self.cluster.leadership().borrow().is_some()
+    }
+
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
         async {
             let barrier = self.cluster.barrier().await;

@@ -70,7 +70,7 @@ async fn a_node_that_is_not_ready_lets_its_tablets_go_and_refuses_until_it_is() 
 }
 
 #[tokio::test]
-async fn a_late_node_asks_some_downloads_to_reconnect_and_serves_those_that_stay() {
+async fn a_late_node_asks_some_tablets_to_reconnect_and_serves_those_that_stay() {
     let mut options = options();
     options.limits.refer_when_late = Some(Duration::ZERO);
     let node = Node::start(options).await;
@@ -95,10 +95,11 @@ async fn a_late_node_asks_some_downloads_to_reconnect_and_serves_those_that_stay
     }
     drop(referred("bob", Transport::default()).await);
     assert_eq!(node.end_of("bob").await, "referred");
-    for _ in 0..20 {
-        let mut lacks_nothing = node.connect("cy", Transport::default()).await;
-        assert!(!is_referred(&mut lacks_nothing).await);
-    }
+
+    let mut too_late = referred("cy", Transport::default()).await;
+    node.cluster.readiness.send_replace(Err(Unavailable("cut off".into()))).unwrap();
+    too_late.notices_until_end("PSYNC_S2003").await;
+    assert_eq!(node.end_of("cy").await, "not_ready");
 }
 
 #[tokio::test]

@@ -177,6 +177,10 @@ impl Backend for Cluster {
         self.readiness.subscribe()
     }
 
+    fn is_leader(&self) -> bool {
+        false
+    }
+
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
         Box::pin(async {
             self.barrier_open.subscribe().wait_for(|open| *open).await.unwrap();
