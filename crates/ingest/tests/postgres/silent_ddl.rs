@@ -205,7 +205,9 @@ async fn a_commit_is_not_published_while_its_ddl_is_invisible_even_by_the_next_l
     let rig = &mut trial.rig;
     rig.until("its changes", async || (rig.disks.model.lock().unpublished_ops() > 0).then_some(())).await;
     rig.change_leader().await;
-    rig.stopped_because("synchronous standby").await;
+    // Later versions of Postgres cannot even list a publication's tables while one is locked.
+    let is_held = |why: &String| why.contains("synchronous standby") || why.contains("lock timeout");
+    rig.status_until("it to hold back", |status| status.stopped_because.iter().any(is_held)).await;
 
     rig.sql("ALTER SYSTEM RESET synchronous_standby_names; SELECT pg_reload_conf()");
     ddl.await.unwrap();
