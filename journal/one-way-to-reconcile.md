@@ -31,8 +31,8 @@ rewrite that changes every row, delays nobody, and a real rewrite still appears 
 - Postgres says where the snapshot is only after taking it, so the stream waits meanwhile, for 250 ms at most. If it had
   to go on, the snapshot is thrown away and the next attempt may wait twice as long.
 - A count of identical rows cannot be changed and recounted at once, so the stream waits for a table that has no key.
-- DDL that streams nothing is seen by polling, up to a second late. Closing that gap needs an event trigger in the user's
-  database, or a catalog query before each of 200 checkpoints a second.
+- DDL that streams nothing was at first seen by polling, up to a second late, and every rewrite was only a `Check`.
+  [Both have changed](ddl-that-streams-nothing.md).
 
 ## What was wrong at first
 

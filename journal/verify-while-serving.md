@@ -37,5 +37,14 @@ lease, so a coordinator that dies leaks nothing, and at other times the cost is 
 
 On the demo's three nodes, with 1,000 tablets and 5,000 changes/s, `verify` took 1.0 s for 74,967 rows.
 
-A node applies nothing while it adds up its heads. That pause has not been measured at two million buckets. When a
+At first a node applied nothing while it added up its heads. Now it keeps the batches that it applies meanwhile, notes
+which buckets it saw beyond the starting checkpoint, and subtracts their later ops. Measured in process, with a batch of
+125 ops every 5 ms, three times each:
+
+| Buckets | The visit | Longest wait of a batch, before | After |
+| --- | --- | --- | --- |
+| 1 million | 74 to 145 ms | 66 to 92 ms | 0.3 to 11 ms |
+| 3 million | 237 to 287 ms | 234 to 242 ms | 0.8 to 5.6 ms |
+
+When a
 node's store differs from the log, `verify` names the definition, not the bucket: the cure is a new copy either way.

@@ -294,7 +294,7 @@ impl Faults {
 }
 
 /// A change may take effect after its command has failed. An emptied node whose `--peers` is out of date,
-/// and which is also cut off, has no way to know of the cluster: the manual gives that as a limit.
+/// and which is also cut off, learns of the cluster only from Postgres, which is not simulated.
 fn update_peers(world: &mut World) {
     if world.now.is_multiple_of(20)
         && world.around.peers.is_some()

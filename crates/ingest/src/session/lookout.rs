@@ -116,7 +116,9 @@ impl Session<'_> {
     }
 
     pub(super) async fn accept_look(&mut self, (began, look): (Instant, Look)) -> Result {
-        self.lookout.look_again(began + SPACING.max(look.cost * COSTS_APART));
+        // One look that was slow by chance must not delay the next.
+        let cost = self.lookout.last.as_ref().map_or(Duration::ZERO, |last| last.cost.min(look.cost));
+        self.lookout.look_again(began + SPACING.max(cost * COSTS_APART));
         if self.lookout.reviewed.replace(look.fingerprint) != Some(look.fingerprint) {
             self.refresh_catalog().await?;
         }

@@ -4,7 +4,7 @@ mod log;
 mod model;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bucketsync_ingest::{DeployReply, Handle, Options, Refusal, Reply, Request, Status, VerifyReport};
 use bucketsync_source::{ConnectOptions, SslMode};
@@ -17,6 +17,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub use self::log::Disks;
 use self::log::MemoryLog;
 pub use self::model::{Model, Published};
+
+/// Only a hang should reach this.
+const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Puts each row of `items` in the bucket of its `list`.
 pub const BY_LIST: &str = "
@@ -60,7 +63,8 @@ fn run_sql(postgres: &Postgres, script: &str) -> Result<String, tokio_postgres::
         Ok(lines.join("\n"))
     };
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    std::thread::scope(|scope| scope.spawn(|| runtime().block_on(run())).join().unwrap())
+    let limited = async || tokio::time::timeout(PATIENCE, run()).await.expect(script);
+    std::thread::scope(|scope| scope.spawn(|| runtime().block_on(limited())).join().unwrap())
 }
 
 struct Term {
@@ -169,7 +173,7 @@ impl Rig {
     }
 
     pub async fn ask(&self, request: Request) -> Result<Reply, Refusal> {
-        let reply = tokio::time::timeout(Duration::from_secs(90), self.handle().request(request)).await;
+        let reply = tokio::time::timeout(PATIENCE, self.handle().request(request)).await;
         reply.unwrap_or_else(|_| panic!("no reply; {:#?}", self.handle().status()))
     }
 
@@ -290,6 +294,18 @@ impl Drop for Rig {
     fn drop(&mut self) {
         if let Some(term) = self.term.take() {
             term.cancel.cancel();
+            let deadline = Instant::now() + PATIENCE;
+            while !term.log.is_finished() {
+                // Waiting for a stuck ingest would hide the panic that says where it is stuck.
+                if Instant::now() > deadline {
+                    return assert!(
+                        std::thread::panicking(),
+                        "the term did not end; {:#?}",
+                        term.handle.status()
+                    );
+                }
+                std::thread::sleep(Duration::from_millis(2));
+            }
             assert!(term.log.join().is_ok() || std::thread::panicking(), "the model refused an entry");
         }
     }
