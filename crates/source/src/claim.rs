@@ -65,7 +65,7 @@ impl Claimant<'_> {
 }
 
 impl Source {
-    /// Takes the claim, from an earlier connection of this incarnation or from a silent one of another.
+    /// Takes the claim, from an earlier connection of this incarnation or from any silent one.
     pub async fn claim(&self, claimant: Claimant<'_>) -> Result<Claim> {
         let (label, rank, holder) = (claimant.label(), claimant.rank, claimant.holder());
         let take = format!(
@@ -73,9 +73,8 @@ impl Source {
             claimant.key()
         );
         // One statement judges and signals, so the holder cannot change in between.
-        let evict = format!(
-            "SELECT pg_terminate_backend(pid) FROM {holder} WHERE coalesce(rank <= {rank}, is_silent)"
-        );
+        let evict =
+            format!("SELECT pg_terminate_backend(pid) FROM {holder} WHERE rank <= {rank} OR is_silent");
         let mut deadline = None;
         while self.query(&take).await?.is_empty() {
             if self.query(&evict).await?.is_empty()

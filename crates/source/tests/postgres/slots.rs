@@ -125,3 +125,22 @@ async fn continuity_ends_where_a_promoted_standby_branched() {
         assert_ne!(old.continuity(lineage, position).await.unwrap(), Continuity::Proven);
     }
 }
+
+#[tokio::test]
+async fn the_claim_passes_to_a_later_connection_and_to_an_earlier_one_only_from_a_silent_holder() {
+    let db = Db::start("").await;
+    let claimant = |rank| Claimant { slot_prefix: "", incarnation: 1, rank };
+    let later = Source::connect(&db.options).await.unwrap();
+    assert_eq!(db.source.claim(claimant(1)).await.unwrap(), Claim::Held);
+    assert_eq!(later.claim(claimant(2)).await.unwrap(), Claim::Held);
+    assert!(db.source.blockers().await.is_err(), "the first holder's connection has been ended");
+
+    let earlier = Source::connect(&db.options).await.unwrap();
+    tokio::select! {
+        claim = earlier.claim(claimant(1)) => assert_eq!(claim.unwrap(), Claim::Busy),
+        () = async { while later.blockers().await.is_ok() {} } => panic!("a live holder was ended"),
+    }
+    // A node that leads twice in one term counts its connections from zero again.
+    let is_held = async || (earlier.claim(claimant(1)).await.unwrap() == Claim::Held).then_some(());
+    bucketsync_testkit::wait_for("the silent holder to be ended", is_held).await.unwrap();
+}
