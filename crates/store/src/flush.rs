@@ -19,7 +19,7 @@ use crate::disk::manifest::{Extent, ManifestWriter};
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::record::Record;
 use crate::disk::root::Root;
-use crate::disk::segment::{Segment, Stored, Usage};
+use crate::disk::segment::{Segment, Stored, Usage, sync_all};
 use crate::disk::writer::SegmentWriter;
 use crate::error::{At, Result};
 use crate::lane::{LANES, Lane};
@@ -231,7 +231,7 @@ impl Flusher {
         // After the records, which may list pages that the compactor wrote a moment ago.
         let segments: Vec<_> =
             store.state.read().segments.iter().map(|usage| usage.segment.clone()).collect();
-        segments.iter().try_for_each(|segment| segment.sync())?;
+        sync_all(segments)?;
         let applied = timeline.applied;
         Root { timeline, manifest, swept_ms }.commit(&store.dir)?;
 

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::{io, panic, thread};
 
 use bucketsync_model::OpId;
 use bucketsync_model::codec::Malformed;
@@ -21,6 +21,7 @@ use rustix::io::{Errno, pread};
 use crate::error::{At, Error, Result};
 use crate::lane::Lane;
 
+const MAX_SYNC_THREADS: usize = 32;
 const PREFIX: &str = "segment-";
 /// Reading this much between two pages costs about as much as another system call.
 const BRIDGED_GAP: u64 = 2 << 10;
@@ -103,9 +104,26 @@ impl Segment {
         Ok(bytes.into())
     }
 
-    pub fn sync(&self) -> Result<()> {
+    fn sync(&self) -> Result<()> {
         if self.unsynced.swap(false, SeqCst) { super::sync_file(&self.file, &self.path) } else { Ok(()) }
     }
+}
+
+/// Syncs side by side, so that the file system commits many segments at once. One after another, a busy disk
+/// would make a flush wait for each lane in turn.
+pub fn sync_all(mut segments: Vec<Arc<Segment>>) -> Result<()> {
+    segments.retain(|segment| segment.unsynced.load(SeqCst));
+    let sync = |share: &[Arc<Segment>]| share.iter().try_for_each(|segment| segment.sync());
+    if segments.len() <= 2 {
+        return sync(&segments);
+    }
+    thread::scope(|scope| {
+        let shares = segments.chunks(segments.len().div_ceil(MAX_SYNC_THREADS));
+        let threads: Vec<_> = shares.map(|share| scope.spawn(move || sync(share))).collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().unwrap_or_else(|reason| panic::resume_unwind(reason)))
+    })
 }
 
 fn path_of(dir: &Path, number: u32) -> PathBuf {
