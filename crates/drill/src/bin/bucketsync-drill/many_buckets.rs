@@ -103,6 +103,8 @@ pub fn run(size: &Size) -> Result<()> {
         &replica,
         &source,
     )?;
+    // The hub would otherwise answer from the lines that it has just made for the twins.
+    let replica = replica.crash();
     report("catch-up, from the disk", Cache::Dropped, &mut readers, &replica, &source)?;
     let pages_read = replica.store.stats().pages_read;
     report("reconnect, up to date", Cache::Kept, &mut readers, &replica, &source)?;
