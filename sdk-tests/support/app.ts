@@ -19,6 +19,7 @@ export interface Backend {
 }
 
 export interface ConnectOptions {
+  retryDelayMs?: number;
   transport: 'http' | 'web-socket';
   checkpointMode?: 'requests';
   includeDefaultStreams?: boolean;
@@ -71,9 +72,9 @@ export class App {
     };
     const connectionMethod = transport as common.SyncStreamConnectionMethod;
     void this.db.connect(connector, {
+      retryDelayMs: 200,
       ...options,
       connectionMethod,
-      retryDelayMs: 200,
       crudUploadThrottleMs: 50,
     });
   }

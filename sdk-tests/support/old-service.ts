@@ -36,12 +36,18 @@ export async function startOldService(list: string, todos: Row[], { checksumErro
     { checkpoint_complete: { last_op_id } },
   ];
 
+  return startScriptedService(lines);
+}
+
+/** Returns the URL of a service that answers each stream with these lines, and leaves it open. */
+export async function startScriptedService(lines: object[], onStream?: () => void) {
   const server = createServer((request, response) => {
     response.setHeader('Access-Control-Allow-Origin', '*');
     response.setHeader('Access-Control-Allow-Headers', 'Authorization, Content-Type, X-User-Agent');
     if (request.method === 'OPTIONS') {
       response.writeHead(204).end();
     } else if (request.method === 'POST') {
+      onStream?.();
       response.writeHead(200, { 'Content-Type': 'application/x-ndjson' });
       for (const line of lines) response.write(JSON.stringify(line) + '\n');
     } else {
