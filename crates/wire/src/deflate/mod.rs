@@ -9,14 +9,15 @@
 
 mod bits;
 mod huffman;
-mod matches;
 
 use self::bits::Bits;
 use self::huffman::Code;
-use self::matches::Matcher;
 
 const WINDOW: usize = 32 << 10;
 const MAX_MATCH: usize = 258;
+/// A shorter match saves a few bits, and costs a mispredicted branch.
+const MIN_MATCH: usize = 6;
+const HASH_BITS: u32 = 13;
 /// A block ends with the first token that ends past this much input.
 const BLOCK_BYTES: usize = 60 << 10;
 /// No token stands for less than a byte.
@@ -36,32 +37,108 @@ const LITERAL_AND_LENGTH_SYMBOLS: usize = 286;
 const DISTANCE_SYMBOLS: usize = 30;
 
 pub struct Deflater {
-    matcher: Matcher,
+    /// By the hash of [`MIN_MATCH`] bytes: the low bits of where they were last seen.
+    seen: Box<[u16; 1 << HASH_BITS]>,
+    tokens: Box<[Token; MAX_TOKENS]>,
     /// A token takes at most 15 bits for each byte that it stands for, and a block's header under 600 bytes.
     output: Box<[u8; 2 * MAX_TOKENS]>,
 }
 
 impl Deflater {
     pub fn new() -> Self {
-        Self { matcher: Matcher::new(), output: zeroed() }
+        fn zeroed<T: Clone + Default, const N: usize>() -> Box<[T; N]> {
+            vec![T::default(); N].try_into().unwrap_or_else(|_| unreachable!("it has that length"))
+        }
+        Self { seen: zeroed(), tokens: zeroed(), output: zeroed() }
     }
 
     /// Appends blocks that are not final, refer to nothing before `plain`, and end on a byte.
     pub fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
-        self.matcher.forget();
+        self.seen.fill(0);
         let mut at = 0;
         while at < plain.len() {
-            let tokens;
-            (tokens, at) = self.matcher.tokens(plain, at, plain.len().min(at + BLOCK_BYTES));
             let mut counts = [0; KINDS];
-            tokens.iter().for_each(|&token| counts[token as usize % KINDS] += 1);
-            out.extend_from_slice(write_block(tokens, &counts, &mut self.output[..]));
+            let token_count = self.find_matches(plain, &mut at, &mut counts);
+            out.extend_from_slice(write_block(&self.tokens[..token_count], &counts, &mut self.output[..]));
         }
+    }
+
+    /// Turns one block of `plain` into tokens, and returns how many.
+    fn find_matches(&mut self, plain: &[u8], position: &mut usize, counts: &mut [u32; KINDS]) -> usize {
+        let (seen, tokens) = (&mut *self.seen, &mut *self.tokens);
+        let (mut at, mut count) = (*position, 0);
+        let mut push = |token: Token| {
+            tokens[count % MAX_TOKENS] = token;
+            counts[token as usize % KINDS] += 1;
+            count += 1;
+        };
+        let end = plain.len().min(at + BLOCK_BYTES);
+        // The first byte is never a match, which makes an empty slot of `seen` as good a guess as any other.
+        if at == 0 {
+            push(plain[0].into());
+            at = 1;
+        }
+        let last_search = end.min(plain.len().saturating_sub(8));
+        while at < last_search {
+            let ahead = word(plain, at);
+            let slot = &mut seen[hash(ahead)];
+            // A place that has left the window wraps to one within it, where the bytes will simply differ.
+            let distance = (at - 1).wrapping_sub(usize::from(*slot)) % WINDOW + 1;
+            *slot = at as u16;
+            let difference = ahead ^ word(plain, at - distance);
+            if difference << (64 - 8 * MIN_MATCH) != 0 {
+                push(Token::from(ahead as u8));
+                at += 1;
+                continue;
+            }
+            let length = match difference {
+                0 => long_match(&plain[at..], &plain[at - distance..]),
+                _ => difference.trailing_zeros() as usize / 8,
+            };
+            push((FIRST_LENGTH + length - 3) as Token);
+            push(distance_token(distance));
+            at += length;
+        }
+        while at < end {
+            push(plain[at].into());
+            at += 1;
+        }
+        *position = at;
+        count
     }
 }
 
-fn zeroed<T: Clone + Default, const N: usize>() -> Box<[T; N]> {
-    vec![T::default(); N].try_into().unwrap_or_else(|_| unreachable!("it has that length"))
+#[inline(always)]
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("it has eight bytes"))
+}
+
+#[inline(always)]
+fn hash(word: u64) -> usize {
+    ((word << (64 - 8 * MIN_MATCH)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - HASH_BITS)) as usize
+}
+
+/// How far two runs that agree in their first eight bytes agree, or up to 15 bytes less near the limits.
+#[inline(always)]
+fn long_match(ahead: &[u8], behind: &[u8]) -> usize {
+    let ahead = &ahead[8..ahead.len().min(MAX_MATCH)];
+    let mut length = 8;
+    for (a, b) in ahead.as_chunks().0.iter().zip(behind[8..].as_chunks().0) {
+        let difference = u128::from_le_bytes(*a) ^ u128::from_le_bytes(*b);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 16;
+    }
+    length
+}
+
+#[inline(always)]
+fn distance_token(distance: usize) -> Token {
+    let offset = distance as u32 - 1;
+    let extra_bits = (offset | 2).ilog2() - 1;
+    let symbol = 2 * extra_bits + (offset >> extra_bits);
+    (FIRST_DISTANCE as u32 + symbol) | (offset & ((1 << extra_bits) - 1)) << 16
 }
 
 /// For a match of `3 + excess` bytes: its symbol, and how many low bits of `excess` follow that.
