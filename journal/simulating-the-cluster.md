@@ -39,11 +39,16 @@ Two things were random that I had not expected to be.
 The last came from a run of 10,000 seeds whose other 9,999 passed: 71,000 leaderships, 44,000 incarnations, 43,000 copies and 5.1
 million checkpoints compared with the source, in ten minutes on 22 threads.
 
+A second run of 10,000, on later code, also failed once, by never recovering. One of two voters was emptied and the other
+damaged. The damaged one had an older `--peers`, which left it out, so it waited for the other to found a cluster, while the
+other waited for an operator to empty a node that it did not name. Now a voter's data counts whatever `--peers` says, and
+the message names its holder.
+
 One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
 and got two clusters. The manual now says that they must stay off until it is done.
 
-Two seeds of a later 1,400 also got two clusters, and the product cannot prevent it. A node was emptied, had a stale `--peers` that
-listed only itself, and was cut off from the real voters. The manual gives that as a limit, and the harness's operator now keeps
+Two seeds of a later 1,400 also got two clusters, which the cluster alone cannot prevent. A node was emptied, had a stale `--peers` that
+listed only itself, and was cut off from the real voters. [Postgres now does](a-second-cluster.md), and the harness's operator now keeps
 `--peers` current after every change, where it had missed changes whose command failed or ended during another fault.
 
 ## What it would miss

@@ -224,10 +224,18 @@ impl Survey {
 
     fn founder<'a>(&'a self, seeds: &'a BTreeSet<String>) -> Result<&'a String, String> {
         let voters = self.all_of(seeds)?;
+        // Nodes may have been given different seeds, and a voter that its own leave out must still count itself.
+        let is_voter = |name: &String, report: &Report| {
+            seeds.contains(name) || report.membership.voters().contains(name)
+        };
+        if let Some((holder, _)) = self.reports.iter().find(|(name, it)| is_voter(name, it) && !it.is_blank())
+        {
+            return Err(format!(
+                "an operator: no voter has a usable log, and {holder} holds data, so the cluster will not start afresh"
+            ));
+        }
         let founder = voters.iter().find(|(_, report)| report.is_whole).map(|(name, _)| *name);
-        founder.filter(|_| voters.iter().all(|(_, report)| report.is_blank())).ok_or_else(|| {
-            "an operator: no voter has a usable log, and some hold data, so the cluster will not start afresh".into()
-        })
+        founder.ok_or_else(|| "an operator: no voter has a usable log".into())
     }
 
     /// Whether the nodes seated in `incarnation` should stand down for a cold start: every voter is

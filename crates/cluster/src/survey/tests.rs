@@ -86,6 +86,13 @@ fn what_only_an_operator_can_settle_is_left_alone() {
 }
 
 #[test]
+fn a_damaged_voter_asks_for_an_operator_even_if_its_own_seeds_leave_it_out() {
+    let survey = survey(&[0, 9], |reports| (reports[1].is_whole, reports[1].machine_end) = (false, 0));
+    let reason = survey.convener(&["a".to_owned()].into()).unwrap_err();
+    assert!(reason.starts_with("an operator") && reason.contains("b holds data"), "{reason}");
+}
+
+#[test]
 fn seats_are_given_up_only_when_all_are_present_and_nobody_can_be_elected() {
     let is_stranded = |ends: &[u64], marks: &[u64]| {
         let seat_all =
