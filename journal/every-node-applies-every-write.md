@@ -115,6 +115,21 @@ The gains need each tablet to return to the node that it left, which the stock S
 balancer does not do. What they save is disk, which a replica is not short of. We would look again if the store outgrew a
 node's disk, and then together with routing by crew.
 
+## At three times the rated load
+
+A node cannot shed writes, so we checked that its memory stays bounded when it is given too much. A four-core node is
+rated for 17,000 tablets and 25,000 changes/s. Here a node had one core, so three times its share is 12,858 tablets and
+18,750 changes/s. The tablets were fresh and arrived over 60 s, on the database above. Each row is one run of `4a41d52`.
+
+| Node | Load | Its core, all connected | Memory at the start, MB | From 60 s on | Peak | Wave p99 | Commit to tablet p99, all connected |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Replica | Rated, for 90 s | 16% to 28% | 218 | 326 to 333 | 334 | 0.15 s | 0.25 s |
+| Replica | Three times, for 210 s | 62% to 75% | 232 | 515 to 538 | 551 | 0.91 s | 1.7 s |
+| Only voter, so it ingests too | Three times, for 210 s | 92% to 97% | 239 | 597 to 619 | 651 | 3.9 s | 2.3 s |
+
+Memory grew with the tablets and then stayed level, and the waits grew instead. No tablet was refused, and no answer was
+wrong. Both nodes kept within 1.2 s of the source, so this does not show one that falls behind for good.
+
 ## At 3 million tablets and 1 TB of live rows
 
 | Part | Grows to | Breaks? |
