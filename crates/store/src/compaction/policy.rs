@@ -15,7 +15,7 @@ use crate::state::State;
 use crate::{Options, Store};
 
 /// Pages that a bucket may have beyond those that its size calls for. Each costs a reader one read.
-const SPARE_PAGES: u64 = 6;
+const SPARE_PAGES: u64 = 5;
 /// Each page of settled history holds this many times all that follows it.
 const SETTLED_RATIO: u64 = 4;
 
