@@ -42,7 +42,7 @@ million checkpoints compared with the source, in ten minutes on 22 threads.
 A second run of 10,000, on later code, also failed once, by never recovering. One of two voters was emptied and the other
 damaged. The damaged one had an older `--peers`, which left it out, so it waited for the other to found a cluster, while the
 other waited for an operator to empty a node that it did not name. Now a voter's data counts whatever `--peers` says, and
-the message names its holder.
+the message names its holder. With that, the failing seed passed, and so did all 10,000.
 
 One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
 and got two clusters. The manual now says that they must stay off until it is done.
