@@ -7,6 +7,8 @@ The layout made for bucket logs stays. It takes about half the CPU for a change 
 a catch-up, and reads a hot bucket over ten times as fast. The library kept less on disk under writes to small
 buckets, and had the better p99 from the disk in two of three pairs of runs.
 
+The page store's figures here are from before [it had lanes](lanes-and-passes.md).
+
 ## The two stores
 
 **Pages.** A flush writes one page for each bucket that changed. Heads and page lists are in memory. Each op names
