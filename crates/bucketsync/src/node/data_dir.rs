@@ -14,10 +14,13 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
 const LAYOUT: &str = "bucketsync data directory, layout 1\n";
+/// A node that was just killed holds the lock until the kernel has freed its memory.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const LOCK: &str = "lock";
 const STORE: &str = "store";
 const INDEX: &str = "index";
@@ -48,9 +51,15 @@ impl DataDir {
             }
         }
         let mut lock = File::options().read(true).append(true).create(true).open(path.join(LOCK))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another node is running in it"),
-            other => other?,
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while let Err(refusal) = lock.try_lock() {
+            match refusal {
+                TryLockError::WouldBlock => {
+                    ensure!(Instant::now() < deadline, "another node is running in it")
+                }
+                TryLockError::Error(error) => return Err(error.into()),
+            }
+            std::thread::sleep(LOCK_PATIENCE / 100);
         }
         let mut layout = String::new();
         if lock.read_to_string(&mut layout)? == 0 {
@@ -136,11 +145,14 @@ mod tests {
     }
 
     #[test]
-    fn one_node_holds_a_directory_at_a_time() {
+    fn one_node_holds_a_directory_at_a_time_and_the_next_waits_for_it_to_die() {
         let dir = tempfile::tempdir().unwrap();
         let first = DataDir::open(dir.path()).unwrap();
         assert!(refusal(dir.path()).ends_with("another node is running in it"));
-        drop(first);
+        std::thread::spawn(move || {
+            std::thread::sleep(LOCK_PATIENCE / 10);
+            drop(first);
+        });
         DataDir::open(dir.path()).unwrap();
     }
 
