@@ -48,14 +48,35 @@ The reader has its own thread, and sleeps for a quarter of the time that the lat
 at the median and 1.2 to 4.2 ms at p99, sent back to back, which is the worst case for a pause. With no pause the median
 is 0.2 to 0.3 ms. The thread also keeps status updates going when the node's runtime is saturated.
 
-A small receive buffer does as well with a shorter pause, but it would cap a distant database at one buffer for each
-round trip.
-
 pgwire-replication reads its socket in its own task, so its caller cannot pause it without filling its channel. It also
 takes certificates only as paths, and the config holds them as text. We use `postgres-protocol` for the messages and
 SCRAM, and one socket and TLS path for all three kinds of connection.
 
-## Still open
+## On a real network, the pause was not enough
 
-200,000 rows/s was reached in one run of three. One run over TLS gave 69,000, while the load average rose to 130. Neither a
-quiet machine nor a real network has been measured: `cargo run --release -p bucketsync-source --example throughput`.
+We had turned down a small receive buffer, because it would cap a distant database at one buffer for each round trip, and
+on loopback a long pause did as well. That was wrong for the usual case. With [a cheaper row index](an-index-made-for-the-job.md),
+three four-core voters still took only 107,000 and 112,000 changes/s, on three cores between them. `ss` on the database's
+machine showed why: 2.0 GB had left in 7.2 million packets. The kernel had grown our buffer to 6.8 MB, which a 20 ms pause
+never fills, so nothing was held back.
+
+Now the reader times five empty queries. If the quickest takes 3 ms or less, it fixes its buffer at 208 kB, the most that
+Linux allows by default. A distant database keeps the automatic size.
+
+The hard part is when to stop pausing. An empty socket no longer means that the sender has nothing: a round trip later the
+next buffer's worth arrives, and pausing for each would cap the stream at about 15 MB/s. Judging by the size of a read
+fails, since the first packet of a burst looks like a trickle. But each message carries the time at which it was sent. The
+reader remembers the quickest transit that it has seen, which cancels the difference between the clocks, and pauses only
+after a message that came within 1 ms of that.
+
+A backlog of 4 million changes, on three four-core voters a 1 ms round trip from Postgres, with 22.7 million rows:
+
+| | Before, two runs | After, one run |
+| --- | --- | --- |
+| Changes/s | 107,000; 112,000 | 190,000 |
+| Bytes in a packet | 283 | 41,000 |
+| The walsender, of one core | 95% | 52% |
+| The virtual network on the leader, cores | about 0.9 | about 0.4 |
+
+The leader's four cores are then the limit. If the round trip grows after the stream has begun, the buffer stays: at 10 ms
+it would carry about 100,000 changes/s, by arithmetic.

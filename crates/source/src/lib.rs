@@ -17,6 +17,7 @@ mod error;
 mod lsn;
 mod net;
 mod options;
+mod pace;
 mod pgoutput;
 mod replication;
 mod slot;

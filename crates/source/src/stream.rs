@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::net::{self, Connection, Frame, Row};
+use crate::pace::{self, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH};
 use crate::{ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
@@ -25,8 +26,7 @@ const TICK: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct StreamOptions {
-    /// The pause after a read that empties the socket. Postgres sends each row on its own, and most of its time goes
-    /// on that unless rows pile up in the kernel. A quiet stream is read at once.
+    /// The pause after a read that empties the socket, in which rows gather. A quiet stream is read at once.
     pub pace: Duration,
     /// The pause grows up to this when Postgres is behind, since speed then matters and a few milliseconds do not.
     pub catch_up_pace: Duration,
@@ -65,18 +65,23 @@ impl Stream {
         let rows = replication
             .query(&format!("SET wal_sender_timeout = {timeout}; SELECT pg_backend_pid()"))
             .await?;
+        let round_trip =
+            net::within(replication.options.query_timeout, replication.connection.round_trip()).await?;
+        if let Some(bytes) = pace::receive_buffer(round_trip) {
+            replication.connection.limit_receive_buffer(bytes)?;
+        }
         let acknowledger = Acknowledger::default();
         let mut reader = Reader {
             sender_pid: Row::first(&rows)?.get(0)?,
             connection: replication.connection,
             connect_options: replication.options,
+            pace: Pace::new(&options),
             options,
             slot,
             acknowledger: acknowledger.clone(),
             start,
             delivered: start,
             transaction: None,
-            lag: Duration::ZERO,
             reply_due: true,
             reported: Lsn(0),
             reported_at: Instant::now(),
@@ -128,8 +133,7 @@ struct Reader {
     delivered: Lsn,
     /// When the transaction that is being received committed.
     transaction: Option<SystemTime>,
-    /// How long after its commit the latest change was sent, both by the server's clock.
-    lag: Duration,
+    pace: Pace,
     /// Postgres has asked for a status update.
     reply_due: bool,
     reported: Lsn,
@@ -194,15 +198,10 @@ impl Reader {
                 received = self.connection.receive(), if batch.is_empty() => {
                     self.heard_at = Instant::now();
                     let emptied = self.fill(received?, &mut batch)?;
-                    read_at = self.heard_at + if emptied { self.pause() } else { Duration::ZERO };
+                    read_at = self.heard_at + if emptied { self.pace.pause(Instant::now()) } else { Duration::ZERO };
                 }
             }
         }
-    }
-
-    /// At most a quarter of the delay that changes have already suffered, so it cannot feed on itself.
-    fn pause(&self) -> Duration {
-        (self.lag / 4).min(self.options.catch_up_pace).max(self.options.pace)
     }
 
     /// Adds what the socket holds to the `bytes` just received. Returns whether that emptied it.
@@ -249,19 +248,18 @@ impl Reader {
                     }
                     _ => {}
                 }
-                if let Some(committed_at) = self.transaction {
-                    self.lag = sent_at.duration_since(committed_at).unwrap_or_default();
-                }
+                self.pace.received(sent_at, self.transaction);
                 Ok(message)
             }
             b'k' => {
-                let _sent_at = body.try_get_u64()?;
+                self.pace.received(pgoutput::time(&mut body)?, None);
                 self.reply_due |= body.try_get_u8()? != 0;
                 // Postgres decodes from before `start`, and its first keepalives say so.
                 if self.transaction.is_some() || position <= self.delivered {
                     return Ok(None);
                 }
-                (self.delivered, self.lag) = (position, Duration::ZERO);
+                self.delivered = position;
+                self.pace.caught_up();
                 Ok(Some(Message::Idle { position }))
             }
             _ => Err(Error::protocol(format!("unknown replication message {kind:#04x}"))),

@@ -2,6 +2,7 @@
 //! over a query's rows as slices of the receive buffer. The caller decides when the socket is read.
 
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
@@ -125,6 +126,21 @@ impl Connection {
         let tcp = self.socket.tcp();
         *tcp = TcpStream::from_std(SockRef::from(&*tcp).try_clone()?.into())?;
         Ok(())
+    }
+
+    /// The quickest of a few.
+    pub async fn round_trip(&mut self) -> Result<Duration> {
+        let mut least = Duration::MAX;
+        for _ in 0..5 {
+            let start = Instant::now();
+            self.query("SELECT").await?;
+            least = least.min(start.elapsed());
+        }
+        Ok(least)
+    }
+
+    pub fn limit_receive_buffer(&mut self, bytes: usize) -> Result<()> {
+        Ok(SockRef::from(&*self.socket.tcp()).set_recv_buffer_size(bytes)?)
     }
 
     pub async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
