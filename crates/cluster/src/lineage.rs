@@ -7,7 +7,7 @@
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, log_id};
+use crate::raft::LogId;
 
 /// Older incarnations are forgotten. A node that slept through this many is filled again.
 const REMEMBERED: usize = 64;
@@ -33,22 +33,6 @@ pub struct Lineage {
     history: Option<u64>,
     /// Oldest first.
     incarnations: Vec<Incarnation>,
-}
-
-/// As format 1 of the log stored it: the history, and each incarnation's id, generation and first index.
-#[derive(Deserialize)]
-pub struct LineageV1(Option<u64>, Vec<(u64, u64, u64)>);
-
-impl From<LineageV1> for Lineage {
-    fn from(LineageV1(history, incarnations): LineageV1) -> Self {
-        // With no term on record, only indexes can be compared.
-        let upgrade = |(id, generation, first): (u64, u64, u64)| Incarnation {
-            id,
-            generation,
-            after: first.checked_sub(1).map(|index| log_id(u64::MAX, index)),
-        };
-        Self { history, incarnations: incarnations.into_iter().map(upgrade).collect() }
-    }
 }
 
 /// Where a node's lineage and the cluster's part ways.
@@ -101,6 +85,7 @@ impl Lineage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::raft::log_id;
 
     fn at(term: u64, index: u64) -> Option<LogId> {
         Some(log_id(term, index))

@@ -56,12 +56,10 @@ pub struct State {
     pub slot: Option<SlotOrigin>,
     /// The last incarnation vouched for.
     pub vouched: Option<u64>,
-    #[serde(default)]
     pub write_floor: WriteFloor,
     /// The incarnation in which we were told to leave the source alone.
     pub torn_down: Option<u64>,
     /// The incarnation in which we found another cluster reading the source, until it has gone.
-    #[serde(default)]
     pub yielded: Option<u64>,
     pub era_opened_ms: u64,
     /// When the eras opened on request will have been paid for by time passing.
@@ -70,7 +68,6 @@ pub struct State {
     pub tables: BTreeMap<TableId, Tracked>,
     pub last_table: TableId,
     /// Transactions in the log that Postgres had not made visible, so that their DDL is still unknown.
-    #[serde(default)]
     pub unseen: Vec<u32>,
     /// Tables whose records may still name definitions that are gone.
     pub untidy: BTreeSet<TableId>,

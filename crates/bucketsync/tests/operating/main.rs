@@ -5,3 +5,4 @@ mod commands;
 mod lifecycle;
 mod setup;
 mod support;
+mod upgrade;

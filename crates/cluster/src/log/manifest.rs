@@ -7,7 +7,7 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Disk;
-use crate::lineage::{Lineage, LineageV1};
+use crate::lineage::Lineage;
 use crate::raft::Position;
 use crate::record;
 
@@ -50,10 +50,6 @@ impl Manifest {
         let bytes = super::segments::read_all(&*disk.open(NAME)?)?;
         match record::decode::<u32>(&bytes) {
             Ok((VERSION, size)) => Ok(record::decode(&bytes[size..]).ok().map(|(manifest, _)| manifest)),
-            Ok((1, size)) => {
-                let old = record::decode::<(Position, LineageV1, Contents)>(&bytes[size..]).ok();
-                Ok(old.map(|((base, lineage, contents), _)| Self { base, lineage: lineage.into(), contents }))
-            }
             Ok((version, _)) => {
                 Err(io::Error::other(format!("the log has format {version}, and this build reads {VERSION}")))
             }

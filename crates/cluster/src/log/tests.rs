@@ -195,17 +195,3 @@ async fn a_log_of_a_later_format_is_refused_and_left_alone() {
     assert!(try_open(dir.path()).err().unwrap().to_string().contains("format 99"));
     assert_eq!(files(dir.path()), before);
 }
-
-#[tokio::test]
-async fn a_log_of_format_1_is_still_read() {
-    let dir = TempDir::new().unwrap();
-    let (_, entries) = filled(dir.path()).await;
-    let (mut manifest, lineage) = (Vec::new(), (Some(7u64), vec![(7u64, 1u64, 0u64), (8, 2, 20)]));
-    crate::record::encode(&1u32, &mut manifest).unwrap();
-    crate::record::encode(&(Position::default(), lineage, Contents::Whole), &mut manifest).unwrap();
-    fs::write(dir.path().join("manifest"), manifest).unwrap();
-    let log = open(dir.path());
-    let lineage = log.manifest().lineage;
-    assert_eq!((contents(&log).await, lineage.history(), lineage.incarnation()), (entries, Some(7), Some(8)));
-    assert_eq!([19, 20].map(|index| lineage.generation_of(Some(log_id(1, index)))), [1, 2]);
-}

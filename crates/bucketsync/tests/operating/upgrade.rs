@@ -1,0 +1,72 @@
+//! `release-0.1` holds a node's data directory as that release leaves it, and a bucket that it served. Every later
+//! release must open it whole, so it is never written again: a release with a new format adds a folder.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use bucketsync_testkit::Node;
+
+use crate::support::*;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.1");
+
+/// The first is in the fixture's store and row index, and the second only in its log.
+const CHANGES: [&str; 2] = [
+    "UPDATE jobs SET title = repeat(md5(title), 100) WHERE id % 100 = 0; DELETE FROM jobs WHERE id % 30 = 2",
+    "UPDATE jobs SET crew = 'north' WHERE id < 20; DELETE FROM jobs WHERE id % 30 = 4",
+];
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-RT").args([from, to]).status().unwrap().success());
+}
+
+/// The name and checksum of the device's one bucket. Any further op would change the checksum.
+async fn summary(node: &Node, device: &Device) -> String {
+    let (bucket, _) = device.tablet.buckets().next().unwrap();
+    format!("{bucket} {}", node.admin(&["checksum", bucket]).await.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_data_of_the_first_release_opens_whole() {
+    let postgres = postgres();
+    postgres.sql(&CHANGES.join(";")).unwrap();
+    let cluster = builder(&postgres, 1).build().unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    copy(&Path::new(FIXTURE).join("data"), &node.data_dir());
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+
+    // This Postgres is new to the node, which compares every row with its index. One that it misread would cost an op.
+    node.admin(&["verify"]).await.unwrap();
+    device.sync(node, &postgres).await;
+    assert_eq!(
+        summary(node, &device).await,
+        fs::read_to_string(Path::new(FIXTURE).join("bucket.txt")).unwrap()
+    );
+
+    device.tablet.take_counters();
+    postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 6; DELETE FROM jobs WHERE id = 8").unwrap();
+    device.sync(node, &postgres).await;
+    let counters = device.tablet.counters();
+    assert_eq!((counters.puts, counters.removes, counters.clears, counters.mismatches), (1, 1, 0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes a fixture, and fails where there is one"]
+async fn write_the_fixture() {
+    fs::create_dir(FIXTURE).unwrap();
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    postgres.sql(CHANGES[0]).unwrap();
+    device.sync(node, &postgres).await;
+    node.admin(&["compact"]).await.unwrap();
+    assert!(node.stop().await.unwrap().success());
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    postgres.sql(CHANGES[1]).unwrap();
+    device.sync(node, &postgres).await;
+    fs::write(Path::new(FIXTURE).join("bucket.txt"), summary(node, &device).await).unwrap();
+    node.kill();
+    copy(&node.data_dir(), &Path::new(FIXTURE).join("data"));
+}
