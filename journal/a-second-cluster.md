@@ -27,13 +27,14 @@ the lock publishes no further commit.
   that has been idle for 3 s is ended. A cold start with no such leftover waits for nothing.
 - **The lock is free at every change of leader.** A waiting impostor would take it then. So a cluster that has met a rival
   records that in its log, and waits until the rival has been gone for a minute.
-- **The loser may already be serving.** It publishes a vouch for no incarnation, which makes every node of it unready.
+- **The loser may already be serving.** It logs a vouch for no incarnation, which makes every node of it unready. At
+  first that took effect with the next checkpoint, like every event, so a loser whose log ended inside a transaction or a
+  repair went on serving stale rows. Now any vouch ends the last one as soon as it is applied.
 
 ## What remains
 
 An impostor that first arrives while the real cluster is not connected wins. That is safe, since both copy one source,
-but tablets download again, and the loser serves its last checkpoint until it reaches Postgres. If its log then ends
-inside a transaction or a repair, it cannot publish that vouch, and only its status says so.
+but tablets download again, and the loser serves its last checkpoint until it reaches Postgres.
 
 The simulation has no Postgres, so a model of the lock there would test only the model. Its operator still keeps `--peers`
 current, and this is tested on a real Postgres instead.

@@ -51,7 +51,8 @@ impl Engine {
         }
     }
 
-    /// Nodes serve only while their own incarnation is vouched for, so vouching for none stops them all.
+    /// Nodes serve only while their own incarnation is vouched for, so vouching for none stops them all. That takes
+    /// no checkpoint, so it works inside a transaction or a repair too.
     async fn stand_down(&mut self) -> Result {
         if self.ledger.state().yielded != Some(self.incarnation) {
             self.ledger.state_mut().yielded = Some(self.incarnation);
@@ -61,10 +62,7 @@ impl Engine {
             self.ledger.event(Event::Vouch { incarnation: !self.incarnation });
             // The rival may open eras under our history.
             self.ids_are_fresh = false;
-            self.ledger.may_publish = !self.ledger.state().configs.is_abandoned();
-            let sealed = self.ledger.seal().await;
-            self.ledger.may_publish = false;
-            sealed?;
+            self.ledger.seal().await?;
         }
         Ok(())
     }

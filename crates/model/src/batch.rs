@@ -22,7 +22,8 @@ pub enum Event {
     Activate(Catalog),
     /// Forget every bucket with this name prefix. No later op may name one.
     DropBuckets { prefix: String },
-    /// Ids and data are now ahead of anything published before the cold start with this number.
+    /// Ids and data are now ahead of anything published before the cold start with this number. The last vouch ends
+    /// at once, so a leader that cannot publish can still withdraw it.
     Vouch { incarnation: u64 },
     /// Every write from before a cold start is in this checkpoint, so any number that it lost is owed no longer.
     RaiseWriteFloor(WriteFloor),

@@ -52,6 +52,9 @@ impl Timeline {
     pub fn advance(&mut self, index: u64, batch: &Batch) -> bool {
         self.applied = index;
         self.unpublished_events.extend_from_slice(&batch.events);
+        if batch.events.iter().any(|event| matches!(event, Event::Vouch { .. })) {
+            self.vouched = None;
+        }
         for era in batch.after.era().0.max(Era::FIRST.0)..=batch.last_id().era().0 {
             let last_id = batch.last_id().min(OpId(Era(era + 1).start().0 - 1));
             match self.eras.last_mut().filter(|span| span.last_id.era() == Era(era)) {
@@ -107,6 +110,22 @@ mod tests {
         let known = |era, offset| timeline.contains(Era(era).start().plus(offset));
         assert!(known(1, 1) && known(3, 1));
         assert!(!known(0, 5) && !known(1, 2) && !known(2, 1) && !known(3, 2));
+    }
+
+    #[test]
+    fn a_vouch_ends_the_last_at_once_but_holds_only_from_its_checkpoint() {
+        let mut timeline = Timeline::default();
+        let mut vouched_after = |incarnation: Option<u64>, publishes| {
+            let mut batch = BatchBuilder::new(timeline.last_id().max(Era::FIRST.start()));
+            incarnation.into_iter().for_each(|incarnation| batch.event(Event::Vouch { incarnation }));
+            let batch = Batch::decode(&batch.finish(publishes, 0).unwrap().0).unwrap();
+            timeline.advance(timeline.applied + 1, &batch);
+            timeline.vouched
+        };
+        assert_eq!(vouched_after(Some(1), true), Some(1));
+        assert_eq!(vouched_after(None, false), Some(1));
+        assert_eq!(vouched_after(Some(2), false), None);
+        assert_eq!(vouched_after(None, true), Some(2));
     }
 
     #[test]

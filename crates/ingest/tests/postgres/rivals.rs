@@ -70,6 +70,29 @@ async fn a_cluster_that_was_replaced_while_silent_stops_serving_until_the_other_
 }
 
 #[tokio::test]
+async fn a_cluster_that_was_replaced_inside_a_transaction_stops_serving_and_publishes_none_of_it() {
+    let mut first = first_cluster().await;
+    first.options.rival_absence = Duration::from_secs(1);
+    first.catch_up().await;
+    first.depose_when(|model| model.unpublished_ops() > 0);
+    first.sql(&insert_items(11, 20_000));
+    first.deposed().await;
+    first.at_every_checkpoint(|it| assert_eq!(it.served("by_list").count(), 20_000));
+
+    let mut second = first.beside(Disks::holding(&[]));
+    second.lead();
+    second.deploy(BY_LIST).await;
+    assert!(is_serving(&first));
+    first.lead();
+    first.stopped_because(REFUSAL).await;
+    first.until("it to stop serving", async || (!is_serving(&first)).then_some(())).await;
+
+    second.stop().await;
+    first.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(is_serving(&first));
+}
+
+#[tokio::test]
 async fn clusters_with_different_slot_prefixes_share_a_source() {
     let first = first_cluster().await;
     let mut second = first.beside(Disks::holding(&[]));

@@ -84,6 +84,9 @@ impl Model {
             }
             self.ops += u64::from(!op.bucket.starts_with('!'));
         }
+        if batch.events.iter().any(|event| matches!(event, Event::Vouch { .. })) {
+            self.published.vouched = None;
+        }
         self.events.extend(batch.events);
         if batch.publishes {
             self.publish();
