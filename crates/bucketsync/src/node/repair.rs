@@ -73,6 +73,8 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
 /// Reads and checks every stored byte from time to time, so that damage is found while peers still have a
 /// good copy. [`watch`] acts on what it finds in the store. Returns only when the node must stop.
 pub async fn scrub(node: &Node) -> Result<()> {
+    // A crash or a restore may have damaged the index, and a follower would not read it until it has to lead.
+    scrub_index(node).await?;
     loop {
         sleep(node.config.tuning.scrub_interval).await;
         scrub_index(node).await?;

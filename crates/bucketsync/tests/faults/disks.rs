@@ -104,6 +104,20 @@ async fn damage_to_the_store_is_repaired_from_a_peer() {
     damage_every_kind_of_file(Part::Store).await;
 }
 
+/// A follower looks nothing up, so it would keep the damage until it leads.
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_a_record_that_nobody_reads_is_found_as_the_node_starts() {
+    let rig = setup().start().await.unwrap();
+    let node = rig.follower().await.unwrap();
+    node.stop().await.unwrap();
+    let run = &Part::Index.kinds_of_file(&node.data_dir()).unwrap()["index/run-"];
+    let mut bytes = std::fs::read(run).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(run, bytes).unwrap();
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn damage_to_the_row_index_is_repaired_from_a_peer() {
     damage_every_kind_of_file(Part::Index).await;
