@@ -59,6 +59,25 @@ async fn a_power_loss_takes_nothing_that_was_published() {
     }
 }
 
+/// A power loss at one of three voters loses nothing even if it confirmed too soon, so this looks at the confirming.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_confirms_nothing_that_a_power_loss_could_take() {
+    let rig = setup().start().await.unwrap();
+    for is_leader in [false, true] {
+        let (leader, follower) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
+        let (hung, others) = (if is_leader { leader } else { follower }, [leader.index(), follower.index()]);
+        rig.cluster.nodes().iter().filter(|node| !others.contains(&node.index())).for_each(Node::kill);
+        rig.hang_syncs(hung).await.unwrap();
+        // The next commit may have been made and synced before the writer heard of it.
+        let unsynced = rig.recorder.committed() + 2;
+        wait_until("more commits", async || rig.recorder.committed() > unsynced + 20).await;
+        sleep(Duration::from_millis(300)).await;
+        assert!(rig.recorder.seen() < unsynced, "tablets saw a commit that only one voter had synced");
+        rig.heal().await.unwrap();
+    }
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn clocks_may_jump_either_way() {
     let mut rig = setup().start().await.unwrap();
