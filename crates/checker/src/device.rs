@@ -7,7 +7,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use crate::judge::Promise;
-use crate::protocol::{Id, Kind, Line, Listing, Op, Position, Sum};
+use crate::protocol::{DEFAULT_PRIORITY, Id, Kind, Line, Listing, Op, Position, RENEWAL_SECONDS, Sum};
 use crate::source::{CLOCK_TABLE, Tick};
 
 /// A table and an id.
@@ -15,6 +15,7 @@ pub type RowId = (Arc<str>, Arc<str>);
 
 #[derive(Default)]
 pub struct Device {
+    sends_streams: bool,
     buckets: HashMap<Arc<str>, Bucket>,
     target: Option<Checkpoint>,
     /// Rows to look at again when a checkpoint completes.
@@ -58,14 +59,17 @@ pub struct Effect {
     pub row_ops: u64,
     /// The line set a new target.
     pub announced: bool,
+    pub is_terse: bool,
+    /// The client would connect again, perhaps to another node.
+    pub renews_token: bool,
     /// A checkpoint was verified and shown. These rows may have changed since the last one.
     pub completed: Option<HashSet<RowId>>,
 }
 
 impl Device {
     /// Begins a connection, and returns what its request says.
-    pub fn connect(&mut self) -> Vec<Position> {
-        self.target = None;
+    pub fn connect(&mut self, sends_streams: bool) -> Vec<Position> {
+        (self.sends_streams, self.target) = (sends_streams, None);
         self.buckets.values_mut().for_each(|bucket| bucket.is_resumed = true);
         self.buckets
             .iter()
@@ -106,6 +110,10 @@ impl Device {
     fn apply(&mut self, line: Line, effect: &mut Effect) -> Result<(), String> {
         let by_name = |listing: Listing| (listing.bucket.clone(), listing);
         let out_of_turn = "no checkpoint came first";
+        effect.is_terse = line.is_terse();
+        if effect.is_terse && !self.sends_streams {
+            return Err("a field that older clients need is missing".into());
+        }
         match line {
             Line::Checkpoint { last_op_id: id, write_checkpoint, buckets } => {
                 let listings = buckets.into_iter().map(by_name).collect();
@@ -117,7 +125,7 @@ impl Device {
                 listings.extend(updated_buckets.into_iter().map(by_name));
                 self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
             }
-            Line::Data { bucket, data } => {
+            Line::Data { bucket, data, .. } => {
                 if !self.target.as_ref().ok_or(out_of_turn)?.listings.contains_key(&bucket) {
                     effect
                         .breaches
@@ -132,7 +140,7 @@ impl Device {
                 let is_valid = self.verify(&self.target.clone().ok_or(out_of_turn)?, u8::MAX, effect);
                 effect.completed = is_valid.then(|| self.show());
             }
-            Line::TokenExpiresIn(_) => {}
+            Line::TokenExpiresIn(seconds) => effect.renews_token = seconds <= RENEWAL_SECONDS,
         }
         Ok(())
     }
@@ -190,7 +198,12 @@ impl Device {
     /// Checks the buckets of this priority and more urgent ones. One whose sum is wrong is forgotten, and fails them all.
     fn verify(&mut self, target: &Checkpoint, priority: u8, effect: &mut Effect) -> bool {
         let mut is_valid = true;
-        let due = || target.listings.values().filter(|listing| listing.priority <= priority);
+        let due = || {
+            target
+                .listings
+                .values()
+                .filter(|listing| listing.priority.unwrap_or(DEFAULT_PRIORITY) <= priority)
+        };
         for Listing { bucket: name, checksum, count, .. } in due() {
             let empty = Bucket::default();
             let Bucket { sum, rows, is_resumed, .. } = self.buckets.get(name).unwrap_or(&empty);

@@ -5,6 +5,11 @@ use std::sync::Arc;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// What a client assumes for a bucket that is listed without one.
+pub const DEFAULT_PRIORITY: u8 = 3;
+/// A client whose token has no more seconds left than this connects again with a new one.
+pub const RENEWAL_SECONDS: i32 = 30;
+
 /// An op id or a write checkpoint: a decimal string that fits a signed 64-bit integer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(pub u64);
@@ -53,6 +58,9 @@ pub enum Line {
     Data {
         bucket: Arc<str>,
         data: Vec<Op>,
+        after: Option<Id>,
+        next_after: Option<Id>,
+        has_more: Option<bool>,
     },
     PartialCheckpointComplete {
         priority: u8,
@@ -67,7 +75,22 @@ pub struct Listing {
     pub bucket: Arc<str>,
     pub checksum: Sum,
     pub count: u64,
-    pub priority: u8,
+    pub priority: Option<u8>,
+}
+
+impl Line {
+    /// Whether it leaves out a field that only a client which sends `streams` can do without.
+    pub fn is_terse(&self) -> bool {
+        match self {
+            Self::Checkpoint { buckets, .. } | Self::CheckpointDiff { updated_buckets: buckets, .. } => {
+                buckets.iter().any(|listing| listing.priority.is_none())
+            }
+            Self::Data { after, next_after, has_more, .. } => {
+                after.is_none() || next_after.is_none() || has_more.is_none()
+            }
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

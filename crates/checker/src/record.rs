@@ -55,6 +55,8 @@ pub enum Event {
         user: User,
         url: String,
         positions: Vec<Position>,
+        #[serde(default)]
+        sends_streams: bool,
     },
     Received {
         tablet: TabletId,

@@ -39,6 +39,7 @@ async fn finish(rig: Rig) -> Verdict {
     let verdict = rig.finish().await.unwrap();
     println!("{verdict}");
     assert!(verdict.checkpoints > 20 && verdict.rows_compared > 10_000, "{verdict}");
+    assert!(verdict.terse_lines > 0, "{verdict}");
     // Each note opens a period, so neither the start nor the tail can stand in for a fault. A test that notes its
     // faults may do so as soon as it is running.
     let is_idle = |(period, next): (&Period, &Period)| {

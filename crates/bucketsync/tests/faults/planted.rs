@@ -90,6 +90,9 @@ const BUGS: &[(&str, Promise, Plant)] = &[
     ("a download starts over for no reason", Promise::NoRepeats, |record| {
         edit_ops(record, |op| if op["op"] == "REMOVE" { op["op"] = "CLEAR".into() })
     }),
+    ("an older client is sent terse lines", Promise::Protocol, |record| {
+        edit_lines(record, |line| if line["data"].is_object() { line["data"]["next_after"].take(); })
+    }),
     ("an op id is a number", Promise::Protocol, |record| edit_ops(record, |op| op["op_id"] = 7.into())),
 ];
 
@@ -148,7 +151,13 @@ fn replay_first_download(record: &mut Record, tablet: usize) {
             lines.push(line.clone());
         }
     }
-    let connecting = Event::Connecting { tablet, user: 0, url: "a node".into(), positions: Vec::new() };
+    let connecting = Event::Connecting {
+        tablet,
+        user: 0,
+        url: "a node".into(),
+        positions: Vec::new(),
+        sends_streams: true,
+    };
     let events =
         [connecting].into_iter().chain(lines.into_iter().map(|line| Event::Received { tablet, line }));
     record.extend(events.map(|event| Entry { seconds: end.seconds, event }));

@@ -92,11 +92,11 @@ impl Judge {
                 self.verdict.commits += 1;
                 self.pace.committed(tick, seconds);
             }
-            Event::Connecting { tablet, user, url, .. } => {
+            Event::Connecting { tablet, user, url, sends_streams, .. } => {
                 let tablet = tablets.entry(tablet).or_default();
                 tablet.user = user;
                 tablet.connection = Connection { url, floor: self.pace.newest(), ..Connection::default() };
-                tablet.device.connect();
+                tablet.device.connect(sends_streams);
                 tablet.writes.connect();
             }
             Event::Received { tablet: id, line } => {
@@ -135,6 +135,8 @@ impl Judge {
     fn receive(&mut self, id: TabletId, tablet: &mut Tablet, line: &str) -> Breaches {
         let effect = tablet.device.receive(line);
         let mut breaches = effect.breaches;
+        self.verdict.terse_lines += u64::from(effect.is_terse);
+        self.verdict.referrals += u64::from(effect.renews_token && !tablet.connection.has_lines);
         tablet.connection.has_lines = true;
         tablet.connection.is_downloading |= effect.row_ops > 0;
         self.pace.downloaded(id, effect.row_ops, effect.reset.is_some());

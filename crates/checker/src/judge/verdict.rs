@@ -78,6 +78,10 @@ pub struct Verdict {
     /// Those of them that ended between a data line and its checkpoint's completion.
     pub cut_downloads: u64,
     pub write_checkpoints: u64,
+    /// Lines without the fields that only older clients need.
+    pub terse_lines: u64,
+    /// Connections that a busy node began by asking the tablet to connect again.
+    pub referrals: u64,
     pub periods: Vec<Period>,
     /// For each fault that should not have stopped checkpoints, the fresh commits while it was in force.
     pub fresh_commits_under_faults: Vec<u64>,
@@ -130,6 +134,7 @@ impl fmt::Display for Verdict {
             "{commits} commits, {checkpoints} checkpoints, {rows_compared} rows compared, {connections} connections, \
              {cut_downloads} cut downloads, {write_checkpoints} write checkpoints"
         )?;
+        writeln!(out, "{} terse lines, {} referrals", self.terse_lines, self.referrals)?;
         for Violation { promise, seconds, tablet, url, what } in &self.violations {
             writeln!(out, "{promise:?} at {seconds:.3} s: tablet {tablet} on {url}: {what}")?;
         }

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Run;
 use super::http::{self, Lines};
-use crate::device::Device;
+use crate::device::{Device, Effect};
 use crate::protocol::Id;
 use crate::record::{Event, TabletId};
 use crate::source::{self, Tick, USERS, User};
@@ -79,6 +79,11 @@ impl Tablet {
         }
     }
 
+    /// Most tablets do, as current SDKs do. They get terse lines, which a node shares between returning tablets.
+    fn sends_streams(&self) -> bool {
+        self.id % 3 != 1
+    }
+
     fn is_ending(&self) -> bool {
         self.run.progress().last.is_some()
     }
@@ -103,9 +108,13 @@ impl Tablet {
     }
 
     async fn sync(&mut self) -> Result<()> {
-        let (url, positions, run) = (self.url(), self.device.connect(), self.run.clone());
-        let request = json!({ "buckets": positions, "client_id": self.client_id, "raw_data": true });
-        run.record.enter(Event::Connecting { tablet: self.id, user: self.user, url: url.clone(), positions });
+        let (tablet, user, sends_streams) = (self.id, self.user, self.sends_streams());
+        let (url, positions, run) = (self.url(), self.device.connect(sends_streams), self.run.clone());
+        let mut request = json!({ "buckets": positions, "client_id": self.client_id, "raw_data": true });
+        if sends_streams {
+            request["streams"] = json!({ "include_defaults": true, "subscriptions": [] });
+        }
+        run.record.enter(Event::Connecting { tablet, user, url: url.clone(), positions, sends_streams });
         let (silence, lines_wanted) = match self.habit {
             Habit::Resident { .. } => (Duration::MAX, u32::MAX),
             Habit::Flaky => (SILENCE, self.random.random_range(1..30)),
@@ -120,12 +129,15 @@ impl Tablet {
                 line = timeout(silence, lines.next()) => line??.context("the node ended the stream")?,
                 () = run.until(|progress| tick.is_some() && progress.last == tick) => break,
             };
-            let is_complete = self.receive(line)?;
+            let Effect { completed, renews_token, .. } = self.receive(line)?;
+            let is_complete = completed.is_some();
             if self.is_ending() {
                 continue;
             }
             match self.habit {
                 _ if count >= lines_wanted => break,
+                // The others stay, and a node that referred them must serve them after all.
+                Habit::Flaky | Habit::Absent if renews_token && sends_streams => break,
                 Habit::Absent if is_complete => break,
                 Habit::Slow => sleep(Duration::from_millis(self.random.random_range(0..60))).await,
                 Habit::Writing if is_complete && self.seen_write >= self.awaited_write => self.write().await,
@@ -135,8 +147,7 @@ impl Tablet {
         Ok(())
     }
 
-    /// Returns whether the line completed a checkpoint.
-    fn receive(&mut self, line: String) -> Result<bool> {
+    fn receive(&mut self, line: String) -> Result<Effect> {
         let effect = self.device.receive(&line);
         self.run.record.enter(Event::Received { tablet: self.id, line });
         ensure!(effect.breaches.is_empty(), "{:?}", effect.breaches);
@@ -151,7 +162,7 @@ impl Tablet {
                 is_newest
             });
         }
-        Ok(effect.completed.is_some())
+        Ok(effect)
     }
 
     /// Takes the latest commit for its own upload, and asks any node for the number that will confirm it.
