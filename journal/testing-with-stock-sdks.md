@@ -53,6 +53,12 @@ changed the URL. All seven ended with Postgres's rows; the one that we inspected
 That run also corrected the migration guide, which said to drop the slot that is no longer active. One of
 bucketsync's own slots is never active.
 
+A device that holds no bucket looks like a new one, so we began to send every client a number above any service's. That
+broke checkpoint requests. The SDK posts its first request beside its stream, and if the stream won, its first download
+carried our huge number and counted as the answer to all later requests: `waitForSync` returned with old rows. The
+existing test missed it, as its download was over at once. A test with a slow link and a busy ingest failed on both
+transports. Such a device now gets the number with its first keepalive, if it has chosen none by then.
+
 ## What it costs
 
 On a shared 32-core machine with a load average above 100, the SDK tests took 231 s. Pinned to two of its cores, of

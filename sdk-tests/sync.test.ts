@@ -104,6 +104,24 @@ describe.each(CLIENTS)('$name', (client) => {
     },
   );
 
+  test.runIf(client.hasCheckpointRequests)(
+    'does not take its first download for the answer to a later checkpoint request',
+    async () => {
+      const { user, list } = await source.user(400);
+      await syncedDevice(NODE_OVER_HTTP, user);
+      const device = await newDevice(client, user, 2);
+      await device.link.degrade({ bytesPerSecond: 50_000 });
+      // The request that the SDK makes as it connects is then answered after its stream has begun.
+      await source.user(20_000);
+      await device.connect({ checkpointMode: 'requests' });
+      await expect.poll(() => device.link.downloaded()).toBeGreaterThan(2000);
+
+      await source.churn(list, 20);
+      await device.app.requestCheckpoint();
+      expect(await device.app.tables()).toEqual(await source.expected(user));
+    },
+  );
+
   test.for(['uncompacted', 'compacted'])(
     'reports progress up to the whole of a bucket that is %s',
     async (state) => {

@@ -151,7 +151,9 @@ impl Pump {
         }
         if now >= self.next_notice {
             let seconds = (self.token_expires - now).as_secs_f32().ceil() as i32;
-            self.source().body.line(&Line::TokenExpiresIn(seconds));
+            let Source { session, body } = self.source();
+            session.settled();
+            body.line(&Line::TokenExpiresIn(seconds));
             self.next_notice = next_notice(now, self.token_expires, shared.timeouts.keepalive);
         }
         Ok(())

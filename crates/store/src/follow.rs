@@ -66,6 +66,11 @@ impl Follower {
         Changes(self.changes.load(SeqCst))
     }
 
+    /// For its own task: counts the bucket as changed.
+    pub fn recheck(&self, key: &BucketKey) {
+        self.mark(Changes::bit(key.hash));
+    }
+
     /// Keeps what the snapshot's checkpoint needs, and takes all changes up to it.
     pub fn aim(&self, snapshot: &Snapshot) -> Changes {
         self.target.store(snapshot.checkpoint().0, SeqCst);

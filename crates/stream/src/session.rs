@@ -50,6 +50,9 @@ pub struct Session {
     write_checkpoint: Option<u64>,
     /// The op of the write bucket that `write_checkpoint` was read at.
     write_read_at: OpId,
+    /// The tablet is new, so its first checkpoint request may still be on its way. If it chooses its own numbers, it
+    /// would take the write floor for the answer to any of them.
+    may_choose_numbers: bool,
     news: News,
     /// Whether [`Session::aim`] has run and its checkpoint is not announced yet.
     is_aimed: bool,
@@ -68,6 +71,7 @@ impl Session {
         });
         let mut session = Self {
             following,
+            may_choose_numbers: request.buckets.is_empty(),
             buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             access: Access::new(rules, &Asker::new(claims, request.parameters, request.streams)),
             write_bucket,
@@ -133,6 +137,13 @@ impl Session {
         }
         self.is_aimed = false;
         self.following.follower.release();
+    }
+
+    /// Tells the session that any checkpoint request which its tablet made on connecting has had time to arrive.
+    pub fn settled(&mut self) {
+        if std::mem::take(&mut self.may_choose_numbers) {
+            self.following.follower.recheck(&self.write_bucket.key);
+        }
     }
 
     /// Whether the next [`Session::advance`] is part of a download, rather than of keeping up.
@@ -214,7 +225,8 @@ impl Session {
             (self.write_read_at, self.news) =
                 (self.write_bucket.head.last_op, self.news.max(News::Checkpoint));
         }
-        let lifted = write_floor.lift(self.write_checkpoint);
+        self.may_choose_numbers &= self.write_checkpoint.is_none();
+        let lifted = write_floor.lift(self.write_checkpoint).filter(|_| !self.may_choose_numbers);
         if std::mem::replace(&mut self.write_checkpoint, lifted) != lifted {
             self.news = self.news.max(News::Checkpoint);
         }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use axum::Router;
 use bucketsync_client::{self as client, Completion, Connection, Mode, Tablet, Transport};
-use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, Replaced, Row, write_checkpoint_bucket};
+use bucketsync_model::{
+    BatchBuilder, Catalog, Change, Era, Event, Replaced, Row, WriteFloor, write_checkpoint_bucket,
+};
 use bucketsync_server::{AuthOptions, Backend, Options, Server, Unavailable};
 use bucketsync_store::Store;
 use bucketsync_stream::Hub;
@@ -164,6 +166,12 @@ impl Cluster {
             };
             live.insert(id, (put, data));
         }
+        self.publish(batch);
+    }
+
+    pub fn raise_write_floor(&self, floor: WriteFloor) {
+        let mut batch = BatchBuilder::new(self.store.published());
+        batch.event(Event::RaiseWriteFloor(floor));
         self.publish(batch);
     }
 

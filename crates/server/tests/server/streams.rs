@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_client::Transport;
+use bucketsync_model::{Era, WriteFloor};
 use bucketsync_server::TlsOptions;
 use bucketsync_testkit::Certificates;
 use rustls::pki_types::CertificateDer;
@@ -87,6 +88,21 @@ async fn write_checkpoints_and_checkpoint_requests_come_back_in_the_stream() {
     let reply = node.call("GET /write-checkpoint2.json?client_id=device%2Dof-ann", &token("ann"), "").await;
     assert_eq!(reply.body, json!({"data": {"write_checkpoint": FIRST_WRITE_CHECKPOINT.to_string()}}));
     while device.next_completion().await.write_checkpoint != Some(FIRST_WRITE_CHECKPOINT) {}
+}
+
+#[tokio::test]
+async fn a_new_device_gets_the_write_floor_only_once_it_has_had_time_to_choose_its_own_numbers() {
+    let mut options = options();
+    options.timeouts.keepalive = Duration::from_secs(1);
+    let (node, floor) = (Node::start(options).await, WriteFloor::at(Era::FIRST));
+    node.cluster.raise_write_floor(floor);
+    node.write("ann", 0..1, 50);
+    let mut device = node.connect("ann", Transport::default()).await;
+    assert_eq!(device.next_completion().await.write_checkpoint, None);
+    assert_eq!(device.next_completion().await.write_checkpoint, floor.0);
+
+    device.connection = node.open(&token("ann"), &device.tablet.connect(), device.transport).await.unwrap();
+    assert_eq!(device.next_completion().await.write_checkpoint, floor.0);
 }
 
 #[tokio::test]
