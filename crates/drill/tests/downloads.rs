@@ -80,6 +80,32 @@ fn compaction_sends_a_connected_tablet_nothing() {
 }
 
 #[test]
+fn two_tablets_share_no_line_if_a_forgotten_op_lies_between_them() {
+    let (mut source, replica, _) = world(1, Replica::tiny_pages());
+    // Cut off before the checkpoint completes, so that it stands at the op, whose checksum survives a fold.
+    let mut earlier = Reader::new(0, Mode::Full);
+    earlier.connect(&replica.hub).unwrap();
+    while earlier.counters().puts == 0 {
+        earlier.read(1, &source).unwrap();
+    }
+    earlier.cut();
+    let mut later = earlier.twin();
+    source.put(Key::Item(1), 0);
+    source.publish();
+    replica.catch_up(&source);
+    later.sync(&replica.hub, &source).unwrap();
+    later.cut();
+
+    source.put(Key::Item(1), 0);
+    source.next_era();
+    replica.catch_up(&source);
+    assert_eq!(replica.store.compact(true).unwrap().ops_folded, 1);
+    for mut reader in [earlier, later] {
+        assert_eq!(reader.sync(&replica.hub, &source).unwrap().clears, 0);
+    }
+}
+
+#[test]
 fn a_tablet_from_before_the_fold_gets_one_clear_and_the_live_rows() {
     let (mut source, replica, mut reader) = world(100, Replica::tiny_pages());
     a_nights_work(&mut source);
