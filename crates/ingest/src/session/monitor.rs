@@ -14,6 +14,7 @@ use crate::rules::Rules;
 use crate::stop::Result;
 use crate::validate::validate;
 
+/// Also shows that the holder of the claim is alive, so it must stay well under 3 s.
 const SLOT_INTERVAL: Duration = Duration::from_secs(1);
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(15);
 
