@@ -127,3 +127,43 @@ downloads each row once.
 Reading the manual against the judge found limits that [Guarantees](../docs/guarantees.md#where-the-promises-end) had
 left out, and that the judge allows any reset once folding has begun. A soak's trouble with the store's or the row
 index's disk lasts under 1.5 s and may meet no write, so it is the fault tests and the drill that cover those.
+
+## The final check
+
+At 90621bc, in release builds on one shared machine, each run once and with one read replica. The first three soaks had
+5 to 11 cores. The last two were starved on purpose, since only a late node refers tablets.
+
+| Seed | Voters | Faults | Fieldline changes/s asked for | Commits | Checkpoints judged | Rows compared | Downloads cut | Referrals |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 175701 | 3 | 200 | 5,000 | 27,700 | 53,747 | 9,644,612 | 4,731 | 0 |
+| 175702 | 5 | 250 | 1,000 | 45,546 | 120,311 | 18,624,233 | 9,124 | 0 |
+| 180701 | 3 | 150 | 25,000 | 22,822 | 38,156 | 7,855,211 | 3,480 | 0 |
+| 174901, two cores | 3 | 40 | 10,000 | 8,994 | 14,457 | 2,791,294 | 1,218 | 3 |
+| 174902, one core | 3 | 40 | 2,000 | 9,052 | 19,993 | 3,050,119 | 1,594 | 7 |
+
+None broke a promise, and `verify` passed after each. The 26 fault tests passed in both of two runs. One more soak, seed
+174101 on one core at 10,000 changes/s, stopped unjudged at its sixth fault: the standby cancelled the rig's `pg_promote()`
+for a conflict with recovery.
+
+| The leader is | Longest gap, seed 175701 | Seed 175702 | Seed 180701 |
+| --- | --- | --- | --- |
+| Killed | 0.81 to 1.01 s (8 times) | 0.82 to 1.00 s (12) | 0.78 to 1.80 s (9) |
+| Paused | 0.85 to 0.98 s (5) | 0.78 to 1.01 s (15) | 0.79 to 1.36 s (8) |
+| Out of power | 0.90 and 1.03 s | 0.79 to 0.93 s (9) | 0.86 to 1.56 s (4) |
+
+### What is still broken
+
+The simulation ran 19,700 seeds, 6,700 from 700,000 and 13,000 from 800,000, and compared 9.5 million checkpoints. Two
+seeds failed, and both repeat. Neither is fixed. The causes come from reading each story against the code.
+
+| Seed | What happened | Cause |
+| --- | --- | --- |
+| 806478 | A cold start dropped acknowledged entries that two of three voters held. | Two damaged voters were being refilled. The third surveyed them, waited 400 ms for a cut-off replica, and began an incarnation on those stale reports. By then the two had sat again with the tickets that they had kept, and they went on to commit in the old incarnation. At the next cold start, the third's uncommitted mark outranked their entries. |
+| 700097 | Two clusters served at once. | A recovery left one voter, whose disk was then emptied. The old voters started again. The emptied node, whose `--peers` named only itself, was cut off, forgot that they had called, and founded a cluster. [The lock in Postgres](a-second-cluster.md) is there for this, and is not simulated. |
+
+The first is a bug in the cluster. A cold start catches up with Postgres before it serves, so it should cost tablets a
+download and no wrong row, but the seed stops at the breach and does not show that.
+
+The test of one-way cuts asks only that checkpoints go on. Probing every node for 12 s under each such cut showed that a
+leader which cannot be called, but can call, stays ready while all the others fail their probes. The manual had said the
+opposite.
