@@ -19,7 +19,7 @@ bucketsync-fleet bench --launch 3 --rate 2500 --backlog 2000000 --bucketsync THA
 THAT_BUILD/bucketsync-drill downloads
 ```
 
-[Performance](../docs/performance.md#against-classic-compaction) has the latest comparison, against `3e785ff`. This is the
+[Performance](../docs/performance.md#against-classic-compaction) has the latest comparison, against `90621bc`. This is the
 first, against `8d4fa11`, which was 24 minutes of work after the baseline and so is the better guide to the scheme alone.
 
 | Median (range) | `d289c82` | `8d4fa11` |
@@ -51,3 +51,13 @@ first, against `8d4fa11`, which was 24 minutes of work after the baseline and so
   showed no such spike. One of the three runs of `3e785ff` had 82 ms too. That is two runs in six against none in six,
   and the cause is not known.
 - Memory also fell by more than half between the two, but that is [huge pages](memory-and-huge-pages.md), not the scheme.
+
+## Again at `90621bc`
+
+That commit's simulator drove both builds. It sends `streams`, as stock SDKs do, to which only the newer server answers
+with terse lines. So a little of the gain is not the scheme's: amplification went from 1.08, 1.09 and 1.10 at `3e785ff`
+to 1.07, 1.06 and 1.08, and the wave from 248 to 241 MB.
+
+Ingest went from 160,000 (152,000–164,000) changes/s to 137,000 (131,000–146,000), while the baseline's went from 167,000 to
+159,000. [Pausing for full packets](odd-shapes.md#after-the-row-index-the-lanes-and-full-packets) costs one node about as
+much; it was not isolated on three. The spike in commit to tablet p99 did not recur in three runs.

@@ -3,7 +3,7 @@
 ## The problem
 
 Everything was tuned on Fieldline. Five other shapes were timed to find what that had hidden.
-[Performance](../docs/performance.md#other-shapes) has the table. Three figures stood out.
+[Performance](../docs/performance.md#other-shapes) has the current table. Three figures stood out in the first one.
 
 ## One-row transactions ingest at 82,000 a second, against 137,000
 
@@ -37,3 +37,36 @@ unfollowing buckets take 18%, and no other function over 8%. Nothing was changed
 Not fixed, and not profiled at both sizes. The likely cause is that the small run's row index fits in its caches. The
 cost does not go on rising: a change costs 16 µs with 114,000 rows and 22 µs with 1.1 million, and one transaction over
 a database of 10.8 million rows cost 21 to 23 µs a row.
+
+## After the row index, the lanes and full packets
+
+`79a384c` and `bfccdd4` ran alternately on a quiet machine, each with its own simulator. Every run is shown.
+
+| | `79a384c` | `bfccdd4` |
+| --- | --- | --- |
+| `fieldline`: ingest, 1,000 changes/s | 160, 157, 159 | 162, 100, 144 |
+| Its CPU, s | 8.5, 8.5, 8.5 | 6.1, 7.6, 6.1 |
+| The wave's CPU, s | 5.2, 5.0, 4.8 | 3.3, 3.9, 3.7 |
+| `one-row`: ingest, 1,000 changes/s | 87 | 82, 74, 64 |
+| Ingest's CPU, s: `global` | 9.4 | 6.6, 7.2, 6.9 |
+| `queue` | 8.3 | 4.9, 5.8, 5.6 |
+| `many-buckets` | 7.2 | 5.9, 5.8, 6.2 |
+| `big-rows`: wave p99, ms | 76 | 113, 112, 100 |
+| 1,500 tablets: ingest's CPU, s | 2.1, 2.7, 2.2 | 2.8, 1.9, 1.8 |
+| 15,000 tablets: ingest's CPU, s | 29, 34, 34 | 23, 22, 21 |
+| Ingest, 1,000 changes/s | 163, 164, 148 | 144, 138, 150 |
+| First copy, s | 1.9, 2.4, 2.2 | 1.4, 1.1, 1.2 |
+| Memory after it, MB | 472, 448, 452 | 628, 604, 553 |
+
+Ingest takes less CPU and more time. The suspect was `8f1b322`, which pauses the reader so that Postgres sends full
+packets. Its parent and `8297adb`, nine commits on, ran alternately with `--only ingest`:
+
+| 1,000 changes/s | `ce50e46` | `8297adb` |
+| --- | --- | --- |
+| `fieldline` | 161, 159, 150 | 136, 150, 139 |
+| `one-row` | 82, 88, 71 | 78, 75, 77 |
+
+So over loopback Fieldline loses about 13%, at the same CPU. On a network that commit took three voters from 110,000 to
+190,000 changes/s.
+
+`big-rows`' amplification of 1.32 came from a sample of one or two tablets. With 30% it is 1.00 on both builds.
