@@ -48,6 +48,8 @@ pub struct Barrier {
     wanted: Notify,
     pub in_touch: watch::Sender<bool>,
     was_in_touch: AtomicBool,
+    /// Set whenever a peer asks this node for a read point.
+    pub was_asked: AtomicBool,
 }
 
 impl Barrier {

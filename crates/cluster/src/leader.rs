@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,6 +28,7 @@ use crate::tasks::until;
 use crate::{Entry, Error, MAX_ENTRY_BYTES, membership};
 
 const RETRY: Duration = Duration::from_millis(20);
+const UNASKED_SECONDS: u32 = 3;
 
 /// Gives an entry's index once it is committed.
 type Commit = BoxFuture<'static, Option<u64>>;
@@ -150,12 +152,28 @@ async fn lead(node: &Arc<Node>, seat: &Arc<Seat>, term: u64) {
         }
     };
     tokio::select! {
-           biased;
-           () = ended.cancelled() => {}
-           () = cut_off => {}
-    never = membership::call_on_outsiders(node) => match never {},
-           _ = propose_in_order(seat, first, queue) => {}
-       }
+        biased;
+        () = ended.cancelled() => {}
+        () = cut_off => {}
+        never = membership::call_on_outsiders(node) => match never {},
+        never = give_way_if_unreachable(node) => match never {},
+        _ = propose_in_order(seat, first, queue) => {}
+    }
+}
+
+/// A leader that can call its peers but cannot be called keeps its majority, while every other node fails its read
+/// barriers. Each peer asks for a read point several times a second, so silence shows that.
+async fn give_way_if_unreachable(node: &Arc<Node>) -> Infallible {
+    let mut seconds = 0;
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        seconds = if node.barrier.was_asked.swap(false, Ordering::Relaxed) { 0 } else { seconds + 1 };
+        if seconds == UNASKED_SECONDS {
+            // With no other voter, this does nothing.
+            let _ = hand_over(node.clone()).await;
+            seconds = 0;
+        }
+    }
 }
 
 async fn propose_in_order(

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,7 +46,10 @@ impl Service for Caller {
                     Err(Error::unavailable("the peer is fenced"))
                 }
             },
-            Request::ReadPoint => barrier::confirm_point(node).await.map(Reply::ReadPoint),
+            Request::ReadPoint => {
+                node.barrier.was_asked.store(true, Ordering::Relaxed);
+                barrier::confirm_point(node).await.map(Reply::ReadPoint)
+            }
             Request::Pull(pull) => feed::answer(node, pull).await.map(Reply::Pulled),
             Request::StartCopy { caller, with_voter_part } => {
                 *self.export.lock().await = Some(Export::start(node, caller, with_voter_part).await?);

@@ -111,6 +111,21 @@ async fn a_cut_off_node_fails_its_probe_and_lets_its_tablets_go() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_its_peers_cannot_call_gives_way() {
+    let rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
+    let leader = rig.cluster.leader().await.unwrap();
+    rig.recorder.note("the leader cannot be called");
+    rig.cut_off(leader, false, true).unwrap();
+    wait_until("it to give up the lead", async || !leader.is_leader().await).await;
+    for node in rig.cluster.nodes().iter().filter(|node| node.index() != leader.index()) {
+        wait_until("the others to serve", async || node.is_ready().await).await;
+    }
+    rig.recorder.advance_under_fault().await.unwrap();
+    rig.heal().await.unwrap();
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_dies_in_it() {
     let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     // A kill may come too late, so each is repeated until one has landed inside the transaction.
