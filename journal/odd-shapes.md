@@ -59,7 +59,7 @@ a database of 10.8 million rows cost 21 to 23 µs a row.
 | Memory after it, MB | 472, 448, 452 | 628, 604, 553 |
 
 Ingest takes less CPU and more time. The suspect was `8f1b322`, which pauses the reader so that Postgres sends full
-packets. Its parent and `8297adb`, nine commits on, ran alternately with `--only ingest`:
+packets. Its parent and `8297adb`, ten commits on, ran alternately with `--only ingest`:
 
 | 1,000 changes/s | `ce50e46` | `8297adb` |
 | --- | --- | --- |
