@@ -32,6 +32,8 @@ enum Plan {
         invitation: Option<Invitation>,
     },
     Follow(Survey),
+    /// Give up the ticket that was kept, which is of no more use.
+    Forfeit,
     /// Not yet, and why.
     Wait(String),
 }
@@ -60,7 +62,12 @@ async fn supervise(node: &Arc<Node>) -> io::Result<Infallible> {
     loop {
         attend_to_damage(node).await?;
         let (stint, fenced_at) = (node.tasks.random(), Instant::now());
-        node.phase.send_replace(Phase::Fenced { stint });
+        // To say "fenced" is to promise a convener that no old ticket will be used. Two voters that broke that
+        // promise could commit entries which the new incarnation would then outrank.
+        node.phase.send_replace(match &kept {
+            Some(ticket) => Phase::Preparing(Some(ticket.standing())),
+            None => Phase::Fenced { stint },
+        });
         while !is_damaged(node) {
             match plan(node, stint, fenced_at, kept.as_ref()).await? {
                 Plan::Wait(reason) => {
@@ -72,6 +79,7 @@ async fn supervise(node: &Arc<Node>) -> io::Result<Infallible> {
                 Plan::Sit { name, ticket, sponsor, invitation } => {
                     kept = sit(node, name, ticket, sponsor, invitation).await?;
                 }
+                Plan::Forfeit => kept = None,
                 Plan::Follow(survey) => {
                     kept = None;
                     replica::follow(node, &survey).await?;
@@ -131,6 +139,12 @@ async fn plan(node: &Arc<Node>, stint: u64, fenced_at: Instant, kept: Option<&Ti
         && let Some(plan) = sit(name, report, ticket)
     {
         return Ok(plan);
+    }
+    if kept.is_some() {
+        return Ok(match survey.heard_every_voter(&node.log.membership()) {
+            Err(reason) if survey.leader().is_none() => Plan::Wait(reason),
+            _ => Plan::Forfeit,
+        });
     }
     let Some((leader, report)) = survey.leader() else {
         return match survey.convener(&node.seeds) {

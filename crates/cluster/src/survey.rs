@@ -238,10 +238,14 @@ impl Survey {
         founder.ok_or_else(|| "an operator: no voter has a usable log".into())
     }
 
+    /// The error says what to wait for. `own` counts only if no voter could lead.
+    pub fn heard_every_voter(&self, own: &Membership) -> Result<(), String> {
+        self.all_of(&self.most_advanced().map_or(own, |(_, report)| &report.membership).voters()).map(drop)
+    }
+
     /// Whether the nodes seated in `incarnation` should stand down for a cold start: every voter is
     /// there for one, and those with tickets cannot elect a leader.
     pub fn is_stranded(&self, incarnation: u64, own: &Membership) -> bool {
-        let voters = self.most_advanced().map_or(own, |(_, report)| &report.membership).voters();
         let standing_of = |name: &str| {
             let standing = match self.reports.get(name)?.activity {
                 Activity::Seated { standing, .. } | Activity::Preparing(Some(standing)) => standing,
@@ -259,6 +263,6 @@ impl Survey {
                 && would_vote(name)
                 && candidate.membership.is_quorum(would_vote)
         };
-        self.leader().is_none() && self.all_of(&voters).is_ok() && !self.reports.iter().any(could_win)
+        self.leader().is_none() && self.heard_every_voter(own).is_ok() && !self.reports.iter().any(could_win)
     }
 }

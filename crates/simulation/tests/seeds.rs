@@ -28,6 +28,12 @@ fn every_promise_holds_and_the_hard_paths_are_reached() {
     assert!(totals["leaderships"] > totals["incarnations"], "no run had an election");
 }
 
+/// Two voters took their seats again while the third began a new incarnation, and their commits were lost.
+#[test]
+fn a_cold_start_does_not_race_with_voters_that_kept_their_tickets() {
+    assert_eq!(run(806_478).breach, None);
+}
+
 #[test]
 fn a_run_repeats_from_its_seed() {
     let outcomes = run_all(48..52, |_| ());
