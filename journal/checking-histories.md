@@ -151,19 +151,24 @@ for a conflict with recovery.
 | Paused | 0.85 to 0.98 s (5) | 0.78 to 1.01 s (15) | 0.79 to 1.36 s (8) |
 | Out of power | 0.90 and 1.03 s | 0.79 to 0.93 s (9) | 0.86 to 1.56 s (4) |
 
-### What is still broken
+### What it found
 
 The simulation ran 19,700 seeds, 6,700 from 700,000 and 13,000 from 800,000, and compared 9.5 million checkpoints. Two
-seeds failed, and both repeat. Neither is fixed. The causes come from reading each story against the code.
+seeds failed, and both repeat. The first is [now fixed](fencing-by-ticket.md#wrong-guesses), and the second is not. The causes come from reading each story against the code.
 
 | Seed | What happened | Cause |
 | --- | --- | --- |
 | 806478 | A cold start dropped acknowledged entries that two of three voters held. | Two damaged voters were being refilled. The third surveyed them, waited 400 ms for a cut-off replica, and began an incarnation on those stale reports. By then the two had sat again with the tickets that they had kept, and they went on to commit in the old incarnation. At the next cold start, the third's uncommitted mark outranked their entries. |
 | 700097 | Two clusters served at once. | A recovery left one voter, whose disk was then emptied. The old voters started again. The emptied node, whose `--peers` named only itself, was cut off, forgot that they had called, and founded a cluster. [The lock in Postgres](a-second-cluster.md) is there for this, and is not simulated. |
 
-The first is a bug in the cluster. A cold start catches up with Postgres before it serves, so it should cost tablets a
+For the second we tried having a blank node remember the voters that it had seen with data, first in memory and then on
+disk. Neither changed the outcome, and both were dropped. The node restarts while it is cut off, by our reading on a disk
+that has been emptied once more.
+An empty disk, a `--peers` that names only itself and no network look exactly like a new cluster.
+
+The first was a bug in the cluster. A cold start catches up with Postgres before it serves, so it should cost tablets a
 download and no wrong row, but the seed stops at the breach and does not show that.
 
 The test of one-way cuts asks only that checkpoints go on. Probing every node for 12 s under each such cut showed that a
 leader which cannot be called, but can call, stays ready while all the others fail their probes. The manual had said the
-opposite.
+opposite. Such a leader now hands over once no peer has asked it for a read point for 3 s.

@@ -136,7 +136,7 @@ wrong. Both nodes kept within 1.2 s of the source, so this does not show one tha
 | --- | --- | --- |
 | Connections | 170 replicas, in a tree four deep | No. Each level adds a few milliseconds. |
 | Read barriers | At most 500 rounds a second from each replica: 85,000 at the leader | Yes, in a wave. They would have to be relayed through the tree. |
-| Ingest, if writes grow tenfold too | 250,000 changes/s | **First.** One slot gives 90,000 to 220,000, and a four-core leader takes 70,000 to 110,000. |
+| Ingest, if writes grow tenfold too | 250,000 changes/s | **First.** One slot gives 90,000 to 220,000, and a four-core leader takes 190,000. |
 | Row index | 3 billion rows, 170 GB at 55 bytes each | Yes. Each change becomes a random disk read on the leader. |
 | Heads in memory | 20 million buckets at 330 bytes, and 8 million page references: 7 GB | No, but a restart takes about 15 s. |
 | Store | 1.9 TB a node, past its page cache | A catch-up is about 100 disk reads. Filling a new node takes two hours at 250 MB/s, and starts again if cut. |

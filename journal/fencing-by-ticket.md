@@ -52,3 +52,8 @@ otherwise: 101 to 127 ms from start to in touch, over ten restarts with a machin
 - I first let a seated voter decide that an election was still possible from the tickets alone. A removed voter, with a stale
   membership and a short log, then looked electable for ever, and nobody stood down for the cold start. The simulation
   found it in one seed of 400.
+- I let a voter that had left its seat without restarting keep its ticket, and report itself fenced meanwhile. But a convener
+  takes "fenced" as a promise that the old incarnation is over, and such a voter could sit again a moment later. Two of them did,
+  and committed entries that the convener's mark later outranked. The simulation found it once in a run of 19,700 seeds
+  (806478). A voter now says "fenced" only after giving its ticket up, which it does once it has heard from every voter and
+  none is seated, or has found a leader that it must ask for a new one.

@@ -80,3 +80,8 @@ A backlog of 4 million changes, on three four-core voters a 1 ms round trip from
 
 The leader's four cores are then the limit. If the round trip grows after the stream has begun, the buffer stays: at 10 ms
 it would carry about 100,000 changes/s, by arithmetic.
+
+It has a price on loopback. With a writer that the node nearly keeps up with, one node took 136,000 to 150,000 changes/s with it,
+and 150,000 to 161,000 ten commits before. We kept it for all, since a database on the node's own machine is not where
+that rate matters. On [the full fleet](the-fleet-at-full-size.md#the-burst-still-missed) a burst did raise the round trip to 10 to 15 ms.
+A buffer ten times the size then gained 8%.

@@ -2,6 +2,7 @@
 
 Three voters and 17 read replicas on four-core virtual machines, 2.01 million buckets, and 300,000 real connections. The
 current figures and the method are in [performance.md](../docs/performance.md). Each line here is one run.
+The first ten runs were on the first design. [The last five](#again-from-900-machines) came after the changes that they led to.
 
 | Run | Tablets go to | Wave p99 | Commit to tablet p99, wave / steady |
 | --- | --- | --- | --- |
@@ -65,3 +66,46 @@ one that is still emptying, and mixed its survivors with busy pages. Weighing by
 
 Writing the night faster than the leader ingested it left 19 GB of WAL behind the slot, and Postgres crashed on a full
 disk. Once it had room, the cluster resumed from its own position, and every later run matched Postgres.
+
+## Again, from 900 machines
+
+These ran on 1e996a6, after [a new row index](an-index-made-for-the-job.md), [full packets from Postgres](reading-the-slot.md),
+[compaction in lanes](lanes-and-passes.md) and [priorities and referrals](when-a-node-is-late.md). All 20 nodes took tablets.
+
+| Run | Wave p99 | Commit to tablet p99, wave / steady | Referrals | Refusals |
+| --- | --- | --- | --- | --- |
+| 11. Warm | 311 ms | 177 / 193 ms | 533 | 0 |
+| 12. Over 30 s, then a burst | 717 ms | 655 ms / see below | 1,848 | 0 |
+| 13. Cold restart | 627 ms | 602 / 185 ms | 1,142 | 0 |
+| 14. A replica killed at 45 s | 317 ms excused | 233 / 155 ms | 890 | 0 |
+| 15. Over 30 s, then four bursts | 745 ms | 471 ms / see below | 6,204 | 0 |
+
+The cold wave with a serving leader went from 5.2 s to 0.63, and the 30 s wave from 2.0 s to 0.7. A replica's disk writes went
+from 86 to 27 MB/s. The warm wave is no faster than run 1, and slower than run 9, in which the voters took no tablets and there
+were 253 machines. Its median is 34 ms against 23. We did not separate the two causes.
+
+Three days of history went in at 200,000 changes/s, and the night at 155,000 with 17 replicas following. The store held level at
+5.8 to 6.8 GB for 220 million changes, and then rose to 9.9: markers are kept for an hour, which at that rate is 30 times the rows.
+
+### The burst, still missed
+
+With ingest at 190,000 changes/s on an idle cluster, we expected the burst to be met. In run 12 the nodes were 12 s behind
+25 s into it. That run had not caught up 29 s after the burst, when the next run's restart was due, so its rows were not
+judged. Run 15 gave up the five-minute wave to look for the cause, with limits that could be changed while it ran.
+
+| Burst | Entries and bytes in flight | Receive buffer | Changes/s | What ingest waited for |
+| --- | --- | --- | --- | --- |
+| 1 | 16, 8 MB | 208 kB | about 60,000 | Postgres was held by our window, at a round trip of 10 to 15 ms, and ingest by its 16 entries for a quarter of the time |
+| 2 | 128, 32 MB | 208 kB | 65,000 | All 32 MB was in flight |
+| 3 | 128, 32 MB | 2 MB | 70,000 | The same |
+| 4 | The same | The same | | The last tablet caught up 31 s after it |
+
+Both guesses, the window and the entries in flight, were limits, and lifting them gained little, so neither was changed. What
+remained was the commit itself. Links between nodes had round trips of 17 to 120 ms, against 1 ms idle, with hundreds of
+retransmissions, and one had 1.7 MB unsent behind a congestion window of 13 packets. The log shares each node's tunnel with its
+tablets' updates, and thread priorities do not reach that queue. In the course of these bursts, 15,089 connections failed and 6,972 were
+refused, which is about one node's tablets. All rows matched Postgres afterwards.
+
+The pacer holds updates to a fixed budget of writes a second. The next thing to try is a longer gap while the node's log is
+late, since a tablet gains nothing from three updates a second that are each ten seconds old. It was not built, as it could not be
+measured at this size. The burst with no tablets on the voters was not run again either.

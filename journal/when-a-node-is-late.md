@@ -74,4 +74,5 @@ Two other cases show no clear gain:
 | The same over 4 s | 212 | 358 |
 
 In the first, there is nobody to refer to, and serving gives way to Postgres and the simulator too. In the others, half
-of the referred tablets come straight back, since there are only two nodes. The fleet has not been run again.
+of the referred tablets come straight back, since there are only two nodes. On [the fleet](the-fleet-at-full-size.md#again-from-900-machines), the cold wave's
+p99 went from 5.2 s to 0.63.
