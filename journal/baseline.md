@@ -61,3 +61,15 @@ to 1.07, 1.06 and 1.08, and the wave from 248 to 241 MB.
 Ingest went from 160,000 (152,000–164,000) changes/s to 137,000 (131,000–146,000), while the baseline's went from 167,000 to
 159,000. [Pausing for full packets](odd-shapes.md#after-the-row-index-the-lanes-and-full-packets) costs one node about as
 much; it was not isolated on three. The spike in commit to tablet p99 did not recur in three runs.
+
+## Again at `a1fcfa6`
+
+Two changes to the cluster later, with `--only ingest,wave`. The amplification and the bytes on the wire were as before. The wave's
+p99 was higher for both builds. The shorter run leaves out the phases that come before it, and we did not look further.
+
+| Three runs each | `baseline` | `a1fcfa6` |
+| --- | --- | --- |
+| Wave p50, ms | 7.9; 8.9; 8.2 | 6.0; 5.8; 5.8 |
+| Wave p99, ms | 39.7; 40.7; 41.0 | 36.6; 31.6; 31.1 |
+| Ingest, 1,000 changes/s | 139; 148; 166 | 137; 129; 146 |
+| Servers' CPU for that backlog, s | 74.5; 72.2; 68.6 | 61.5; 61.5; 57.5 |

@@ -171,4 +171,8 @@ download and no wrong row, but the seed stops at the breach and does not show th
 
 The test of one-way cuts asks only that checkpoints go on. Probing every node for 12 s under each such cut showed that a
 leader which cannot be called, but can call, stays ready while all the others fail their probes. The manual had said the
-opposite. Such a leader now hands over once no peer has asked it for a read point for 3 s.
+opposite. Such a leader now hands over once no peer has asked it for a read point for 3 s. The first version did
+so even when its heir needed its vote, and was elected again every 3.8 s.
+
+After those two fixes, at a1fcfa6, a soak of 150 faults on three voters and one of 100 on five judged 110,356 checkpoints and
+17.5 million rows, and broke no promise. Nor did 4,500 seeds of the simulation.

@@ -156,24 +156,30 @@ async fn lead(node: &Arc<Node>, seat: &Arc<Seat>, term: u64) {
         () = ended.cancelled() => {}
         () = cut_off => {}
         never = membership::call_on_outsiders(node) => match never {},
-        never = give_way_if_unreachable(node) => match never {},
+        never = give_way_if_unreachable(node, seat) => match never {},
         _ = propose_in_order(seat, first, queue) => {}
     }
 }
 
 /// A leader that can call its peers but cannot be called keeps its majority, while every other node fails its read
 /// barriers. Each peer asks for a read point several times a second, so silence shows that.
-async fn give_way_if_unreachable(node: &Arc<Node>) -> Infallible {
+async fn give_way_if_unreachable(node: &Arc<Node>, seat: &Seat) -> Infallible {
     let mut seconds = 0;
     loop {
         sleep(Duration::from_secs(1)).await;
         seconds = if node.barrier.was_asked.swap(false, Ordering::Relaxed) { 0 } else { seconds + 1 };
-        if seconds == UNASKED_SECONDS {
-            // With no other voter, this does nothing.
+        // An heir cannot ask for this node's vote, so it must be able to win without.
+        if seconds >= UNASKED_SECONDS && others_are_a_majority(seat) {
             let _ = hand_over(node.clone()).await;
             seconds = 0;
         }
     }
+}
+
+fn others_are_a_majority(seat: &Seat) -> bool {
+    let (own, voters) = (*seat.raft.node_id(), Vec::from_iter(seat.raft.voter_ids()));
+    let others = answering(seat).into_iter().filter(|(id, _)| *id != own && voters.contains(id));
+    2 * others.count() > voters.len()
 }
 
 async fn propose_in_order(

@@ -126,6 +126,23 @@ async fn a_leader_that_its_peers_cannot_call_gives_way() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_its_peers_cannot_call_stays_if_they_could_elect_no_other() {
+    let rig = setup().start().await.unwrap();
+    let leader = rig.cluster.leader().await.unwrap();
+    let term = async || leader.metric("bucketsync_term").await.unwrap();
+    let before = term().await;
+    rig.recorder.note("a follower is dead, and the leader cannot be called");
+    let follower = rig.follower().await.unwrap();
+    rig.cut_off(leader, false, true).unwrap();
+    follower.kill();
+    sleep(Duration::from_secs(7)).await;
+    assert_eq!(term().await, before);
+    rig.recorder.advance_under_fault().await.unwrap();
+    rig.heal().await.unwrap();
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_dies_in_it() {
     let rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     // A kill may come too late, so each is repeated until one has landed inside the transaction.
