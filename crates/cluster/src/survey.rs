@@ -228,8 +228,11 @@ impl Survey {
         let is_voter = |name: &String, report: &Report| {
             seeds.contains(name) || report.membership.voters().contains(name)
         };
-        if let Some((holder, _)) = self.reports.iter().find(|(name, it)| is_voter(name, it) && !it.is_blank())
+        if let Some((holder, report)) =
+            self.reports.iter().find(|(name, it)| is_voter(name, it) && !it.is_blank())
         {
+            // A voter that is only silent may have one.
+            self.all_of(&report.membership.voters())?;
             return Err(format!(
                 "an operator: no voter has a usable log, and {holder} holds data, so the cluster will not start afresh"
             ));

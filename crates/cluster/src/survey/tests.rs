@@ -87,9 +87,13 @@ fn what_only_an_operator_can_settle_is_left_alone() {
 
 #[test]
 fn a_damaged_voter_asks_for_an_operator_even_if_its_own_seeds_leave_it_out() {
-    let survey = survey(&[0, 9], |reports| (reports[1].is_whole, reports[1].machine_end) = (false, 0));
-    let reason = survey.convener(&["a".to_owned()].into()).unwrap_err();
-    assert!(reason.starts_with("an operator") && reason.contains("b holds data"), "{reason}");
+    let reason = |ends| {
+        let survey = survey(ends, |reports| (reports[1].is_whole, reports[1].machine_end) = (false, 0));
+        survey.convener(&["a".to_owned()].into()).unwrap_err()
+    };
+    let (all_answer, one_is_silent) = (reason(&[0, 9, 0]), reason(&[0, 9]));
+    assert!(all_answer.starts_with("an operator") && all_answer.contains("b holds data"), "{all_answer}");
+    assert_eq!(one_is_silent, "a leader, or else every voter (c)");
 }
 
 #[test]
