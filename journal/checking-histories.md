@@ -175,4 +175,6 @@ opposite. Such a leader now hands over once no peer has asked it for a read poin
 so even when its heir needed its vote, and was elected again every 3.8 s.
 
 After those two fixes, at a1fcfa6, a soak of 150 faults on three voters and one of 100 on five judged 110,356 checkpoints and
-17.5 million rows, and broke no promise. Nor did 4,500 seeds of the simulation.
+17.5 million rows, and broke no promise. Two more, of 120 and 80 faults, broke none either. Of 18,500 seeds of the simulation,
+three failed, as they had before the fixes: [a wrong message](simulating-the-cluster.md), since mended, and two more second
+clusters (1012732 and 1013594).

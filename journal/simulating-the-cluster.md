@@ -43,6 +43,8 @@ A second run of 10,000, on later code, also failed once, by never recovering. On
 damaged. The damaged one had an older `--peers`, which left it out, so it waited for the other to found a cluster, while the
 other waited for an operator to empty a node that it did not name. Now a voter's data counts whatever `--peers` says, and
 the message names its holder. With that, the failing seed passed, and so did all 10,000.
+That went too far: in seed 1001684 a node said "no voter has a usable log", for which the manual advises recovering or emptying
+the voters, while the only voter was merely out of reach. It now waits for silent voters first.
 
 One more failure was the harness's own: it powered on voters that its operator had declared lost, in the middle of the recovery,
 and got two clusters. The manual now says that they must stay off until it is done.
