@@ -178,3 +178,6 @@ After those two fixes, at a1fcfa6, a soak of 150 faults on three voters and one 
 17.5 million rows, and broke no promise. Two more, of 120 and 80 faults, broke none either. Of 18,500 seeds of the simulation,
 three failed, as they had before the fixes: [a wrong message](simulating-the-cluster.md), since mended, and two more second
 clusters (1012732 and 1013594).
+
+At 4693ffd, the last change to the code, soaks of 100 and 70 faults judged 61,848 checkpoints and 10.4 million rows, and 8,000
+more seeds ran. None broke a promise. The soak's cuts end before a leader would hand over, so only two fault tests cover that.
