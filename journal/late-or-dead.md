@@ -73,3 +73,9 @@ answer, and that is the late feeder's.
 
 Our guess had been that heartbeats queued behind tablets' work. They did not: the cluster has had its own thread, at a
 higher priority. Copies did share it, and now have another.
+
+A leader that nobody could call sometimes went on calling itself the leader after its handover had succeeded, and a test on real
+processes timed out on that. openraft sends no heartbeats during a handover, the successor could not call it, and we refused its
+pre-votes with an error. So it learnt of the new term only if an append happened to be in flight. The simulation had this very fault, but
+asked only for a new leader. A refused pre-vote now carries the voter's own vote, whatever the reason. We had suspected the patience
+above, which played no part.

@@ -1,5 +1,7 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
+use bucketsync_cluster::Role;
+
 use crate::network::address;
 use crate::node::Disks;
 use crate::world::World;
@@ -91,6 +93,24 @@ fn a_leader_that_only_a_replica_can_call_hands_over() {
             world.leader().is_some_and(|new| new != old) && are_ready(world, &voters)
         });
         assert!(time < 6000, "{time} ms");
+    }
+}
+
+/// It sends no heartbeats during the handover, and its successor cannot call it.
+#[test]
+fn a_leader_that_nobody_can_call_learns_that_its_handover_succeeded() {
+    for mut world in clusters(3, 1).chain(clusters(5, 0)) {
+        let (old, all) = (world.leader().unwrap(), 0..world.nodes.len());
+        let callers = all.filter(|&from| from != old);
+        world
+            .around
+            .network
+            .weather(|weather| weather.firewalled = callers.map(|from| (from, old)).collect());
+        time_until(&mut world, |world| world.leader().is_some_and(|new| new != old));
+        let time = time_until(&mut world, |world| {
+            world.nodes[old].process.as_ref().unwrap().status().role != Role::Leader
+        });
+        assert!(time < 4000, "{time} ms");
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bucketsync_recovery::{Admission, Invitation, Lineage, Watermark};
 use openraft::async_runtime::watch::WatchReceiver;
-use openraft::raft::TransferLeaderRequest;
+use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, Snapshot, TokioInstant};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -370,7 +370,7 @@ impl Voter {
                 }
                 RaftReply::Append(Appended::of(raft.append_entries(request).await.map_err(stopped)?))
             }
-            RaftRequest::Vote(it) | RaftRequest::PreVote(it) if !self.may_elect(it.last.map(Into::into)) => {
+            RaftRequest::Vote(it) if !self.may_elect(it.last.map(Into::into)) => {
                 return Err(too_short());
             }
             RaftRequest::Transfer(_) if !self.has_caught_up() => return Err(too_short()),
@@ -381,8 +381,11 @@ impl Voter {
                 RaftReply::Vote(Ballot::of(raft.vote(it.into_raft()).await.map_err(stopped)?))
             }
             RaftRequest::PreVote(it) => {
-                if self.has_leader() || self.is_leader() && self.is_connected() {
-                    return Err(Error::unavailable("the peer still has a leader"));
+                let is_led = self.has_leader() || self.is_leader() && self.is_connected();
+                if is_led || !self.may_elect(it.last.map(Into::into)) {
+                    // A leader that has handed over, and cannot be called, learns of the new term only from this.
+                    let refusal = VoteResponse::new(self.vote(), self.log.last_id(), false);
+                    return Ok(RaftReply::Vote(Ballot::of(refusal)));
                 }
                 self.end_lease().await;
                 RaftReply::Vote(Ballot::of(raft.pre_vote(it.into_raft()).await.map_err(stopped)?))
