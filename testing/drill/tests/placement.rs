@@ -117,7 +117,7 @@ fn tablets_get_the_sources_rows_at_every_step_of_a_move_and_after_a_kill_in_one(
 /// Erasure rests on this. A move could carry garbage from a lane that is still to be purged into one that has been.
 #[test]
 fn compacting_everything_leaves_no_garbage_though_buckets_are_being_moved() {
-    // A survey takes 32 steps, and the moves take 16.
+    // A regrouping takes 32 steps, and the moves take 16.
     for steps in 32..48 {
         let (mut source, replica) = world(Options { seed: Some(steps), ..Replica::tiny_pages() });
         let (store, is_done) = (&replica.store, AtomicBool::new(false));

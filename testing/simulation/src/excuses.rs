@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_cluster::{Owner, Watermark};
+use bucketsync_cluster::{AdmissionPoint, Owner};
 
 use crate::judge::Judge;
 
@@ -37,7 +37,7 @@ pub struct Condition {
     pub is_at_fault: bool,
     /// It has lately been down, paused, slow or cut off.
     pub is_absent: bool,
-    pub admission: Option<Watermark>,
+    pub admission: Option<AdmissionPoint>,
     /// The last entry that it has applied, in this process or an earlier one.
     pub applied: u64,
 }
@@ -46,7 +46,7 @@ pub struct Condition {
 struct ColdStart {
     incarnation: u64,
     /// The admission that it offers, and only to the voters whose logs it saw. A leader's is at a later entry.
-    invitation: Option<Watermark>,
+    invitation: Option<AdmissionPoint>,
     /// Of the voters before it, as it began.
     voters: BTreeMap<usize, Condition>,
 }
@@ -91,7 +91,7 @@ impl Excuses {
             if self.incarnations.insert(record.incarnation) {
                 let voters = self.voters.iter().map(|&voter| (voter, nodes[voter])).collect();
                 let incarnation = record.incarnation;
-                let invitation = record.as_of.map(|entry| Watermark { incarnation, entry });
+                let invitation = record.as_of.map(|entry| AdmissionPoint { incarnation, entry });
                 self.cold_start = Some(ColdStart { incarnation, invitation, voters });
             }
             if voters != self.voters {

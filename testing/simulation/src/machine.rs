@@ -140,7 +140,7 @@ impl SimMachine {
     }
 
     fn stored_chain(&self) -> io::Result<Chain> {
-        let (bytes, index) = (self.get(Key::CURSOR)?, self.index.applied());
+        let (bytes, index) = (self.get(Key::PROGRESS)?, self.index.applied());
         if bytes.is_empty() {
             Ok(Chain { index, has_gap: index > 0, ..Chain::default() })
         } else {
@@ -167,7 +167,7 @@ impl SimMachine {
             chain.digest ^= row_hash(&self.get(row_key(link.id % ROWS))?) ^ row_hash(&value);
             changes.put(row_key(link.id % ROWS), &value);
         }
-        changes.put(Key::CURSOR, &encode(&chain));
+        changes.put(Key::PROGRESS, &encode(&chain));
         self.index.apply(index, &changes.finish()).map_err(io::Error::other)
     }
 }

@@ -9,7 +9,7 @@ use crate::file::{self, File};
 use crate::reader::Reader;
 use crate::shape::{OneOrMany, Placed, Scalar};
 use crate::{
-    AdminTokens, ClientAuth, Config, Identity, Limits, LogFormat, Logging, Secret, SyncConfig, Tuning,
+    AdminTokens, ClientAuth, Config, Limits, LogFormat, Logging, Secret, SyncConfig, TlsIdentity, Tuning,
 };
 
 const DEFAULT_MAX_BUCKETS: usize = 10_000;
@@ -162,10 +162,10 @@ impl Reader<'_> {
         }
     }
 
-    fn tls(&mut self, keys: &file::Tls, at: Location) -> Option<Identity> {
+    fn tls(&mut self, keys: &file::Tls, at: Location) -> Option<TlsIdentity> {
         let certificate = self.required_file("certificate_file", &keys.certificate_file, at);
         let private_key = Secret(self.required_file("private_key_file", &keys.private_key_file, at)?);
-        Some(Identity { certificate: certificate?, private_key })
+        Some(TlsIdentity { certificate: certificate?, private_key })
     }
 
     fn tuning(&mut self, keys: file::Tuning) -> Tuning {

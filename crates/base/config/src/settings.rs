@@ -18,7 +18,7 @@ pub struct Config {
     pub limits: Limits,
     pub logging: Logging,
     /// TLS on the client port.
-    pub tls: Option<Identity>,
+    pub tls: Option<TlsIdentity>,
     /// TLS between nodes, which the cluster secret authenticates.
     pub peer_tls: bool,
     pub tuning: Tuning,
@@ -41,7 +41,7 @@ pub struct AdminTokens {
 
 /// A certificate chain and its key, both as PEM.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Identity {
+pub struct TlsIdentity {
     pub certificate: String,
     pub private_key: Secret,
 }

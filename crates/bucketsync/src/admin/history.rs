@@ -40,13 +40,13 @@ pub struct Sample {
 }
 
 #[derive(Default)]
-pub struct History {
+pub struct SampleHistory {
     /// Of the whole cluster.
     samples: Mutex<VecDeque<Sample>>,
     latest: Mutex<Latest>,
 }
 
-impl History {
+impl SampleHistory {
     /// Oldest first.
     pub fn samples(&self) -> Vec<Sample> {
         self.samples.lock().iter().copied().collect()

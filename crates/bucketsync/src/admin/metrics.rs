@@ -16,7 +16,7 @@ use super::figures::{Figures, Kind};
 use super::routes::Shared;
 
 #[derive(Debug)]
-struct Snapshot {
+struct Scrape {
     figures: Figures,
     server: Stats,
 }
@@ -24,13 +24,13 @@ struct Snapshot {
 pub async fn get(State(node): Shared) -> impl IntoResponse {
     let mut registry = Registry::default();
     registry
-        .register_collector(Box::new(Snapshot { figures: Figures::of(&node), server: node.server.stats() }));
+        .register_collector(Box::new(Scrape { figures: Figures::of(&node), server: node.server.stats() }));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
 }
 
-impl Collector for Snapshot {
+impl Collector for Scrape {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         for (name, help, kind, value) in self.figures.list() {
             let Some(value) = value else { continue };

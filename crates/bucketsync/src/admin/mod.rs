@@ -17,7 +17,7 @@ mod verify;
 
 pub use agreement::hand_over_if_misconfigured;
 pub use deploy::{DeployRequest, sample_tablets};
-pub use history::{History, Sample, record_history};
+pub use history::{Sample, SampleHistory, record_history};
 pub use ports::{serve_admin, serve_metrics};
 pub use routes::{ChecksumQuery, ChecksumReply, CompactRequest, Problem, Switch, VotersChange, routes};
 pub use status::{Biggest, Report, Status};

@@ -78,9 +78,9 @@ impl Ingest {
     }
 }
 
-struct Term(Leader);
+struct LeaderLog(Leader);
 
-impl Log for Term {
+impl Log for LeaderLog {
     fn append(&self, shared: Bytes, voters_only: Bytes) -> BoxFuture<'static, Result<(), Deposed>> {
         self.0.append(Entry { shared, voters_only }).map_ok(drop).map_err(|_| Deposed).boxed()
     }
@@ -104,7 +104,7 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
         let Some(leader) = next.flatten() else { return Ok(()) };
 
         info!(term = leader.term(), "this node leads, and reads from the source");
-        let (log, cancel) = (Arc::new(Term(leader.clone())), stop.child_token());
+        let (log, cancel) = (Arc::new(LeaderLog(leader.clone())), stop.child_token());
         let (source, index) = (Arc::new(settings::source(&node.config)), node.machine.index.clone());
         let surroundings =
             Surroundings { options: Options::default(), source, log, index, host: Arc::new(System) };

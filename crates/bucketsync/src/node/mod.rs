@@ -41,7 +41,7 @@ pub use self::reload::{Reloaded, reload};
 pub use self::repair::scrub_index;
 pub use self::serve::{ServeOptions, serve};
 pub use self::totals::TOTALS_LEASE;
-use crate::admin::{Biggest, History};
+use crate::admin::{Biggest, SampleHistory};
 
 pub struct Node {
     /// As it was at the start. The server and the reloader have the current keys and tokens.
@@ -57,7 +57,7 @@ pub struct Node {
     pub server: Server,
     pub readiness: watch::Sender<Result<(), Unavailable>>,
     pub freshness: Arc<Freshness>,
-    pub history: History,
+    pub history: SampleHistory,
     pub biggest: Biggest,
     /// Cancelling it makes the node hand over its work and exit.
     pub draining: CancellationToken,

@@ -12,11 +12,11 @@ use tracing::{info, warn};
 use super::{Node, blocking, settings};
 
 /// Reads the config from wherever the node's start read it.
-pub type Load = Arc<dyn Fn() -> Result<Loaded> + Send + Sync>;
+pub type ConfigLoader = Arc<dyn Fn() -> Result<Loaded> + Send + Sync>;
 
 pub struct Reloader {
     /// Held for a whole reload, so that an older reading never replaces a newer one.
-    load: Mutex<Load>,
+    load: Mutex<ConfigLoader>,
     admin_tokens: RwLock<Arc<AdminTokens>>,
     client_auth: RwLock<Arc<ClientAuth>>,
 }
@@ -28,7 +28,7 @@ pub struct Reloaded {
 }
 
 impl Reloader {
-    pub fn new(load: Load, config: &Config) -> Self {
+    pub fn new(load: ConfigLoader, config: &Config) -> Self {
         Self {
             load: Mutex::new(load),
             admin_tokens: RwLock::new(Arc::new(config.admin_tokens.clone())),

@@ -26,7 +26,7 @@ use tracing::{info, warn};
 use super::backend::{self, Backend};
 use super::data_dir::DataDir;
 use super::ready_peers::ReadyPeers;
-use super::reload::{Load, Reloader};
+use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
 use super::{Ingest, Node, freshness, leader, repair, settings};
@@ -40,7 +40,7 @@ const LEAST_HANDOVER_LIMIT: Duration = Duration::from_millis(500);
 
 pub struct ServeOptions {
     pub loaded: Loaded,
-    pub reload: Load,
+    pub reload: ConfigLoader,
     pub data_dir: PathBuf,
     pub listen: Option<SocketAddr>,
     /// With this, the client port has no admin routes.
@@ -144,7 +144,7 @@ fn open(socket: TcpSocket) -> Result<TcpListener> {
 
 fn assemble(
     config: Config,
-    reload: Load,
+    reload: ConfigLoader,
     data_dir: DataDir,
     address: SocketAddr,
     peering: Option<Peering>,

@@ -40,7 +40,7 @@ pub struct Position {
 
 /// One entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct EntryRecord {
     pub id: LogId,
     pub payload: Payload,
 }
@@ -60,7 +60,7 @@ pub enum Body {
 }
 
 // A record holds users' rows, which must not reach a log message.
-impl std::fmt::Debug for Record {
+impl std::fmt::Debug for EntryRecord {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.id.fmt(out)
     }
@@ -99,7 +99,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, usize), Un
 }
 
 pub(crate) fn decode_entry(bytes: &[u8]) -> Result<(LogEntry, usize), Unreadable> {
-    let (record, size) = decode::<Record>(bytes)?;
+    let (record, size) = decode::<EntryRecord>(bytes)?;
     Ok((record.into_entry().map_err(|error| Unreadable::Undecodable(error.to_string()))?, size))
 }
 
@@ -151,7 +151,7 @@ impl TryFrom<Position> for types::Position {
     }
 }
 
-impl Record {
+impl EntryRecord {
     /// Fails for an entry whose body was left on disk.
     pub fn of(entry: &LogEntry) -> io::Result<Self> {
         let payload = match &entry.payload {

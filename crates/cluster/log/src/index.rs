@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crate::manifest::Manifest;
 use crate::packed::Data;
-use crate::segments::Place;
+use crate::segments::RecordLocation;
 use crate::types::{LogEntry, LogId, Payload, Position, StoredMembership};
 
 /// What an entry weighs beyond its body. It bounds the number of slots, however small the entries are.
@@ -15,7 +15,7 @@ const SLOT_WEIGHT: u64 = 1024;
 pub struct Slot {
     pub entry: LogEntry,
     /// `None` until the entry is durable.
-    pub place: Option<Place>,
+    pub place: Option<RecordLocation>,
     /// The weight of all earlier entries since the log was opened.
     before: u64,
 }
@@ -90,7 +90,7 @@ impl Index {
         self.manifest.first() + self.slots.partition_point(|slot| self.weight - slot.before > weight) as u64
     }
 
-    pub fn push(&mut self, entry: LogEntry, place: Option<Place>) {
+    pub fn push(&mut self, entry: LogEntry, place: Option<RecordLocation>) {
         assert_eq!(entry.log_id.index, self.range().end, "the log has no gap");
         let before = self.weight;
         self.weight += SLOT_WEIGHT;

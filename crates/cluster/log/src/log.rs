@@ -11,7 +11,7 @@ use crate::Workers;
 use crate::index::Index;
 use crate::manifest::{Contents, Manifest};
 use crate::packed::Data;
-use crate::segments::{Place, Segments};
+use crate::segments::{RecordLocation, Segments};
 use crate::types::{LogEntry, LogId, Membership, Payload, Position};
 
 #[derive(Clone, Copy, Debug)]
@@ -195,7 +195,7 @@ impl Log {
     /// Entries from the start of `range`: one batch's worth, or one large entry. Returns none if the log
     /// does not hold the first.
     pub async fn read(self: &Arc<Self>, range: Range<u64>) -> io::Result<Vec<LogEntry>> {
-        let found: Vec<(LogEntry, Option<Place>)> = {
+        let found: Vec<(LogEntry, Option<RecordLocation>)> = {
             let index = self.index.lock();
             let from_start = index.weight_from(range.start);
             let fits = |&at: &u64| {
@@ -207,7 +207,7 @@ impl Log {
         let needs_disk = found.iter().any(|(_, place)| place.is_some());
         let log = self.clone();
         let load = move || {
-            let load = |(entry, place): (LogEntry, Option<Place>)| match place {
+            let load = |(entry, place): (LogEntry, Option<RecordLocation>)| match place {
                 Some(place) => log.load(entry.log_id, &place),
                 None => Ok(Some(entry)),
             };
@@ -217,7 +217,7 @@ impl Log {
     }
 
     /// `None` if the entry was truncated while it was being read.
-    fn load(&self, id: LogId, place: &Place) -> io::Result<Option<LogEntry>> {
+    fn load(&self, id: LogId, place: &RecordLocation) -> io::Result<Option<LogEntry>> {
         let error = match place.read() {
             Ok(entry) if entry.log_id == id => return Ok(Some(entry)),
             Ok(_) => io::Error::other("another entry is in its place"),

@@ -13,18 +13,18 @@ use std::sync::Arc;
 use bucketsync_disk::{Dir, File, Mode};
 
 use crate::FileSpan;
-use crate::format::{self, Record, Unreadable};
+use crate::format::{self, EntryRecord, Unreadable};
 use crate::types::LogEntry;
 
 /// Where an entry's record is.
 #[derive(Clone)]
-pub struct Place {
+pub struct RecordLocation {
     file: Arc<File>,
     offset: u64,
     size: u32,
 }
 
-impl Place {
+impl RecordLocation {
     pub fn read(&self) -> io::Result<LogEntry> {
         Ok(format::decode_entry(&self.file.read_at(self.offset, self.size as usize)?)?.0)
     }
@@ -78,7 +78,7 @@ impl Segments {
         dir: Dir,
         segment_bytes: u64,
         start: u64,
-        mut found: impl FnMut(LogEntry, Place),
+        mut found: impl FnMut(LogEntry, RecordLocation),
     ) -> io::Result<Self> {
         let firsts = list(&dir)?;
         let trimmed = firsts.partition_point(|&first| first <= start).saturating_sub(1);
@@ -101,7 +101,10 @@ impl Segments {
                     }
                 };
                 if next >= start {
-                    found(entry, Place { file: file.clone(), offset: offset as u64, size: size as u32 });
+                    found(
+                        entry,
+                        RecordLocation { file: file.clone(), offset: offset as u64, size: size as u32 },
+                    );
                 }
                 (offset, next) = (offset + size, next + 1);
             }
@@ -141,7 +144,7 @@ impl Segments {
     }
 
     /// Writes entries that follow the last one, with one sync for them all.
-    pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<Vec<Place>> {
+    pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<Vec<RecordLocation>> {
         let Some(entry) = entries.first() else { return Ok(Vec::new()) };
         if std::mem::take(&mut self.is_sealed)
             || self.segments.back().is_none_or(|last| last.size >= self.full_size())
@@ -159,9 +162,9 @@ impl Segments {
         bytes.clear();
         for entry in entries {
             let start = bytes.len();
-            format::encode(&Record::of(entry)?, bytes)?;
+            format::encode(&EntryRecord::of(entry)?, bytes)?;
             let (offset, size) = (segment.size + start as u64, (bytes.len() - start) as u32);
-            places.push(Place { file: segment.file.clone(), offset, size });
+            places.push(RecordLocation { file: segment.file.clone(), offset, size });
         }
         segment.file.write_at(segment.size, bytes)?;
         segment.file.sync()?;
@@ -172,7 +175,7 @@ impl Segments {
     }
 
     /// Durably removes the entry `index`, which is at `place`, and all after it.
-    pub fn truncate(&mut self, index: u64, place: &Place) -> io::Result<()> {
+    pub fn truncate(&mut self, index: u64, place: &RecordLocation) -> io::Result<()> {
         while let Some(last) = self.segments.pop_back_if(|last| last.first >= index) {
             self.dir.remove(&name_of(last.first))?;
         }

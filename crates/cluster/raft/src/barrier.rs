@@ -1,9 +1,9 @@
 //! Read barriers, by Raft's read index.
 //!
-//! A caller joins the next *round*, never one that has begun, so the read point that it gets was fixed
+//! A caller joins the next *confirmation*, never one that has begun, so the read point that it gets was fixed
 //! after it arrived. The leader confirms each with a majority, so nothing here depends on clocks.
 //!
-//! A read replica asks its feeder, where the question joins a round in turn. So the leader answers only the other voters,
+//! A read replica asks its feeder, where the question joins a confirmation in turn. So the leader answers only the other voters,
 //! however many replicas there are.
 
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Error;
-use crate::identity::Identity;
-use crate::peer::{Lane, Peers, ReadPoint, Reply, Request, unexpected_reply};
+use crate::identity::NodeIdentity;
+use crate::peer::{Peers, ReadPoint, Reply, Request, TrafficClass, unexpected_reply};
 use crate::phase::{Lifecycle, Phase};
 use crate::storage::Storage;
 use crate::tasks::until;
@@ -27,37 +27,37 @@ use crate::touch::Touch;
 
 /// For how long a barrier is tried on a node that is out of touch. It is long enough to sit out an election.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// Rounds start no closer together than this on a read replica, and on a voter, where each costs the leader a heartbeat.
-const ROUND_GAPS: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(15));
-/// Rounds overlap, or a long round trip would be paid twice at each level of the tree. The gap grows with the
+/// Confirmations start no closer together than this on a read replica, and on a voter, where each costs the leader a heartbeat.
+const CONFIRMATION_GAPS: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(15));
+/// Confirmations overlap, or a long round trip would be paid twice at each level of the tree. The gap grows with the
 /// square of those under way, so that a slow peer is not asked ever more.
-const MAX_ROUNDS: usize = 16;
+const MAX_CONFIRMATIONS: usize = 16;
 const RETRY: Duration = Duration::from_millis(20);
 /// If the feeder has not answered after this long, the leader is asked too.
 const RELAY_TIME: Duration = Duration::from_millis(100);
-/// How soon a round notices that the node which it asked has lost the lead.
+/// How soon a confirmation notices that the node which it asked has lost the lead.
 const LEADER_CHECK: Duration = Duration::from_millis(25);
 
 type Outcome = Result<ReadPoint, Error>;
 
-struct Round {
+struct Confirmation {
     finish: oneshot::Sender<Outcome>,
     outcome: Shared<oneshot::Receiver<Outcome>>,
 }
 
 pub struct Barrier {
-    identity: Arc<Identity>,
+    identity: Arc<NodeIdentity>,
     lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     touch: Arc<Touch>,
     peers: Arc<Peers>,
-    next: Mutex<Option<Round>>,
+    next: Mutex<Option<Confirmation>>,
     wanted: Notify,
 }
 
 impl Barrier {
     pub fn new(
-        identity: Arc<Identity>,
+        identity: Arc<NodeIdentity>,
         lifecycle: Arc<Lifecycle>,
         storage: Arc<Storage>,
         touch: Arc<Touch>,
@@ -110,24 +110,25 @@ impl Barrier {
 
     /// A fresh read point, from wherever this node gets them.
     pub async fn relay_point(&self) -> Outcome {
-        self.join_next_round().await.map_err(|_| Error::Stopped)?
+        self.join_next_confirmation().await.map_err(|_| Error::Stopped)?
     }
 
-    fn join_next_round(&self) -> Shared<oneshot::Receiver<Outcome>> {
+    fn join_next_confirmation(&self) -> Shared<oneshot::Receiver<Outcome>> {
         let mut next = self.next.lock();
-        let round = next.get_or_insert_with(|| {
+        let confirmation = next.get_or_insert_with(|| {
             self.wanted.notify_one();
             let (finish, outcome) = oneshot::channel();
-            Round { finish, outcome: outcome.shared() }
+            Confirmation { finish, outcome: outcome.shared() }
         });
-        round.outcome.clone()
+        confirmation.outcome.clone()
     }
 
-    pub async fn run_rounds(self: Arc<Self>) {
-        let (mut rounds, mut began) = (FuturesUnordered::new(), Instant::now());
+    pub async fn run_confirmations(self: Arc<Self>) {
+        let (mut confirmations, mut began) = (FuturesUnordered::new(), Instant::now());
         loop {
-            let under_way = rounds.len() as u32;
-            let gap = if self.lifecycle.voter().is_none() { ROUND_GAPS.0 } else { ROUND_GAPS.1 };
+            let under_way = confirmations.len() as u32;
+            let gap =
+                if self.lifecycle.voter().is_none() { CONFIRMATION_GAPS.0 } else { CONFIRMATION_GAPS.1 };
             let earliest = began + gap * (1 + under_way * under_way);
             let wanted = async {
                 if earliest > Instant::now() {
@@ -137,16 +138,16 @@ impl Barrier {
             };
             tokio::select! {
                 biased;
-                Some(()) = rounds.next() => {}
-                () = wanted, if rounds.len() < MAX_ROUNDS => {
+                Some(()) = confirmations.next() => {}
+                () = wanted, if confirmations.len() < MAX_CONFIRMATIONS => {
                     began = Instant::now();
-                    rounds.extend(self.next.lock().take().map(|round| self.run_round(round)));
+                    confirmations.extend(self.next.lock().take().map(|confirmation| self.run_confirmation(confirmation)));
                 }
             }
         }
     }
 
-    async fn run_round(&self, round: Round) {
+    async fn run_confirmation(&self, confirmation: Confirmation) {
         let outcome = match self.fetch_point().await {
             Err(Error::NotLeader) => Err(Error::unavailable("there is no leader")),
             outcome => outcome,
@@ -154,7 +155,7 @@ impl Barrier {
         if outcome.is_err() {
             sleep(RETRY).await;
         }
-        let _ = round.finish.send(outcome);
+        let _ = confirmation.finish.send(outcome);
     }
 
     async fn fetch_point(&self) -> Outcome {
@@ -194,7 +195,7 @@ impl Barrier {
 
     async fn ask(&self, name: &str, may_relay: bool) -> Outcome {
         let request = Request::ReadPoint { caller: self.identity.name(), may_relay };
-        match self.peers.call(name, Lane::Control, request).await? {
+        match self.peers.call(name, TrafficClass::Control, request).await? {
             Reply::ReadPoint(point) => Ok(point),
             _ => Err(unexpected_reply()),
         }
@@ -205,6 +206,6 @@ impl Barrier {
         let voter = self.lifecycle.voter().ok_or(Error::NotLeader)?;
         let read =
             voter.raft().ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| Error::NotLeader)?;
-        Ok(ReadPoint { incarnation: voter.watermark().incarnation, end: read.index() + 1 })
+        Ok(ReadPoint { incarnation: voter.admission_point().incarnation, end: read.index() + 1 })
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::host::{Host, Network, Tcp, Threads, lock_dir};
 use crate::log::Contents;
 use crate::membership::check_name;
-use crate::peer::{Change, Lane, Reply, Request, unexpected_reply};
+use crate::peer::{MembershipChange, Reply, Request, TrafficClass, unexpected_reply};
 use crate::phase::Phase;
 use crate::raft::named;
 use crate::service::within_limit;
@@ -156,10 +156,10 @@ impl Cluster {
     }
 
     /// Where this node was admitted as a voter, whether or not it has caught up.
-    pub fn admission(&self) -> Option<crate::Watermark> {
+    pub fn admission(&self) -> Option<crate::AdmissionPoint> {
         match self.node.lifecycle.phase() {
-            Phase::Preparing(watermark) => watermark,
-            Phase::Voting(voter) => Some(voter.watermark()),
+            Phase::Preparing(admission_point) => admission_point,
+            Phase::Voting(voter) => Some(voter.admission_point()),
             Phase::Recovering { .. } | Phase::Following { .. } => None,
         }
     }
@@ -202,7 +202,7 @@ impl Cluster {
             if self.node.identity.name().as_deref() == Some(name) {
                 self.node.service.answer_anyone(request).await
             } else {
-                self.node.peers.call(name, Lane::Ask, request).await
+                self.node.peers.call(name, TrafficClass::Ask, request).await
             }
         };
         self.node.tasks.unless_stopped(call).await?
@@ -274,7 +274,7 @@ impl Cluster {
     async fn change(&self, add: Option<&str>, remove: Option<&str>) -> Result<(), Error> {
         self.require_peers()?;
         add.into_iter().chain(remove).try_for_each(check_name)?;
-        let change = Change { add: add.map(str::to_owned), remove: remove.map(str::to_owned) };
+        let change = MembershipChange { add: add.map(str::to_owned), remove: remove.map(str::to_owned) };
         // Waits out an election, because the voter to be replaced may be a leader that has only just died.
         let _ = self.barrier().await;
         self.call_leader(|| Request::Change(change.clone())).await.map(drop)

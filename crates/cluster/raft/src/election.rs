@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketsync_recovery::State;
 use tokio::time::{Instant, sleep};
 
-use crate::peer::{Lane, Peers, Reply, Request};
+use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::succession::{DOUBT, Since, wait};
 use crate::tasks::Tasks;
 use crate::voter::Voter;
@@ -45,7 +45,7 @@ async fn check_on_leader(voter: &Voter, peers: &Peers) -> Infallible {
             sleep(DOUBT - age).await;
             continue;
         };
-        let question = peers.call(&word.leader, Lane::Control, Request::Report { caller: None });
+        let question = peers.call(&word.leader, TrafficClass::Control, Request::Report { caller: None });
         let later_word = async {
             while voter.word().is_some_and(|latest| latest.at == word.at) {
                 sleep(CHECK).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_log::format::Record;
+use bucketsync_log::format::EntryRecord;
 use tokio::time::timeout;
 
 use crate::Error;
@@ -84,7 +84,8 @@ impl Feeder {
                 data.drop_voter_part();
             }
         }
-        let entries = entries.iter().map(Record::of).collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let entries =
+            entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)?;
         // Checked again, in case the log changed hands during the wait.
         Ok(Pulled { entries, path: self.path_for(&pull)?, leader: self.lifecycle.leader_name() })
     }

@@ -13,9 +13,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::log::Log;
-use crate::peer::{Lane, Peers, Reply, Request, Rumour};
+use crate::peer::{Peers, Reply, Request, Rumour, TrafficClass};
 use crate::phase::Lifecycle;
 use crate::raft::named;
 
@@ -80,7 +80,7 @@ impl Board {
 }
 
 pub struct Gossip {
-    identity: Arc<Identity>,
+    identity: Arc<NodeIdentity>,
     lifecycle: Arc<Lifecycle>,
     log: Arc<Log>,
     peers: Arc<Peers>,
@@ -88,7 +88,12 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(identity: Arc<Identity>, lifecycle: Arc<Lifecycle>, log: Arc<Log>, peers: Arc<Peers>) -> Self {
+    pub fn new(
+        identity: Arc<NodeIdentity>,
+        lifecycle: Arc<Lifecycle>,
+        log: Arc<Log>,
+        peers: Arc<Peers>,
+    ) -> Self {
         Self { identity, lifecycle, log, peers, board: Mutex::default() }
     }
 
@@ -169,7 +174,7 @@ impl Gossip {
         // The time to connect, or to wait out an outage, is no round trip.
         let was_alive = liveness.is_alive(&peer);
         let request = Request::Gossip { caller, loads: self.board.lock().rumours(sent, |_, _| true) };
-        if let Ok(Reply::Gossip(loads)) = self.peers.call(&peer, Lane::Control, request).await {
+        if let Ok(Reply::Gossip(loads)) = self.peers.call(&peer, TrafficClass::Control, request).await {
             if was_alive {
                 liveness.note_round_trip(&peer, sent);
             }

@@ -39,7 +39,7 @@ pub struct Given {
     pub seeds: BTreeSet<String>,
 }
 
-pub struct Identity {
+pub struct NodeIdentity {
     process: u64,
     given: Given,
     dir: Dir,
@@ -64,7 +64,7 @@ struct Names {
     misdirected: BTreeMap<String, (Instant, Instant)>,
 }
 
-impl Identity {
+impl NodeIdentity {
     /// Blocks while it reads the directory.
     pub fn open(process: u64, given: Given, dir: Dir, workers: Arc<dyn Workers>) -> io::Result<Self> {
         let confirmed =

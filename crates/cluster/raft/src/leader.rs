@@ -51,7 +51,7 @@ impl Leader {
         workers: Arc<dyn Workers>,
     ) -> (Self, impl Future<Output = ()>) {
         let ((proposals, queue), ended) = (mpsc::unbounded_channel(), CancellationToken::new());
-        let (term, incarnation) = (term_of(&first), voter.watermark().incarnation);
+        let (term, incarnation) = (term_of(&first), voter.admission_point().incarnation);
         let proposing = ended.clone().run_until_cancelled_owned(propose_in_order(voter.raft(), first, queue));
         (Self { term, incarnation, proposals, applied, workers, ended }, proposing.map(drop))
     }

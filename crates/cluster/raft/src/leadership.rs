@@ -104,7 +104,7 @@ impl Leadership {
         let first = voter.commit_blank().await.ok().filter(|first| term_of(first) == term)?;
         let applier = self.storage.applier();
         applier.reach(first.index + 1).await;
-        assert!(voter.has_caught_up(), "a leader's log has reached its watermark");
+        assert!(voter.has_caught_up(), "a leader's log has reached its admission point");
 
         let (leader, proposing) = Leader::begin(voter, first, applier.watch(), self.workers.clone());
         let _withdrawal = Withdrawal(&self.handle);

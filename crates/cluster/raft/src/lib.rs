@@ -62,7 +62,7 @@ mod voter;
 mod witness;
 
 use bucketsync_log::{self as log, packed};
-pub use bucketsync_recovery::{Owner, Watermark};
+pub use bucketsync_recovery::{AdmissionPoint, Owner};
 pub use bucketsync_transfer::Export;
 pub use cluster::Cluster;
 pub use error::{Error, Failure};

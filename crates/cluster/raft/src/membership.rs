@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::log::Log;
-use crate::peer::Change;
+use crate::peer::MembershipChange;
 use crate::raft::{self, Payload, id_of, named, plain};
 use crate::survey::{Reach, Surveyor};
 use crate::voter::Voter;
@@ -59,7 +59,7 @@ impl Reconfigurer {
     }
 
     /// A new node is filled as a learner first, so it never weakens the majority.
-    pub async fn change(&self, leader: &Voter, change: Change) -> Result<(), Error> {
+    pub async fn change(&self, leader: &Voter, change: MembershipChange) -> Result<(), Error> {
         let busy = || Error::unavailable("another change of voters is under way");
         let _only = self.changing.try_lock().map_err(|_| busy())?;
         let membership = self.membership();
@@ -221,7 +221,7 @@ impl Reconfigurer {
     }
 }
 
-fn voters_after(membership: &Membership, change: &Change) -> Result<BTreeSet<String>, Error> {
+fn voters_after(membership: &Membership, change: &MembershipChange) -> Result<BTreeSet<String>, Error> {
     let mut voters = membership.voters();
     if let Some(old) = &change.remove {
         if !membership.has_member(old) {

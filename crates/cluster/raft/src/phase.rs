@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_recovery::Watermark;
+use bucketsync_recovery::AdmissionPoint;
 use parking_lot::Mutex;
 
 use crate::voter::Voter;
@@ -12,7 +12,7 @@ pub enum Phase {
     /// Outside Raft, with a log that does not change for as long as it has this random `nonce`.
     Recovering { nonce: u64, is_candidate: bool },
     /// Bringing the disk into line, perhaps by a copy. A voter has been admitted already.
-    Preparing(Option<Watermark>),
+    Preparing(Option<AdmissionPoint>),
     /// Taking part in Raft.
     Voting(Arc<Voter>),
     /// A read replica, fed through `path`, which ends at a voter.
@@ -39,7 +39,7 @@ impl Lifecycle {
     pub fn enter(&self, next: Phase) {
         let mut phase = self.phase.lock();
         let is_allowed = match (&*phase, &next) {
-            (Phase::Preparing(Some(admitted)), Phase::Voting(voter)) => *admitted == voter.watermark(),
+            (Phase::Preparing(Some(admitted)), Phase::Voting(voter)) => *admitted == voter.admission_point(),
             (_, Phase::Voting(_)) => false,
             // Raft is still running when this phase is left, so the log may yet change.
             (Phase::Voting(_), next) => matches!(next, Phase::Preparing(Some(_))),

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use bucketsync_log::format::Record;
+use bucketsync_log::format::EntryRecord;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Error;
 use crate::copy::{Fetched, Importer};
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
-use crate::peer::{Lane, Peers, Pull, Pulled, Reply, Request, unexpected_reply};
+use crate::peer::{Peers, Pull, Pulled, Reply, Request, TrafficClass, unexpected_reply};
 use crate::phase::{Lifecycle, Phase};
 use crate::placement::{self, Peer};
 use crate::storage::Storage;
@@ -40,7 +40,7 @@ const LATE: Duration = Duration::from_millis(400);
 const SHUN_TIME: Duration = Duration::from_secs(30);
 
 pub struct Replica {
-    pub identity: Arc<Identity>,
+    pub identity: Arc<NodeIdentity>,
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
     pub importer: Arc<Importer>,
@@ -48,12 +48,12 @@ pub struct Replica {
     pub peers: Arc<Peers>,
     /// Entries are written once they weigh this much.
     pub write_bytes: u64,
-    pub history: History,
+    pub history: FeederAttempts,
 }
 
 /// What earlier attempts have taught.
 #[derive(Default)]
-pub struct History {
+pub struct FeederAttempts {
     /// Two relays could otherwise keep trying each other.
     relay_has_failed: AtomicBool,
     /// Surveys in a row whose good feeders all refused.
@@ -149,7 +149,7 @@ impl Replica {
     }
 
     async fn call(&self, feeder: &str, pull: Pull) -> Result<Pulled, Error> {
-        match self.peers.call(feeder, Lane::Log, Request::Pull(pull)).await? {
+        match self.peers.call(feeder, TrafficClass::Log, Request::Pull(pull)).await? {
             Reply::Pulled(pulled) => Ok(pulled),
             _ => Err(unexpected_reply()),
         }
@@ -167,7 +167,7 @@ impl Replica {
             let Pulled { entries, mut path, leader } = pulled;
             path.insert(0, feeder.to_owned());
             self.lifecycle.enter(Phase::Following { path, leader });
-            let entries = entries.into_iter().map(Record::into_entry).collect::<io::Result<_>>();
+            let entries = entries.into_iter().map(EntryRecord::into_entry).collect::<io::Result<_>>();
             let unwritten = entries.and_then(|it| log.append_committed(it)).map_err(Error::unavailable)?;
             // Entries are applied at once and written in bulk: what a crash loses is fetched again. One write runs
             // while the next is gathered, and a failed one interrupts through the log's fault.

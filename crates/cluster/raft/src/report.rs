@@ -7,7 +7,7 @@ use bucketsync_recovery::{Report, State};
 
 use crate::copy::Exporter;
 use crate::feed::Feeder;
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
 use crate::peer::{Details, Display};
@@ -21,7 +21,7 @@ use crate::{NodeStatus, Role};
 const CALLER_LEASE: Duration = Duration::from_secs(10);
 
 pub struct Reporter {
-    identity: Arc<Identity>,
+    identity: Arc<NodeIdentity>,
     lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     touch: Arc<Touch>,
@@ -32,7 +32,7 @@ pub struct Reporter {
 
 impl Reporter {
     pub fn new(
-        identity: Arc<Identity>,
+        identity: Arc<NodeIdentity>,
         lifecycle: Arc<Lifecycle>,
         storage: Arc<Storage>,
         touch: Arc<Touch>,
@@ -56,9 +56,9 @@ impl Reporter {
         // The phase is read first. If its nonce is still current later, the log has not changed since.
         let state = match self.lifecycle.phase() {
             Phase::Recovering { nonce, is_candidate } => State::Recovering { nonce, is_candidate },
-            Phase::Preparing(watermark) => State::Preparing(watermark),
+            Phase::Preparing(admission_point) => State::Preparing(admission_point),
             Phase::Voting(voter) => State::Voting {
-                watermark: voter.watermark(),
+                admission_point: voter.admission_point(),
                 is_connected: voter.is_connected(),
                 is_leader: voter.is_leader(),
                 invitation: voter.invitation(),

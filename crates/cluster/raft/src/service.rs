@@ -11,7 +11,7 @@ use crate::barrier::Barrier;
 use crate::copy::Exporter;
 use crate::feed::Feeder;
 use crate::gossip::Gossip;
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::leadership::Leadership;
 use crate::log::Log;
 use crate::membership::Reconfigurer;
@@ -28,7 +28,7 @@ use crate::{Error, MAX_ENTRY_BYTES};
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
 pub struct Service {
-    pub identity: Arc<Identity>,
+    pub identity: Arc<NodeIdentity>,
     pub log: Arc<Log>,
     pub surveyor: Arc<Surveyor>,
     pub lifecycle: Arc<Lifecycle>,

@@ -14,7 +14,7 @@ use crate::copy::{Exporter, Importer};
 use crate::feed::Feeder;
 use crate::gossip::Gossip;
 use crate::host::{Host, Network};
-use crate::identity::{Given, Identity};
+use crate::identity::{Given, NodeIdentity};
 use crate::leadership::Leadership;
 use crate::leases::Pins;
 use crate::log::Log;
@@ -39,7 +39,7 @@ use crate::{Error, Machine, Options, Peering, Tuning, stall};
 pub struct Parts {
     pub tasks: Tasks,
     pub network: Option<Arc<dyn Network>>,
-    pub identity: Arc<Identity>,
+    pub identity: Arc<NodeIdentity>,
     pub touch: Arc<Touch>,
     pub peers: Arc<Peers>,
     pub storage: Arc<Storage>,
@@ -110,7 +110,7 @@ pub fn start(
     let given =
         Given { listen, advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()), seeds };
     let identity =
-        Arc::new(Identity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
+        Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let (touch, lifecycle, pins): (Arc<Touch>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
     let peers = Arc::new(Peers::new(endpoint.clone(), liveness.clone()));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
@@ -226,7 +226,7 @@ pub fn start(
     tasks.spawn(importer.clone().tidy());
     tasks.spawn(stall::watch(storage.clone(), lifecycle.clone(), touch.clone()));
     tasks.spawn(witness.run());
-    tasks.spawn(barrier.clone().run_rounds());
+    tasks.spawn(barrier.clone().run_confirmations());
     let contact = Contact {
         barrier: barrier.clone(),
         lifecycle: lifecycle.clone(),

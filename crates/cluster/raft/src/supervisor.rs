@@ -16,10 +16,10 @@ use crate::Error;
 use crate::cold_start::Coordinator;
 use crate::copy::{Fetched, Importer};
 use crate::election;
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::leadership::{Leadership, Superseded};
 use crate::log::Contents;
-use crate::peer::{Lane, Peers, Reply, Request};
+use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::phase::{Lifecycle, Phase};
 use crate::raft::{Vote, id_of};
 use crate::replica::Replica;
@@ -39,7 +39,7 @@ const ADMISSION_TIME: Duration = Duration::from_secs(2);
 const NOT_READ_YET: &str = "it has not answered yet";
 
 pub struct Supervisor {
-    pub identity: Arc<Identity>,
+    pub identity: Arc<NodeIdentity>,
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
     pub touch: Arc<Touch>,
@@ -229,7 +229,7 @@ impl Supervisor {
 
     async fn ask_to_join(&self, name: &str, leader: &str) -> Option<(Admission, Roster)> {
         let request = Request::Admit { caller: name.to_owned(), process: self.identity.process() };
-        match timeout(ADMISSION_TIME, self.peers.call(leader, Lane::Control, request)).await {
+        match timeout(ADMISSION_TIME, self.peers.call(leader, TrafficClass::Control, request)).await {
             Ok(Ok(Reply::Admission { admission, roster })) => Some((admission, roster)),
             _ => None,
         }
@@ -240,7 +240,7 @@ impl Supervisor {
         self.identity.assume(&enrolment.name).await?;
         let mut is_behind = false;
         loop {
-            self.lifecycle.enter(Phase::Preparing(Some(enrolment.admission.watermark())));
+            self.lifecycle.enter(Phase::Preparing(Some(enrolment.admission.admission_point())));
             let conform = || self.storage.conform(&enrolment.admission.lineage, Contents::Whole);
             let is_ready = !is_behind && conform().await?
                 || self.importer.fetch(&sponsor, Contents::Whole).await? == Fetched::Copied
@@ -282,7 +282,7 @@ impl Supervisor {
     }
 
     async fn leave_raft(&self, voter: &Voter) -> Enrolment {
-        self.lifecycle.enter(Phase::Preparing(Some(voter.watermark())));
+        self.lifecycle.enter(Phase::Preparing(Some(voter.admission_point())));
         voter.stop().await
     }
 

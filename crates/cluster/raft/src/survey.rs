@@ -10,9 +10,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::leases::Leases;
-use crate::peer::{Details, Lane, Peers, Reply, Request, unexpected_reply};
+use crate::peer::{Details, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::report::Reporter;
 use crate::tasks::Tasks;
 use crate::{Error, Member};
@@ -42,7 +42,7 @@ pub struct Answers {
 }
 
 pub struct Surveyor {
-    identity: Arc<Identity>,
+    identity: Arc<NodeIdentity>,
     reporter: Arc<Reporter>,
     peers: Arc<Peers>,
     tasks: Tasks,
@@ -51,7 +51,12 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn new(identity: Arc<Identity>, reporter: Arc<Reporter>, peers: Arc<Peers>, tasks: Tasks) -> Self {
+    pub fn new(
+        identity: Arc<NodeIdentity>,
+        reporter: Arc<Reporter>,
+        peers: Arc<Peers>,
+        tasks: Tasks,
+    ) -> Self {
         Self { identity, reporter, peers, tasks, unresponsive: Leases::default() }
     }
 
@@ -63,7 +68,8 @@ impl Surveyor {
     }
 
     async fn call(&self, name: &str) -> Result<(Report, Details), Error> {
-        let call = self.peers.call(name, Lane::Control, Request::Report { caller: self.identity.name() });
+        let call =
+            self.peers.call(name, TrafficClass::Control, Request::Report { caller: self.identity.name() });
         let began = Instant::now();
         let reply = timeout(self.patience(name), call).await.unwrap_or_else(|_| Err(no_answer(name)));
         // With a late peer, the connection may give up before this call does.
@@ -105,7 +111,7 @@ impl Surveyor {
     pub async fn watch_own_name(&self, name: &str) -> Infallible {
         loop {
             sleep(OWN_NAME_INTERVAL).await;
-            self.peers.hang_up(name, Lane::Control);
+            self.peers.hang_up(name, TrafficClass::Control);
             let _ = self.call(name).await;
         }
     }

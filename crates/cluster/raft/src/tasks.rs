@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::peer::Lane;
+use crate::peer::TrafficClass;
 use crate::raft::Runtime;
 use crate::{Error, Failure};
 
@@ -73,7 +73,7 @@ impl Tasks {
 
     pub fn spawner(&self) -> bucketsync_transport::Spawner {
         let (tasks, bulk) = (self.clone(), Self { runtime: self.bulk.clone(), ..self.clone() });
-        Arc::new(move |lane, task| if lane == Lane::Copy { &bulk } else { &tasks }.spawn(task))
+        Arc::new(move |class, task| if class == TrafficClass::Copy { &bulk } else { &tasks }.spawn(task))
     }
 
     /// Like `spawn`, for a task that watches for the stop itself.

@@ -1,6 +1,6 @@
 //! A node's part in Raft, under one admission.
 //!
-//! Raft sees only messages of the voter's own incarnation. Until a log has reached the voter's watermark, it gets
+//! Raft sees only messages of the voter's own incarnation. Until a log has reached the voter's admission point, it gets
 //! neither the voter's vote nor, if it is the voter's own, a campaign.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketsync_recovery::{Admission, Invitation, Lineage, Watermark};
+use bucketsync_recovery::{Admission, AdmissionPoint, Invitation, Lineage};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, Snapshot, TokioInstant};
@@ -74,7 +74,7 @@ impl Voter {
             "a log is brought into line before Raft sees it"
         );
         let (store, commits, floor) = LogStore::new(log.clone(), Some(vote));
-        let (roster, incarnation) = (watch::Sender::new(roster), admission.watermark().incarnation);
+        let (roster, incarnation) = (watch::Sender::new(roster), admission.admission_point().incarnation);
         let is_cut_off = Arc::<AtomicBool>::default();
         let dialer = Dialer {
             peers: peers.clone(),
@@ -133,8 +133,8 @@ impl Voter {
         &self.floor
     }
 
-    pub fn watermark(&self) -> Watermark {
-        self.admission.watermark()
+    pub fn admission_point(&self) -> AdmissionPoint {
+        self.admission.admission_point()
     }
 
     pub fn lineage(&self) -> &Lineage {
@@ -146,7 +146,7 @@ impl Voter {
     }
 
     fn may_elect(&self, last: Option<LogId>) -> bool {
-        self.watermark().is_reached_by(last.map(plain))
+        self.admission_point().is_reached_by(last.map(plain))
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -297,7 +297,7 @@ impl Voter {
         until(&mut self.roster.subscribe(), |it| (!it.allows(&self.name, self.process)).then_some(())).await;
     }
 
-    /// Resolves once the log has reached the watermark, so that this node may stand for election.
+    /// Resolves once the log has reached the admission point, so that this node may stand for election.
     pub async fn caught_up(&self) {
         until(&mut self.log.watch(), |_| self.has_caught_up().then_some(())).await;
     }
@@ -345,7 +345,7 @@ impl Voter {
 
     pub async fn answer(&self, call: RaftCall) -> Result<RaftReply, Error> {
         let RaftCall { caller, process, incarnation, roster, request, is_cut_off } = call;
-        if incarnation != self.watermark().incarnation {
+        if incarnation != self.admission_point().incarnation {
             return Err(Error::unavailable("the peer is in another incarnation"));
         }
         self.roster.send_if_modified(|own| {

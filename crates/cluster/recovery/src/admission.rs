@@ -8,14 +8,14 @@ use crate::{Lineage, LogId};
 /// reached this entry. So the voter helps to elect no shorter log, not even its own.
 ///
 /// That also covers a forgotten vote, with no need for it to expire. The campaign that got it began before the
-/// watermark was written, so the majority that holds the watermark refuses that candidate.
+/// admission point was written, so the majority that holds the admission point refuses that candidate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Watermark {
+pub struct AdmissionPoint {
     pub incarnation: u64,
     pub entry: LogId,
 }
 
-impl Watermark {
+impl AdmissionPoint {
     /// Whether the voter may help to elect a log that ends with `last`.
     pub fn is_reached_by(self, last: Option<LogId>) -> bool {
         last >= Some(self.entry)
@@ -26,7 +26,7 @@ impl Watermark {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Admission {
     pub lineage: Lineage,
-    /// The entry of the [`Watermark`].
+    /// The entry of the [`AdmissionPoint`].
     pub entry: LogId,
     /// The voter begins as if it had voted in this term for the node that admitted it.
     pub term: u64,
@@ -38,9 +38,9 @@ impl Admission {
         Self { lineage, entry: committed, term: committed.term }
     }
 
-    pub fn watermark(&self) -> Watermark {
+    pub fn admission_point(&self) -> AdmissionPoint {
         let incarnation = self.lineage.incarnation().expect("an admission is to some incarnation");
-        Watermark { incarnation, entry: self.entry }
+        AdmissionPoint { incarnation, entry: self.entry }
     }
 }
 

@@ -4,7 +4,7 @@
 //! So after every restart a voter is *recovering*: it neither votes nor stores entries. There are two ways back.
 //!
 //! - **Admission.** A leader commits a new entry without the voter's help, and that entry becomes the voter's
-//!   [`Watermark`]. This is the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012), with a
+//!   [`AdmissionPoint`]. This is the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012), with a
 //!   committed entry in place of a quorum of replies.
 //! - **Cold start.** With no leader, a majority of recovering voters begin a new *incarnation*, which is a new Raft
 //!   group, from the most advanced of their logs. This follows Zab's discovery phase (Junqueira, Reed and Serafini,
@@ -37,7 +37,7 @@ mod owner;
 mod report;
 mod step;
 
-pub use admission::{Admission, Invitation, Watermark};
+pub use admission::{Admission, AdmissionPoint, Invitation};
 pub use cold_start::{ColdStart, Opening};
 pub use leader::{Review, review_record, should_hand_over};
 pub use lineage::{Fork, Lineage};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Invitation, Lineage, LogId, Membership, Name, Watermark, end_after};
+use crate::{AdmissionPoint, Invitation, Lineage, LogId, Membership, Name, end_after};
 
 /// Where a node stands towards Raft.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,10 +17,11 @@ pub enum State {
         is_candidate: bool,
     },
     /// Bringing its disk into line, perhaps by a copy. A voter has been admitted already.
-    Preparing(Option<Watermark>),
+    Preparing(Option<AdmissionPoint>),
     /// Taking part in Raft.
     Voting {
-        watermark: Watermark,
+        #[serde(rename = "watermark")]
+        admission_point: AdmissionPoint,
         /// It has heard lately from its leader or, as leader, from a majority.
         is_connected: bool,
         is_leader: bool,
@@ -53,9 +54,9 @@ impl<N: Name> Report<N> {
         self.is_whole && self.last.is_some() && self.machine_end <= end_after(self.last)
     }
 
-    /// Whether the node is in Raft, and its log has reached its watermark.
+    /// Whether the node is in Raft, and its log has reached its admission point.
     pub fn has_caught_up(&self) -> bool {
-        matches!(self.state, State::Voting { watermark, .. } if watermark.is_reached_by(self.last))
+        matches!(self.state, State::Voting { admission_point, .. } if admission_point.is_reached_by(self.last))
     }
 
     /// Orders logs from least to most advanced.
@@ -80,9 +81,11 @@ impl<N: Name> Report<N> {
         }
     }
 
-    pub(crate) fn watermark(&self) -> Option<Watermark> {
+    pub(crate) fn admission_point(&self) -> Option<AdmissionPoint> {
         match self.state {
-            State::Voting { watermark, .. } | State::Preparing(Some(watermark)) => Some(watermark),
+            State::Voting { admission_point, .. } | State::Preparing(Some(admission_point)) => {
+                Some(admission_point)
+            }
             _ => None,
         }
     }

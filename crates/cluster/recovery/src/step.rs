@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use crate::{Admission, ColdStart, Membership, Name, Obstacle, Owner, Report, State, Survey, Watermark};
+use crate::{Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, State, Survey};
 
 /// How long absent voters are waited for. They may hold entries that a rolled-back disk has lost.
 pub const GRACE: Duration = Duration::from_secs(1);
@@ -170,7 +170,7 @@ impl<N: Name> View<'_, N> {
 /// is always safe. It is of use if the cluster has gone on without this node, or cannot go on without a cold start.
 pub fn should_leave<N: Name>(view: &View<N>) -> bool {
     let View { own, survey, .. } = *view;
-    let incarnation = own.watermark().expect("only a voter can leave").incarnation;
+    let incarnation = own.admission_point().expect("only a voter can leave").incarnation;
     if let Some((_, leader)) = survey.leader() {
         let is_member = view.name.is_some_and(|name| leader.membership.has_member(name));
         return leader.lineage.incarnation() != Some(incarnation) || !is_member && leader.last >= own.last;
@@ -179,11 +179,12 @@ pub fn should_leave<N: Name>(view: &View<N>) -> bool {
         let would_vote = |voter: &N| {
             survey.reports.get(voter).is_some_and(|voter| {
                 let accepts =
-                    |it: Watermark| it.incarnation == incarnation && it.is_reached_by(candidate.last);
+                    |it: AdmissionPoint| it.incarnation == incarnation && it.is_reached_by(candidate.last);
                 let invitation = voter.nonce().and_then(|nonce| survey.invitation(nonce));
-                let offered =
-                    invitation.filter(|_| view.waited < LONG_GRACE).map(|(.., it)| it.admission.watermark());
-                voter.watermark().or(offered).is_some_and(accepts) && voter.last <= candidate.last
+                let offered = invitation
+                    .filter(|_| view.waited < LONG_GRACE)
+                    .map(|(.., it)| it.admission.admission_point());
+                voter.admission_point().or(offered).is_some_and(accepts) && voter.last <= candidate.last
             })
         };
         candidate.membership.has_voter(name) && would_vote(name) && candidate.membership.is_quorum(would_vote)

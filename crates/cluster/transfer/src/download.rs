@@ -36,19 +36,19 @@ struct Staged {
     bytes: u64,
     /// How much of it was there before this download.
     found: u64,
-    is_open: Gate,
+    is_open: WriteGuard,
 }
 
 /// Closed when the download is dropped. A write that was still waiting for a worker is then skipped, or it could land
 /// on top of a later download's.
-type Gate = Arc<RwLock<bool>>;
+type WriteGuard = Arc<RwLock<bool>>;
 
 /// The copying of one export.
 pub struct Download {
     listing: Vec<Listed>,
     files: Vec<Staged>,
     pace: Pace,
-    is_open: Gate,
+    is_open: WriteGuard,
     /// The pieces that have been written, counted from the start with no gap.
     done: usize,
     done_bytes: watch::Sender<u64>,
@@ -72,7 +72,7 @@ impl Download {
         if !listing.iter().all(|it| is_plain(&it.name) && names.insert((&it.part, &it.name))) {
             return Err(io::Error::other("the peer listed a file that no node has"));
         }
-        let (mut files, is_open) = (Vec::new(), Gate::new(true.into()));
+        let (mut files, is_open) = (Vec::new(), WriteGuard::new(true.into()));
         for part in listing.iter().map(|it| &it.part).collect::<BTreeSet<_>>() {
             let dir = staging(part)?;
             for stale in dir.list()?.iter().filter(|name| !names.contains(&(part, name))) {

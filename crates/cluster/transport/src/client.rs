@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::codec::Decoded;
 use crate::liveness::Listener;
-use crate::{CallError, Endpoint, Lane, Message, link};
+use crate::{CallError, Endpoint, Message, TrafficClass, link};
 
 type Outcome<Reply> = Result<Reply, CallError>;
 
@@ -27,7 +27,7 @@ struct Connection<Request, Reply> {
 /// Connections to other nodes, made when first needed. They run where `spawn` puts them, whoever calls.
 pub struct Peers<Request, Reply> {
     endpoint: Endpoint,
-    connections: Mutex<BTreeMap<(String, Lane), Connection<Request, Reply>>>,
+    connections: Mutex<BTreeMap<(String, TrafficClass), Connection<Request, Reply>>>,
 }
 
 impl<Request: Message, Reply: Message> Peers<Request, Reply> {
@@ -35,14 +35,14 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
         Self { endpoint, connections: Mutex::default() }
     }
 
-    pub async fn call(&self, name: &str, lane: Lane, request: Request) -> Outcome<Reply> {
+    pub async fn call(&self, name: &str, class: TrafficClass, request: Request) -> Outcome<Reply> {
         let (sender, outcome) = oneshot::channel();
         {
             let mut connections = self.connections.lock();
-            let key = (name.to_owned(), lane);
+            let key = (name.to_owned(), class);
             if connections.get(&key).is_none_or(|connection| connection.requests.is_closed()) {
                 connections.retain(|_, connection| !connection.requests.is_closed());
-                connections.insert(key.clone(), self.connect(name, lane));
+                connections.insert(key.clone(), self.connect(name, class));
             }
             let connection = &connections[&key];
             let mut calls = connection.calls.lock();
@@ -57,22 +57,22 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
         outcome.await.unwrap_or_else(|_| Err(CallError::Failed(format!("{name}: the connection closed"))))
     }
 
-    pub fn hang_up(&self, name: &str, lane: Lane) {
-        self.connections.lock().remove(&(name.to_owned(), lane));
+    pub fn hang_up(&self, name: &str, class: TrafficClass) {
+        self.connections.lock().remove(&(name.to_owned(), class));
     }
 
-    fn connect(&self, name: &str, lane: Lane) -> Connection<Request, Reply> {
+    fn connect(&self, name: &str, class: TrafficClass) -> Connection<Request, Reply> {
         let Endpoint { network, credentials, liveness, spawn } = self.endpoint.clone();
-        let listener = Listener::new(liveness, lane);
+        let listener = Listener::new(liveness, class);
         listener.name_peer(name);
         let (requests, mut outgoing) = mpsc::unbounded_channel();
         let connection =
             Connection { requests, calls: Arc::new(Calls { waiting: BTreeMap::new(), count: 0 }.into()) };
-        let mut line = Line { name: name.to_owned(), calls: connection.calls.clone(), ended: None };
+        let mut line = CallsGuard { name: name.to_owned(), calls: connection.calls.clone(), ended: None };
         spawn(
-            lane,
+            class,
             Box::pin(async move {
-                let dial = async { credentials.call(network.connect(&line.name).await?, lane).await };
+                let dial = async { credentials.call(network.connect(&line.name).await?, class).await };
                 let dialled = tokio::select! {
                     biased;
                     dialled = dial => dialled,
@@ -97,13 +97,13 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
 }
 
 /// The connection task's hold on the calls. Dropping it fails those that are left.
-struct Line<Reply> {
+struct CallsGuard<Reply> {
     name: String,
     calls: Arc<Mutex<Calls<Reply>>>,
     ended: Option<io::Error>,
 }
 
-impl<Reply> Line<Reply> {
+impl<Reply> CallsGuard<Reply> {
     fn finish(&self, call: u64, outcome: Decoded<Result<Reply, String>>) {
         let outcome = outcome.unwrap_or_else(|why| {
             Err(format!("this node cannot read its reply, and may be too old ({why})"))
@@ -114,7 +114,7 @@ impl<Reply> Line<Reply> {
     }
 }
 
-impl<Reply> Drop for Line<Reply> {
+impl<Reply> Drop for CallsGuard<Reply> {
     fn drop(&mut self) {
         let error = self
             .ended

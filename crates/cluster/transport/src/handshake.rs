@@ -15,14 +15,15 @@ use aws_lc_rs::rand::{SecureRandom, SystemRandom};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::tls::{Binding, Tls};
-use crate::{Lane, Socket};
+use crate::{Socket, TrafficClass};
 
 const MAGIC: &[u8; 10] = b"bucketsync";
 /// Changes only if a release cannot talk to the one before it. New fields and messages need no new version.
 const VERSION: u8 = 3;
-const LANES: [Lane; 4] = [Lane::Control, Lane::Log, Lane::Ask, Lane::Copy];
+const CLASSES: [TrafficClass; 4] =
+    [TrafficClass::Control, TrafficClass::Log, TrafficClass::Ask, TrafficClass::Copy];
 
-/// The magic, the version, whether TLS is on, the lane, and a nonce.
+/// The magic, the version, whether TLS is on, the traffic class, and a nonce.
 type Greeting = [u8; MAGIC.len() + 3 + 32];
 type Proof = [u8; 32];
 
@@ -54,8 +55,12 @@ impl Credentials {
         })
     }
 
-    pub async fn call(&self, mut socket: Box<dyn Socket>, lane: Lane) -> io::Result<Box<dyn Socket>> {
-        let (ours, theirs) = self.greet(&mut socket, lane).await?;
+    pub async fn call(
+        &self,
+        mut socket: Box<dyn Socket>,
+        class: TrafficClass,
+    ) -> io::Result<Box<dyn Socket>> {
+        let (ours, theirs) = self.greet(&mut socket, class).await?;
         let (mut socket, binding) = match &self.tls {
             Some(tls) => tls.connect(socket).await?,
             None => (socket, Binding::default()),
@@ -69,10 +74,10 @@ impl Credentials {
         Ok(socket)
     }
 
-    pub async fn answer(&self, mut socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Lane)> {
-        let (ours, theirs) = self.greet(&mut socket, Lane::Control).await?;
-        let lane = LANES.into_iter().find(|&lane| lane as u8 == theirs[MAGIC.len() + 2]);
-        let lane = lane.ok_or_else(|| refusal("it asked for an unknown lane"))?;
+    pub async fn answer(&self, mut socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, TrafficClass)> {
+        let (ours, theirs) = self.greet(&mut socket, TrafficClass::Control).await?;
+        let class = CLASSES.into_iter().find(|&class| class as u8 == theirs[MAGIC.len() + 2]);
+        let class = class.ok_or_else(|| refusal("it asked for an unknown traffic class"))?;
         let (mut socket, binding) = match &self.tls {
             Some(tls) => tls.accept(socket).await?,
             None => (socket, Binding::default()),
@@ -89,15 +94,19 @@ impl Credentials {
         };
         let proof = hmac::sign(key, &transcript(b"callee", &theirs, &ours, &binding));
         send(&mut socket, proof.as_ref()).await?;
-        Ok((socket, lane))
+        Ok((socket, class))
     }
 
     /// Swaps greetings, and returns ours and theirs.
-    async fn greet(&self, socket: &mut Box<dyn Socket>, lane: Lane) -> io::Result<(Greeting, Greeting)> {
+    async fn greet(
+        &self,
+        socket: &mut Box<dyn Socket>,
+        class: TrafficClass,
+    ) -> io::Result<(Greeting, Greeting)> {
         let mut ours: Greeting = [0; _];
         let (magic, rest) = ours.split_at_mut(MAGIC.len());
         magic.copy_from_slice(MAGIC);
-        rest[..3].copy_from_slice(&[VERSION, self.tls.is_some().into(), lane as u8]);
+        rest[..3].copy_from_slice(&[VERSION, self.tls.is_some().into(), class as u8]);
         SystemRandom::new().fill(&mut rest[3..]).map_err(|_| io::Error::other("no source of randomness"))?;
         send(socket, &ours).await?;
 

@@ -1,6 +1,6 @@
 //! Authenticated requests and replies between nodes.
 //!
-//! A node keeps one connection to a peer for each [`Lane`] in use, and calls share it. Both ends send
+//! A node keeps one connection to a peer for each [`TrafficClass`] in use, and calls share it. Both ends send
 //! keepalives and hang up on silence, so a call to a dead or cut-off peer fails soon, while a call that
 //! is merely slow may take as long as it needs. How much silence that takes depends on how late the peer has been.
 
@@ -35,8 +35,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {}
 
 impl<T: Serialize + DeserializeOwned + Send + 'static> Message for T {}
 
-/// Runs a task of that lane until it ends or the node stops.
-pub type Spawner = Arc<dyn Fn(Lane, BoxFuture<'static, ()>) + Send + Sync>;
+/// Runs a task of that traffic class until it ends or the node stops.
+pub type Spawner = Arc<dyn Fn(TrafficClass, BoxFuture<'static, ()>) + Send + Sync>;
 
 /// What both the calling and the answering side work with.
 #[derive(Clone)]
@@ -58,7 +58,7 @@ pub enum CallError {
 
 /// Keeps kinds of traffic from queueing behind each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Heartbeats, votes, read points and reports: all small.
     Control,
     /// Entries.
@@ -68,7 +68,7 @@ pub enum Lane {
     Copy,
 }
 
-impl Lane {
+impl TrafficClass {
     /// An idle connection sends an empty frame this often.
     fn keepalive(self) -> Duration {
         self.patience() * 3 / 10

@@ -36,7 +36,7 @@ pub async fn run<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + 
     let Err(error) = tokio::select! {
         biased;
         ended = receive(reader, listener, deliver) => ended,
-        ended = send(writer, listener.lane().keepalive(), outgoing) => ended,
+        ended = send(writer, listener.class().keepalive(), outgoing) => ended,
     };
     error
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::Lane;
+use crate::TrafficClass;
 use crate::lateness::{PATIENCE, Stalls, Timing};
 
 /// A peer that has had no connection and given no sign for this long is forgotten.
@@ -104,18 +104,18 @@ fn stretch(signs: &Signs, limit: Duration) -> Duration {
 /// One connection's part: it reports what it hears, and learns when to give up.
 pub struct Listener {
     liveness: Arc<Liveness>,
-    lane: Lane,
+    class: TrafficClass,
     /// The connection's own, until its peer's name is known.
     signs: Mutex<Arc<Mutex<Signs>>>,
 }
 
 impl Listener {
-    pub fn new(liveness: Arc<Liveness>, lane: Lane) -> Self {
-        Self { liveness, lane, signs: Mutex::default() }
+    pub fn new(liveness: Arc<Liveness>, class: TrafficClass) -> Self {
+        Self { liveness, class, signs: Mutex::default() }
     }
 
-    pub fn lane(&self) -> Lane {
-        self.lane
+    pub fn class(&self) -> TrafficClass {
+        self.class
     }
 
     pub fn name_peer(&self, name: &str) {
@@ -128,10 +128,10 @@ impl Listener {
         let mut signs = signs.lock();
         signs.heard = Some(now);
         // A copy gives way to other work, so its delays say little of the peer.
-        if now - since > self.lane.keepalive() && self.lane != Lane::Copy {
+        if now - since > self.class.keepalive() && self.class != TrafficClass::Copy {
             signs
                 .timing
-                .note_delay(self.liveness.awake_since(since).saturating_sub(self.lane.keepalive()), now);
+                .note_delay(self.liveness.awake_since(since).saturating_sub(self.class.keepalive()), now);
         }
     }
 
@@ -141,14 +141,14 @@ impl Listener {
             let signs = self.signs.lock();
             let signs = signs.lock();
             let is_heard_elsewhere = signs.heard > Some(since) && self.liveness.shows_life(&signs);
-            stretch(&signs, self.lane.patience()) * if is_heard_elsewhere { ALIVE_FACTOR } else { 1 }
+            stretch(&signs, self.class.patience()) * if is_heard_elsewhere { ALIVE_FACTOR } else { 1 }
         };
-        sleep(self.lane.patience()).await;
+        sleep(self.class.patience()).await;
         self.liveness.outlast(since, limit).await;
     }
 
     /// Resolves when a connection that began to open at `since` should be given up.
     pub async fn no_answer(&self, since: Instant) {
-        self.liveness.outlast(since, || 2 * stretch(&self.signs.lock().lock(), self.lane.patience())).await;
+        self.liveness.outlast(since, || 2 * stretch(&self.signs.lock().lock(), self.class.patience())).await;
     }
 }

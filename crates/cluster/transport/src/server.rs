@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::liveness::Listener;
-use crate::{Endpoint, Lane, Liveness, Message, Socket, Spawner, link};
+use crate::{Endpoint, Liveness, Message, Socket, Spawner, TrafficClass, link};
 
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
@@ -43,28 +43,28 @@ pub async fn serve<S: Service>(endpoint: Endpoint, service_for: impl Fn(IpAddr) 
         let (Endpoint { credentials, liveness, spawn, .. }, service) = (endpoint.clone(), service_for(from));
         let open = async move {
             match timeout(HANDSHAKE_TIME, credentials.answer(socket)).await {
-                Ok(Ok((socket, lane))) => {
-                    spawn(lane, Box::pin(answer_calls(socket, lane, service, liveness, spawn.clone())));
+                Ok(Ok((socket, class))) => {
+                    spawn(class, Box::pin(answer_calls(socket, class, service, liveness, spawn.clone())));
                 }
                 Ok(Err(error)) => tracing::debug!(%from, %error, "refused a peer"),
                 Err(_) => {}
             }
             drop(handshake);
         };
-        (endpoint.spawn)(Lane::Control, Box::pin(open));
+        (endpoint.spawn)(TrafficClass::Control, Box::pin(open));
     }
 }
 
 async fn answer_calls<S: Service>(
     socket: Box<dyn Socket>,
-    lane: Lane,
+    class: TrafficClass,
     service: S,
     liveness: Arc<Liveness>,
     spawn: Spawner,
 ) {
     let (replies, mut outgoing) = mpsc::unbounded_channel();
     let (service, calls) = (Arc::new(service), Arc::new(Semaphore::new(MAX_CALLS)));
-    let (listener, mut is_named) = (Listener::new(liveness, lane), false);
+    let (listener, mut is_named) = (Listener::new(liveness, class), false);
     link::run(socket, &listener, &mut outgoing, |call, request| {
         let (service, replies) = (service.clone(), replies.clone());
         let request = match request {
@@ -89,7 +89,7 @@ async fn answer_calls<S: Service>(
             }
             drop(permit);
         };
-        spawn(lane, Box::pin(answer));
+        spawn(class, Box::pin(answer));
     })
     .await;
 }

@@ -17,11 +17,11 @@ fn liveness() -> Arc<Liveness> {
 }
 
 /// What each end makes of a handshake.
-async fn shake(caller: &Credentials, callee: &Credentials) -> (io::Result<()>, io::Result<Lane>) {
+async fn shake(caller: &Credentials, callee: &Credentials) -> (io::Result<()>, io::Result<TrafficClass>) {
     let (near, far) = duplex(1 << 16);
     let (called, answered) =
-        tokio::join!(caller.call(Box::new(near), Lane::Copy), callee.answer(Box::new(far)));
-    (called.map(drop), answered.map(|(_, lane)| lane))
+        tokio::join!(caller.call(Box::new(near), TrafficClass::Copy), callee.answer(Box::new(far)));
+    (called.map(drop), answered.map(|(_, class)| class))
 }
 
 #[tokio::test]
@@ -29,7 +29,7 @@ async fn only_the_same_secret_opens_a_connection() {
     for tls in [false, true] {
         let [ours, same, other] =
             ["one", "one", "two"].map(|secret| Credentials::new(secret, None, tls).unwrap());
-        assert!(matches!(shake(&ours, &same).await, (Ok(()), Ok(Lane::Copy))));
+        assert!(matches!(shake(&ours, &same).await, (Ok(()), Ok(TrafficClass::Copy))));
         let (called, answered) = shake(&ours, &other).await;
         assert!(called.unwrap_err().to_string().contains("different cluster secret"));
         assert!(answered.unwrap_err().to_string().contains("different cluster secret"));
@@ -87,14 +87,14 @@ async fn an_older_peer_skips_a_new_field_and_fails_only_the_call_that_it_does_no
 
     let peers = Peers::<New, New>::new(endpoint.clone());
     let (unknown, known) = tokio::join!(
-        peers.call(&name, Lane::Ask, New::Added),
-        peers.call(&name, Lane::Ask, New::Echo { added: vec![1], text: "hello".into() })
+        peers.call(&name, TrafficClass::Ask, New::Added),
+        peers.call(&name, TrafficClass::Ask, New::Echo { added: vec![1], text: "hello".into() })
     );
     assert!(unknown.unwrap_err().to_string().contains("cannot read the request"));
     assert_eq!(known, Ok(New::Echo { added: Vec::new(), text: "hello".into() }));
 
     let peers = Peers::<Old, u64>::new(endpoint);
-    let unreadable = peers.call(&name, Lane::Ask, Old::Echo { text: String::new() }).await;
+    let unreadable = peers.call(&name, TrafficClass::Ask, Old::Echo { text: String::new() }).await;
     assert!(unreadable.unwrap_err().to_string().contains("cannot read its reply"));
 }
 
@@ -122,7 +122,10 @@ async fn tls_hides_what_is_sent() {
         let credentials = Credentials::new("secret", None, tls).unwrap();
         let ((near, mut tap_near), (mut tap_far, far)) = (duplex(1 << 16), duplex(1 << 16));
         let ends = async {
-            tokio::try_join!(credentials.call(Box::new(near), Lane::Log), credentials.answer(Box::new(far)))
+            tokio::try_join!(
+                credentials.call(Box::new(near), TrafficClass::Log),
+                credentials.answer(Box::new(far))
+            )
         };
         let (mut socket, _far) = tokio::select! {
             ends = ends => ends.unwrap(),
@@ -141,7 +144,7 @@ async fn receive(bytes: &[u8]) -> (Vec<u64>, io::Error) {
     let ((mut near, far), (_keep, mut outgoing)) = (duplex(1 << 20), mpsc::unbounded_channel::<(u64, ())>());
     near.write_all(bytes).await.unwrap();
     let mut calls = Vec::new();
-    let listener = liveness::Listener::new(liveness(), Lane::Control);
+    let listener = liveness::Listener::new(liveness(), TrafficClass::Control);
     let ended = link::run(Box::new(far), &listener, &mut outgoing, |call, _: codec::Decoded<String>| {
         calls.push(call)
     })

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bucketsync_model::Value;
 use bucketsync_rules::Scratch;
-use bucketsync_source::{Column, Error, Field, Identity, OldTuple, Position, Table, TableName, Tuple, Type};
+use bucketsync_source::{
+    Column, Error, Field, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
+};
 use foldhash::HashSet;
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
@@ -142,12 +144,12 @@ impl Layout {
             name: tracked.name.clone(),
             columns: columns.collect(),
             key: description.identity.key().map(<[usize]>::to_vec),
-            logs_whole_rows: matches!(description.identity, Identity::Full { .. }),
+            logs_whole_rows: matches!(description.identity, ReplicaIdentity::Full { .. }),
             dense_columns: description.columns.len()
                 - description.columns.iter().rev().take_while(is_sparse).count(),
             new_labels: evolution.new_labels.clone().map(|labels| (labels, labelled.collect())),
             older_writers: tracked.changeover.iter().flat_map(|it| &it.writers).copied().collect(),
-            keeps_values: matches!(description.identity, Identity::Key(_)),
+            keeps_values: matches!(description.identity, ReplicaIdentity::Key(_)),
             keeps_every_value: tracked.keeps_every_value,
             bindings,
             lapsed,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bucketsync_model::{Digest, Row};
 use itertools::{EitherOrBoth, Itertools};
 
-use crate::record::{DefinitionId, Live, Name, Place, Record};
+use crate::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
 use crate::rules::Target;
 use bucketsync_row_index::Key;
 
@@ -15,7 +15,7 @@ const BYTES_ADDED_PER_ROW: usize = 160;
 /// A row in a bucket, with its data.
 #[derive(Clone, Copy, Debug)]
 pub struct Output<'a> {
-    pub place: Place<'a>,
+    pub place: OutputKey<'a>,
     pub bucket: &'a str,
     pub row: Row<'a>,
     pub digest: Digest,
@@ -102,7 +102,7 @@ impl Spans {
         let part = |first: usize, last: usize| slice(text, self.cuts[first], self.cuts[last + 1]);
         let data = slice(text, self.data.start, self.data.end);
         let row = Row { object_type: part(2, 2), object_id: part(3, 3), subkey: part(4, 4), data };
-        let place = Place {
+        let place = OutputKey {
             definition: self.definition,
             parameters: Name::Borrowed(part(1, 1)),
             object_type: self.has_own_type.then_some(row.object_type),
@@ -126,7 +126,7 @@ pub enum Comparison<'a> {
 }
 
 pub fn compare<'a>(
-    record: &Record<'a>,
+    record: &RowRecord<'a>,
     outputs: impl Iterator<Item = Output<'a>>,
 ) -> impl Iterator<Item = Comparison<'a>> {
     let pairs = record.outputs.iter().merge_join_by(outputs, |live, output| live.place.cmp(&output.place));

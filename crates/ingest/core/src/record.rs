@@ -1,6 +1,6 @@
 //! What the row index holds for a source row.
 //!
-//! A [`Record`] lists the row's live ops, without their data. A row that belongs in no bucket and has no
+//! A [`RowRecord`] lists the row's live ops, without their data. A row that belongs in no bucket and has no
 //! large values has none. Large values are [`Kept`] under a key of their own, so that they enter the log again
 //! only when they change.
 
@@ -121,7 +121,7 @@ pub type DefinitionId = u32;
 
 /// Which of a row's outputs this is. Outputs are always sorted by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place<'a> {
+pub struct OutputKey<'a> {
     pub definition: DefinitionId,
     pub parameters: Name<'a>,
     /// `None` for the table's own name.
@@ -133,14 +133,14 @@ pub struct Place<'a> {
 /// The live PUT of one output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Live<'a> {
-    pub place: Place<'a>,
+    pub place: OutputKey<'a>,
     pub put: Replaced,
     /// The PUT that brought the row into the bucket.
     pub born: OpId,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Record<'a> {
+pub struct RowRecord<'a> {
     /// How many source rows have this identity. Above 1 only in a table with no key.
     pub copies: u32,
     /// The hash of the row's kept values, if it has any.
@@ -152,7 +152,7 @@ pub struct Record<'a> {
     pub outputs: SmallVec<[Live<'a>; 2]>,
 }
 
-impl<'a> Record<'a> {
+impl<'a> RowRecord<'a> {
     /// No bytes mean no record.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         if bytes.is_empty() {
@@ -180,7 +180,7 @@ impl<'a> Record<'a> {
             let id = reader.varint()?;
             let born = id.checked_sub(reader.varint()?).ok_or(Malformed("a row was born before op 0"))?;
             record.outputs.push(Live {
-                place: Place { definition, parameters, object_type, object_id, discriminator },
+                place: OutputKey { definition, parameters, object_type, object_id, discriminator },
                 put: Replaced { id: OpId(id), digest: Digest(reader.u64()?), size: reader.varint32()? },
                 born: OpId(born),
             });
@@ -310,11 +310,11 @@ mod tests {
         put_bytes(&mut spelt, UUID.as_bytes());
         spelt.extend([9, 2, 1, 2, 3, 4, 5, 6, 7, 8, 100]);
         let mut short = Vec::new();
-        let record = Record::decode(&spelt).unwrap();
+        let record = RowRecord::decode(&spelt).unwrap();
         record.encode(&mut short);
         assert_eq!((spelt.len(), short.len()), (92, 46));
-        assert_eq!(Record::decode(&short).unwrap(), record);
-        assert_eq!(Record::decode(&short).unwrap().outputs[0].place.object_id.as_str(), UUID);
+        assert_eq!(RowRecord::decode(&short).unwrap(), record);
+        assert_eq!(RowRecord::decode(&short).unwrap().outputs[0].place.object_id.as_str(), UUID);
     }
 
     proptest! {
@@ -327,7 +327,7 @@ mod tests {
             outputs in prop::collection::vec((NAMES, NAMES, any::<Option<String>>(), 0..3u32, any::<u32>()), 1..5),
         ) {
             let outputs = outputs.iter().map(|(parameters, object_id, object_type, discriminator, number)| Live {
-                place: Place {
+                place: OutputKey {
                     definition: *number,
                     parameters: Name::Borrowed(parameters),
                     object_type: object_type.as_deref(),
@@ -338,9 +338,9 @@ mod tests {
                 born: OpId((*number).into()),
             });
             let mut bytes = Vec::new();
-            let record = Record { copies, kept, inputs: &inputs, is_left_out, outputs: outputs.collect() };
+            let record = RowRecord { copies, kept, inputs: &inputs, is_left_out, outputs: outputs.collect() };
             record.encode(&mut bytes);
-            prop_assert_eq!(Record::decode(&bytes), Ok(record));
+            prop_assert_eq!(RowRecord::decode(&bytes), Ok(record));
         }
     }
 }

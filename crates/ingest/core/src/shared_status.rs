@@ -4,7 +4,7 @@ use bucketsync_source::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::state::Cursor;
+use crate::state::Progress;
 use crate::{Counters, Problem, Status};
 
 #[derive(Default)]
@@ -38,10 +38,10 @@ impl SharedStatus {
         change(&mut self.0.lock().status);
     }
 
-    pub fn committed(&self, cursor: &Cursor, counters: Counters) {
+    pub fn committed(&self, progress: &Progress, counters: Counters) {
         let status = &mut self.0.lock().status;
         (status.checkpoint, status.committed_lsn, status.counters) =
-            (cursor.checkpoint, cursor.position.0, counters);
+            (progress.checkpoint, progress.position.0, counters);
     }
 
     /// A marker that was sent at this time has been published.

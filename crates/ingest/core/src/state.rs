@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Era, Holds, OpId};
-use bucketsync_source::{CommitId, Extent, Lineage, ObjectId, Position, Table, TableName};
+use bucketsync_source::{CommitId, ObjectId, Position, RowScope, Table, TableName, WalId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ use bucketsync_row_index::{Changes, Key, TableId};
 
 /// How far the log has got. Every entry carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
+pub struct Progress {
     pub last_id: OpId,
     pub checkpoint: OpId,
     /// Whether ops or events await a checkpoint.
@@ -49,9 +49,9 @@ pub struct Transaction {
     pub tables_done: Option<u64>,
 }
 
-impl Cursor {
+impl Progress {
     pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
-        Ok(load(index, Key::CURSOR)?.unwrap_or(Self {
+        Ok(load(index, Key::PROGRESS)?.unwrap_or(Self {
             last_id: Era::FIRST.start(),
             checkpoint: OpId::ZERO,
             unpublished: false,
@@ -133,7 +133,8 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotOrigin {
-    pub lineage: Lineage,
+    #[serde(rename = "lineage")]
+    pub wal_id: WalId,
     pub publication: ObjectId,
 }
 
@@ -181,8 +182,8 @@ pub enum Urgency {
 }
 
 impl Need {
-    pub fn extent(&self) -> Extent {
-        self.heaps.as_ref().map_or(Extent::Whole, |heaps| Extent::Heaps(heaps.iter().copied().collect()))
+    pub fn extent(&self) -> RowScope {
+        self.heaps.as_ref().map_or(RowScope::Whole, |heaps| RowScope::Heaps(heaps.iter().copied().collect()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Numbers ops, and cuts them into log entries.
 //!
-//! An entry holds ops together with the index changes, cursor and state that go with them, so the log may end
+//! An entry holds ops together with the index changes, progress and state that go with them, so the log may end
 //! at any entry and a new leader can carry on. An entry publishes only with [`Clearance::Publish`], and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
 
@@ -24,10 +24,10 @@ use crate::outputs::{Comparison, Output, compare};
 use crate::overlay::{EntryNumber, Overlay, Probe};
 use crate::pipeline::Now;
 use crate::pipeline::deploy::Watch;
-use crate::record::{DefinitionId, Live, Record};
+use crate::record::{DefinitionId, Live, RowRecord};
 use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
-use crate::state::{self, Cursor, State, StateWriter, Tracked, Urgency};
+use crate::state::{self, Progress, State, StateWriter, Tracked, Urgency};
 use crate::stop::Result;
 use crate::{Counters, Problem, ProblemKind, RowIndex};
 
@@ -55,7 +55,7 @@ pub struct NewRow<'a, I> {
 
 pub struct Writer {
     /// Callers keep its source position; the rest is the writer's.
-    pub cursor: Cursor,
+    pub progress: Progress,
     pub counters: Counters,
     /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
     pub is_reviewed: bool,
@@ -66,7 +66,7 @@ pub struct Writer {
     state_changed: bool,
     state_writer: StateWriter,
     summary: OnceLock<Summary>,
-    sealed_cursor: Cursor,
+    sealed_progress: Progress,
     committed_id: OpId,
     sealed_at: Instant,
     checkpoint_interval: Duration,
@@ -98,7 +98,7 @@ struct Summary {
 /// What becomes true once an entry is committed.
 struct InFlight {
     bytes: usize,
-    cursor: Cursor,
+    progress: Progress,
     counters: Counters,
     problems: Option<Vec<Problem>>,
     waiters: Vec<Waiter>,
@@ -112,11 +112,11 @@ impl Writer {
         rng: &mut StdRng,
         now: Now,
     ) -> Result<Self> {
-        let (cursor, state) = (Cursor::load(index)?, State::load(index)?);
-        status.committed(&cursor, Counters::default());
+        let (progress, state) = (Progress::load(index)?, State::load(index)?);
+        status.committed(&progress, Counters::default());
         status.problems(state.iter().flat_map(State::problems).collect());
         Ok(Self {
-            cursor,
+            progress,
             counters: Counters::default(),
             is_reviewed: false,
             takeover_watch: Watch::default(),
@@ -125,11 +125,11 @@ impl Writer {
             state_writer: StateWriter::open(index)?,
             state: state.unwrap_or_else(|| State::new(rng)),
             summary: OnceLock::new(),
-            sealed_cursor: cursor,
-            committed_id: cursor.last_id,
+            sealed_progress: progress,
+            committed_id: progress.last_id,
             sealed_at: now.instant,
             checkpoint_interval,
-            batch: BatchBuilder::new(cursor.last_id),
+            batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
@@ -158,7 +158,7 @@ impl Writer {
         match self.summary().holds {
             Err(clearance) => clearance,
             Ok(_) if !self.is_reviewed => Clearance::AwaitCatalog,
-            Ok(_) if self.cursor.transaction.is_some() => Clearance::AwaitCommit,
+            Ok(_) if self.progress.transaction.is_some() => Clearance::AwaitCommit,
             Ok(_) if !self.state.identity.has_reserved(self.next_id()) => Clearance::AwaitIds,
             Ok(_) => Clearance::Publish,
         }
@@ -224,16 +224,16 @@ impl Writer {
         rules: &Rules,
         table: &str,
         key: Key,
-        stored: &Record<'a>,
+        stored: &RowRecord<'a>,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> bool {
         let kept = (!new.kept.is_empty()).then(|| xxh3_64(new.kept));
-        let mut record = Record {
+        let mut record = RowRecord {
             copies: new.copies,
             kept,
             inputs: new.inputs,
             is_left_out: new.omission.is_some(),
-            ..Record::default()
+            ..RowRecord::default()
         };
         let (mut is_visible, ops_before) = (false, self.batch.op_count());
         for comparison in compare(stored, new.outputs) {
@@ -267,7 +267,7 @@ impl Writer {
             record.outputs.is_sorted_by(|a, b| a.place < b.place),
             "a row has two outputs in one place"
         );
-        self.cursor.unpublished |= self.batch.op_count() != ops_before;
+        self.progress.unpublished |= self.batch.op_count() != ops_before;
         if kept.is_some() && kept != stored.kept {
             self.overlay.put(key.kept(), new.kept);
         }
@@ -276,14 +276,14 @@ impl Writer {
     }
 
     /// Records whether a row is left out, and changes nothing else about it.
-    pub fn note_omission(&mut self, key: Key, stored: &Record, omission: Option<&Omission>) {
+    pub fn note_omission(&mut self, key: Key, stored: &RowRecord, omission: Option<&Omission>) {
         let record =
-            Record { is_left_out: omission.is_some(), copies: stored.copies.max(1), ..stored.clone() };
+            RowRecord { is_left_out: omission.is_some(), copies: stored.copies.max(1), ..stored.clone() };
         self.store(key, stored, &record, omission);
     }
 
     /// [`Writer::write`] for a row that no longer exists.
-    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &Record) -> bool {
+    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> bool {
         self.write(
             rules,
             table,
@@ -306,11 +306,17 @@ impl Writer {
     }
 
     /// Changes a record, with no op.
-    pub fn replace<'a>(&mut self, key: Key, stored: &Record<'a>, record: &Record<'a>) {
+    pub fn replace<'a>(&mut self, key: Key, stored: &RowRecord<'a>, record: &RowRecord<'a>) {
         self.store(key, stored, record, None);
     }
 
-    fn store<'a>(&mut self, key: Key, stored: &Record<'a>, record: &Record<'a>, omission: Option<&Omission>) {
+    fn store<'a>(
+        &mut self,
+        key: Key,
+        stored: &RowRecord<'a>,
+        record: &RowRecord<'a>,
+        omission: Option<&Omission>,
+    ) {
         self.takeover_watch.note(key.table(), record);
         if omission.is_some() || stored.is_left_out && !record.is_left_out {
             self.counters.poison_rows += u64::from(omission.is_some());
@@ -348,14 +354,14 @@ impl Writer {
 
     pub fn event(&mut self, event: Event) {
         self.batch.event(event);
-        self.cursor.unpublished = true;
+        self.progress.unpublished = true;
     }
 
     /// Numbers further ops from the start of this block of ids, and has the next checkpoint say so.
     pub fn skip_to(&mut self, start: OpId) {
         self.seal();
         assert!(start.starts_block() && start > self.batch.last_id(), "ids cannot go on from {start}");
-        (self.cursor.last_id, self.cursor.unpublished) = (start, true);
+        (self.progress.last_id, self.progress.unpublished) = (start, true);
         self.batch = BatchBuilder::new(start);
     }
 
@@ -392,15 +398,15 @@ impl Writer {
     pub fn note_applied(&mut self, entry: EntryNumber) -> Option<Position> {
         let mut position = None;
         for _ in self.applied()..entry {
-            let InFlight { bytes, cursor, counters, problems, waiters } =
+            let InFlight { bytes, progress, counters, problems, waiters } =
                 self.in_flight.pop_front().expect("only sealed entries are applied");
             self.in_flight_bytes -= bytes;
             if let Some(problems) = problems {
                 self.status.problems(problems);
             }
-            self.status.committed(&cursor, counters);
-            waiters.into_iter().for_each(|waiter| waiter(cursor.checkpoint));
-            (position, self.committed_id) = (Some(cursor.position), cursor.last_id);
+            self.status.committed(&progress, counters);
+            waiters.into_iter().for_each(|waiter| waiter(progress.checkpoint));
+            (position, self.committed_id) = (Some(progress.position), progress.last_id);
         }
         position
     }
@@ -412,7 +418,7 @@ impl Writer {
 
     /// Whether more rows may be written now.
     pub fn has_room(&self) -> bool {
-        let last_id = self.cursor.last_id;
+        let last_id = self.progress.last_id;
         self.has_window()
             && self.applied() >= self.draining_through
             && last_id.plus(SPARE_IDS / 2).era() == last_id.era()
@@ -461,12 +467,12 @@ impl Writer {
 
     fn due(&self) -> Option<Instant> {
         let wants_checkpoint =
-            self.cursor.unpublished || !self.awaiting_checkpoint.is_empty() || self.new_holds().is_some();
+            self.progress.unpublished || !self.awaiting_checkpoint.is_empty() || self.new_holds().is_some();
         let is_pressing = wants_checkpoint && self.clearance() == Clearance::Publish;
         if is_pressing || !self.awaiting_commit.is_empty() || self.state_changed {
             return Some(self.sealed_at + self.checkpoint_interval);
         }
-        (self.cursor != self.sealed_cursor || self.overlay.open_bytes() > 0)
+        (self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
             .then(|| self.sealed_at + QUIET_INTERVAL)
     }
 
@@ -477,18 +483,18 @@ impl Writer {
 
     /// Of the entry that is about to be sealed.
     fn assert_sound(&self, publishes: bool) {
-        let (cursor, sealed) = (&self.cursor, &self.sealed_cursor);
+        let (progress, sealed) = (&self.progress, &self.sealed_progress);
         assert!(
-            cursor.last_id >= sealed.last_id,
+            progress.last_id >= sealed.last_id,
             "ids have gone back from {} to {}",
             sealed.last_id,
-            cursor.last_id
+            progress.last_id
         );
-        assert!(cursor.unpublished || self.batch.op_count() == 0, "ops would never be published");
-        if let Some(transaction) = cursor.transaction {
+        assert!(progress.unpublished || self.batch.op_count() == 0, "ops would never be published");
+        if let Some(transaction) = progress.transaction {
             assert!(
-                cursor.position <= transaction.commit_lsn,
-                "{cursor:?} is past a commit that it lacks a part of"
+                progress.position <= transaction.commit_lsn,
+                "{progress:?} is past a commit that it lacks a part of"
             );
             assert!(!publishes, "a checkpoint would hold a part of a transaction");
         }
@@ -500,7 +506,7 @@ impl Writer {
             self.state_mut().holds = holds.clone();
             self.event(Event::Hold(holds));
         }
-        let publishes = is_cleared && self.cursor.unpublished;
+        let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes);
         let batch = std::mem::replace(&mut self.batch, BatchBuilder::new(OpId::ZERO));
         self.counters.ops += u64::from(batch.op_count());
@@ -508,16 +514,16 @@ impl Writer {
             batch.finish(publishes, self.now.unix_ms()).expect("ingest stops well before the last id");
         self.batch = BatchBuilder::new(last_id);
         self.batch.reserve(shared.len().min(ENTRY_BYTES) * 5 / 4);
-        self.cursor.last_id = last_id;
+        self.progress.last_id = last_id;
         if publishes {
-            (self.cursor.checkpoint, self.cursor.unpublished) = (last_id, false);
+            (self.progress.checkpoint, self.progress.unpublished) = (last_id, false);
         }
 
         if publishes || self.overlay.open_bytes() > 0 {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        changes.put(Key::CURSOR, &state::encode(&self.cursor));
+        changes.put(Key::PROGRESS, &state::encode(&self.progress));
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             self.state_writer.write(&self.state, &mut changes);
             self.state.problems()
@@ -526,7 +532,7 @@ impl Writer {
         self.counters.entries += 1;
         self.counters.entry_bytes += bytes as u64;
         self.counters.checkpoints += u64::from(publishes);
-        (self.sealed_cursor, self.sealed_at) = (self.cursor, self.now.instant);
+        (self.sealed_progress, self.sealed_at) = (self.progress, self.now.instant);
 
         let mut waiters = std::mem::take(&mut self.awaiting_commit);
         if is_cleared {
@@ -535,7 +541,7 @@ impl Writer {
         self.in_flight_bytes += bytes;
         self.in_flight.push_back(InFlight {
             bytes,
-            cursor: self.cursor,
+            progress: self.progress,
             counters: self.counters,
             problems,
             waiters,

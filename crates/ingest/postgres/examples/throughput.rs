@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bucketsync_postgres::{
-    Claimant, ConnectOptions, Copier, Extent, Field, Message, Replication, Selection, SlotName, Source,
+    Claimant, ConnectOptions, Copier, Field, Message, Replication, RowScope, Selection, SlotName, Source,
     SslMode, StreamOptions, Table, Tuple, ValueOptions, WhenAwaited,
 };
 use bucketsync_testkit::Postgres;
@@ -46,7 +46,7 @@ async fn main() -> Result<()> {
         let selection = Selection {
             table: &tables[0],
             needed: &vec![true; tables[0].columns.len()],
-            extent: &Extent::Whole,
+            extent: &RowScope::Whole,
         };
         let (began, mut rows) = (Instant::now(), 0);
         let mut copy = snapshot.read(&selection, connections).await?;

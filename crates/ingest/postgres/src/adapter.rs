@@ -12,9 +12,9 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogVersion, Claim, Claimant, CommitId, ConnectOptions,
-    Continuity, Copier, Error, Fence, Finding, Lineage, Lsn, Message, Needs, Oid, Publication, Record,
-    Replication, Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source, Stream,
-    StreamOptions, Table, Tuple, Visibility, Wanted, WhenAwaited,
+    Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record, Replication,
+    Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source, Stream, StreamOptions,
+    Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
 };
 
 /// The most that a leader must hold at once.
@@ -188,7 +188,7 @@ impl source::Subscription for Subscription {
         Ok(self.replication.server(&self.sql).await?)
     }
 
-    async fn continuity(&mut self, earlier: Lineage, position: Lsn) -> Result<Continuity> {
+    async fn continuity(&mut self, earlier: WalId, position: Lsn) -> Result<Continuity> {
         Ok(self.replication.continuity(earlier, position).await?)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 
-use crate::{AuthMethod, ConnectOptions, Error, Host, Result, Secret};
+use crate::{AuthMethod, ConnectOptions, Error, HostAddress, Result, Secret};
 
 const DEFAULT_PORT: u16 = 5432;
 
@@ -44,7 +44,7 @@ impl ConnectionString {
         parameters.retain(|_, value| !value.is_empty());
         let mut take = |name| parameters.remove(name).unwrap_or_default();
         let mut hosts = hosts(&take("host"), &take("hostaddr"), &take("port"))?;
-        let Host { name, port, address } = hosts.remove(0);
+        let HostAddress { name, port, address } = hosts.remove(0);
         let mut parsed = Self { names_host: !name.is_empty(), ..Self::default() };
         let options = &mut parsed.options;
         (options.host, options.port, options.address, options.other_hosts) = (name, port, address, hosts);
@@ -193,7 +193,7 @@ fn split_pairs(mut text: &str) -> Result<Parameters> {
 }
 
 /// Pairs up three comma-separated lists, into at least one host. Only a lone host may have an empty name.
-fn hosts(names: &str, addresses: &str, ports: &str) -> Result<Vec<Host>> {
+fn hosts(names: &str, addresses: &str, ports: &str) -> Result<Vec<HostAddress>> {
     let [names, addresses, ports] = [names, addresses, ports].map(|list| list.split(',').collect::<Vec<_>>());
     let count = names.len().max(addresses.len());
     let is_whole = |list: &[&str]| list.len() == count || list == [""];
@@ -213,7 +213,7 @@ fn hosts(names: &str, addresses: &str, ports: &str) -> Result<Vec<Host>> {
         let port =
             if port.is_empty() { Some(DEFAULT_PORT) } else { port.parse().ok().filter(|&port| port > 0) };
         let address = (!address.is_empty()).then(|| address.parse()).transpose();
-        Ok(Host {
+        Ok(HostAddress {
             name: name.to_owned(),
             port: port.ok_or_else(|| invalid("a port is not a number from 1 to 65535"))?,
             address: address.map_err(|_| invalid("`hostaddr` is not an IP address"))?,

@@ -33,17 +33,18 @@ mod validate;
 
 pub use adapter::Database;
 pub use bucketsync_source::{
-    Acknowledger, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Extent, Field, Fields,
-    Finding, Heap, Identity, Lineage, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision,
-    Publication, Relation, RelationColumn, RowVersion, Selection, Server, Severity, SlotStatus, StaleRoutes,
-    Table, TableName, Tuple, Type, Unpublished, Unstreamed, ValueOptions, Visibility, Wanted, WhenAwaited,
+    Acknowledger, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field, Fields, Finding,
+    Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication, Relation,
+    RelationColumn, ReplicaIdentity, RowScope, RowVersion, Selection, Server, Severity, SlotStatus,
+    StaleRoutes, Table, TableName, Tuple, Type, Unpublished, Unstreamed, ValueOptions, Visibility, WalId,
+    Wanted, WhenAwaited,
 };
 pub use catalog::{CatalogProbe, CatalogReader};
 pub use claim::Claimant;
 pub use connection_string::ConnectionString;
 pub use continuity::Resumed;
 pub use error::{Error, Result};
-pub use options::{AuthMethod, ConnectOptions, Host, LastReached, Secret, SslMode};
+pub use options::{AuthMethod, ConnectOptions, HostAddress, LastReached, Secret, SslMode};
 pub use pgoutput::parse_message;
 pub use record::Record;
 pub use replication::Replication;

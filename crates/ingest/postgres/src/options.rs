@@ -10,12 +10,12 @@ use crate::{ConnectionString, Error, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConnectOptions {
-    /// The first host, as [`Host::name`], [`Host::port`] and [`Host::address`].
+    /// The first host, as [`HostAddress::name`], [`HostAddress::port`] and [`HostAddress::address`].
     pub host: String,
     pub port: u16,
     pub address: Option<IpAddr>,
     /// Tried in order if the first is down or is a standby.
-    pub other_hosts: Vec<Host>,
+    pub other_hosts: Vec<HostAddress>,
     pub last_reached: LastReached,
     pub database: String,
     pub user: String,
@@ -83,14 +83,14 @@ impl ConnectOptions {
         format!("{}/{}", hosts.join(","), self.database)
     }
 
-    pub(crate) fn hosts(&self) -> Vec<Host> {
-        let first = Host { name: self.host.clone(), port: self.port, address: self.address };
+    pub(crate) fn hosts(&self) -> Vec<HostAddress> {
+        let first = HostAddress { name: self.host.clone(), port: self.port, address: self.address };
         [first].into_iter().chain(self.other_hosts.iter().cloned()).collect()
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Host {
+pub struct HostAddress {
     /// A host name, an IP address without brackets, or the folder of a Unix socket, which starts with `/`.
     pub name: String,
     pub port: u16,

@@ -30,7 +30,7 @@ const RATE_WINDOW: Duration = Duration::from_millis(100);
 
 /// What lies between the walsender and the reader.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Route {
+pub enum NetworkPath {
     /// It holds only about 200 messages, so any longer delay than the least would hold the sender back.
     UnixSocket,
     NearbyTcp,
@@ -39,7 +39,7 @@ pub enum Route {
     DistantTcp,
 }
 
-impl Route {
+impl NetworkPath {
     pub fn new(is_tcp: bool, round_trip: Duration) -> Self {
         match is_tcp {
             false => Self::UnixSocket,
@@ -80,11 +80,11 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(options: &StreamOptions, route: Route, now: Instant) -> Self {
+    pub fn new(options: &StreamOptions, route: NetworkPath, now: Instant) -> Self {
         Self {
             least: options.pace,
             most_when_busy: options.busy_pace,
-            most: if route == Route::UnixSocket {
+            most: if route == NetworkPath::UnixSocket {
                 options.pace
             } else {
                 options.catch_up_pace.max(options.busy_pace)
@@ -92,7 +92,7 @@ impl Pace {
             sent: SystemTime::UNIX_EPOCH,
             lag: Duration::ZERO,
             quickest: None,
-            drain_interval: if route == Route::NearbyTcp { DRAIN_INTERVAL } else { Duration::ZERO },
+            drain_interval: if route == NetworkPath::NearbyTcp { DRAIN_INTERVAL } else { Duration::ZERO },
             drained_at: now,
             window: (now, 0),
             for_rate: Duration::ZERO,
@@ -160,10 +160,10 @@ mod tests {
 
     impl Stream {
         fn new() -> Self {
-            Self::over(Route::NearbyTcp)
+            Self::over(NetworkPath::NearbyTcp)
         }
 
-        fn over(route: Route) -> Self {
+        fn over(route: NetworkPath) -> Self {
             let start = Instant::now();
             Self(Pace::new(&StreamOptions::default(), route, start), start)
         }
@@ -203,7 +203,7 @@ mod tests {
     fn on_other_routes_it_pauses_only_once_the_senders_queue_is_drained() {
         let options = StreamOptions::default();
         for (route, longest) in
-            [(Route::DistantTcp, options.catch_up_pace), (Route::UnixSocket, options.pace)]
+            [(NetworkPath::DistantTcp, options.catch_up_pace), (NetworkPath::UnixSocket, options.pace)]
         {
             let mut stream = Stream::over(route);
             assert_eq!(stream.pause_after(9000, 1000, 0, 0, true), longest);

@@ -38,13 +38,13 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// One revision of the record. Revision 0 is the absence of one.
 #[derive(Clone, Debug)]
 pub struct Record {
-    place: Place,
+    place: CopyLocations,
     pub(crate) contents: Contents,
 }
 
 impl Record {
     pub(crate) fn of(slot_prefix: &str, contents: Contents) -> Result<Self> {
-        Ok(Self { place: Place::of(slot_prefix)?, contents })
+        Ok(Self { place: CopyLocations::of(slot_prefix)?, contents })
     }
 
     pub fn exists(&self) -> bool {
@@ -62,12 +62,12 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 
 /// Where the copies for one slot prefix are. Each holds a header, its revision in hex, and one line of JSON.
 #[derive(Clone, Debug)]
-struct Place {
+struct CopyLocations {
     first_oid: u32,
     header: String,
 }
 
-impl Place {
+impl CopyLocations {
     fn of(slot_prefix: &str) -> Result<Self> {
         SlotName::new(slot_prefix, 0)?;
         let range = (xxh3_64(slot_prefix.as_bytes()) % RANGES) as u32;
@@ -127,7 +127,7 @@ impl Place {
 impl Source {
     /// The record that deployments with this slot prefix keep in this database.
     pub async fn record(&self, slot_prefix: &str) -> Result<Record> {
-        let place = Place::of(slot_prefix)?;
+        let place = CopyLocations::of(slot_prefix)?;
         let (copies, revision) = (place.copies(), place.revision());
         let sql = format!("SELECT encode(lo_get(oid), 'hex') FROM {copies} ORDER BY {revision} DESC LIMIT 1");
         match self.query_objects(&sql).await?.first() {
@@ -164,7 +164,7 @@ impl Source {
 
     /// Removes the record. It fails if a copy is left that belongs to another role.
     pub async fn drop_record(&self, slot_prefix: &str) -> Result<()> {
-        let copies = Place::of(slot_prefix)?.copies();
+        let copies = CopyLocations::of(slot_prefix)?.copies();
         let sql = format!(
             "SELECT oid, CASE WHEN is_removable THEN lo_unlink(oid) = 1 ELSE false END FROM {copies}"
         );
@@ -200,7 +200,7 @@ impl Source {
 
     /// This role's copy, which is created at revision 0 if need be. Everyone may read it, or a `pg_dump` by a role
     /// other than a superuser would fail.
-    async fn own_copy(&self, place: &Place) -> Result<u32> {
+    async fn own_copy(&self, place: &CopyLocations) -> Result<u32> {
         let (first, last, copies) = (place.first_oid, place.last_oid(), place.copies());
         let find = format!(
             "SELECT oid::bigint, false AS is_new FROM {copies} WHERE is_own

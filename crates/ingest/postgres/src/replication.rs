@@ -7,27 +7,27 @@ use postgres_protocol::escape::escape_identifier;
 use crate::net::{self, Connection, Row};
 use crate::sql::{as_json, from_json};
 use crate::{
-    ConnectOptions, Continuity, Error, Lineage, Lsn, Result, Server, SlotName, SlotStatus, Source, Stream,
-    StreamOptions, Visibility,
+    ConnectOptions, Continuity, Error, Lsn, Result, Server, SlotName, SlotStatus, Source, Stream,
+    StreamOptions, Visibility, WalId,
 };
 
 /// A replication connection that is not streaming yet. It is of no further use after an error.
 pub struct Replication {
     pub(crate) connection: Connection,
     pub(crate) options: ConnectOptions,
-    lineage: Lineage,
+    wal_id: WalId,
 }
 
 impl Replication {
     /// `term` goes into `application_name`, for [`Source::fence`](crate::Source::fence).
     pub async fn connect(options: &ConnectOptions, term: u64) -> Result<Self> {
         let mut connection = Connection::connect(options, &crate::slot::application_name(term), true).await?;
-        let (lineage, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
-        Ok(Self { connection, options: options.clone(), lineage })
+        let (wal_id, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
+        Ok(Self { connection, options: options.clone(), wal_id })
     }
 
-    pub fn lineage(&self) -> Lineage {
-        self.lineage
+    pub fn wal_id(&self) -> WalId {
+        self.wal_id
     }
 
     /// Fails unless `source` has reached the same server, which one address does not promise during a failover.
@@ -36,7 +36,7 @@ impl Replication {
             SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, oid,
                    current_setting('server_version_num')::int / 10000, pg_size_bytes(current_setting('wal_segment_size'))
             FROM pg_database WHERE datname = current_database()";
-        let (lineage, flushed) =
+        let (wal_id, flushed) =
             net::within(self.options.query_timeout, identify(&mut self.connection)).await?;
         let (ours, theirs) = tokio::try_join!(self.query(FACTS), source.query(FACTS))?;
         let row = Row::first(&ours)?;
@@ -45,11 +45,11 @@ impl Replication {
             return Err(Error::Connection("two connections to one address reached different servers".into()));
         }
         let wal_segment = Lsn(flushed.0 - flushed.0 % row.get::<u64>(3)?.max(1));
-        Ok(Server { lineage, database: row.get(1)?, major_version: row.get(2)?, wal_segment, started_us })
+        Ok(Server { wal_id, database: row.get(1)?, major_version: row.get(2)?, wal_segment, started_us })
     }
 
     /// Whether this server's WAL contains everything up to `position` of `earlier`.
-    pub async fn continuity(&mut self, earlier: Lineage, position: Lsn) -> Result<Continuity> {
+    pub async fn continuity(&mut self, earlier: WalId, position: Lsn) -> Result<Continuity> {
         let (now, flushed) = net::within(self.options.query_timeout, identify(&mut self.connection)).await?;
         if now.system_id != earlier.system_id {
             let why =
@@ -158,15 +158,15 @@ impl Replication {
     }
 }
 
-/// The server's lineage, and how far it has flushed its WAL.
-async fn identify(connection: &mut Connection) -> Result<(Lineage, Lsn)> {
+/// The server's WAL id, and how far it has flushed its WAL.
+async fn identify(connection: &mut Connection) -> Result<(WalId, Lsn)> {
     const SYNTAX_ERROR: &str = "42601";
     let rows = match connection.query("IDENTIFY_SYSTEM").await {
         Err(error) if error.has_code(SYNTAX_ERROR) => Err(Error::pooler("it does not pass on replication")),
         rows => rows,
     }?;
     let row = Row::first(&rows)?;
-    Ok((Lineage { system_id: row.get(0)?, timeline: row.get(1)? }, row.get(2)?))
+    Ok((WalId { system_id: row.get(0)?, timeline: row.get(1)? }, row.get(2)?))
 }
 
 /// Where `timeline` ended, by a history file: a line for each ancestor, with its number, its end and a reason.

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::net::{self, Connection, Frame, Row};
-use crate::pace::{Pace, Route};
+use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
@@ -82,7 +82,7 @@ impl Stream {
             .await?;
         let round_trip =
             net::within(replication.options.query_timeout, replication.connection.round_trip()).await?;
-        let route = Route::new(replication.connection.is_tcp(), round_trip);
+        let route = NetworkPath::new(replication.connection.is_tcp(), round_trip);
         if let Some(bytes) = route.receive_buffer() {
             replication.connection.limit_receive_buffer(bytes)?;
         }

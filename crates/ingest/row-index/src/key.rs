@@ -49,7 +49,7 @@ impl TableId {
 pub struct Key(u128);
 
 impl Key {
-    pub const CURSOR: Self = Self(0);
+    pub const PROGRESS: Self = Self(0);
     pub const STATE: Self = Self(1);
     /// Where ingest describes each source table.
     pub const TABLES: RangeInclusive<Self> = Self(TABLE)..=Self(TABLE | u32::MAX as u128);

@@ -34,7 +34,7 @@ pub use self::key::{Key, TableId};
 use self::layers::{blocks_of, keys_in};
 use self::manifest::Manifest;
 use self::merge::Merged;
-use self::run::{Lookup, OnMiss, Run};
+use self::run::{KeySearch, OnMiss, Run};
 use self::tree::{SUSPECT, Tree};
 
 const STAGING: &str = "incoming";
@@ -286,7 +286,7 @@ impl RowIndex {
         }
         let runs = layers.runs.clone();
         drop(layers);
-        let lookup = |place: usize| Lookup { key: keys[place], signature: keys[place].signature(), place };
+        let lookup = |place: usize| KeySearch { key: keys[place], signature: keys[place].signature(), place };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
         for run in &*runs {

@@ -55,7 +55,7 @@ pub enum OnMiss {
 }
 
 /// One key of a batch, on its way down through the runs.
-pub struct Lookup {
+pub struct KeySearch {
     pub key: Key,
     pub signature: Signature,
     /// Its place among the answers.
@@ -88,7 +88,7 @@ impl Run {
     /// Each step is done for all keys before the next, so that their cache misses overlap.
     pub fn look_up(
         &self,
-        lookups: &mut Vec<Lookup>,
+        lookups: &mut Vec<KeySearch>,
         on_miss: OnMiss,
         answers: &mut [Option<Value>],
     ) -> Result<(), IndexError> {
@@ -116,7 +116,7 @@ impl Run {
             let mut entries = Entries::new(unframe(&framed)?)?;
             let mut found = entries.advance()?;
             for &(nth, _) in group {
-                let Lookup { key, place, .. } = lookups[nth];
+                let KeySearch { key, place, .. } = lookups[nth];
                 while found.is_some_and(|found| found < key) {
                     found = entries.advance()?;
                 }

@@ -47,4 +47,4 @@ pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscript
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_BYTES, Reached};
 pub use rows::{BoundTable, EvalError, HiddenColumn, MissingColumn, Output, Remedy, Renamed, Scratch, Star};
 pub use selection::TablePattern;
-pub use upgrade::{Change, Upgrade};
+pub use upgrade::{ChangedDefinition, Upgrade};

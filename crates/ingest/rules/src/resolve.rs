@@ -216,9 +216,9 @@ impl Querier {
 }
 
 /// A definition index and parameters.
-type BucketKey = (usize, String);
+type BucketRef = (usize, String);
 /// The priority, references and paths of each bucket.
-type Found = BTreeMap<BucketKey, (u32, Vec<Reference>, u32)>;
+type Found = BTreeMap<BucketRef, (u32, Vec<Reference>, u32)>;
 type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
 
 /// The steps of a grant that are lookups, with their definitions.
@@ -258,7 +258,7 @@ struct Search<'a> {
     only_through: Option<usize>,
     lookup: Lookup<'a>,
     /// The rows of each lookup, and the paths that lead to it.
-    looked_up: BTreeMap<BucketKey, (Rc<BTreeSet<String>>, u32)>,
+    looked_up: BTreeMap<BucketRef, (Rc<BTreeSet<String>>, u32)>,
     /// How many paths the one being followed stands for.
     weight: u32,
     /// The keys that the current walk has followed from its [`fresh_start`], each with the further paths that came to it.
@@ -282,7 +282,7 @@ struct Frame<'a> {
     step: usize,
     values: &'a [Value<'a>],
     /// The lookup bucket and the row that the values are from.
-    source: Option<(&'a BucketKey, &'a str)>,
+    source: Option<(&'a BucketRef, &'a str)>,
     outer: Option<&'a Frame<'a>>,
 }
 
@@ -384,7 +384,7 @@ impl<'a> Search<'a> {
     }
 
     /// Counts the current path towards a lookup, unless it has yet to pass through the rows that were asked about.
-    fn count_path(&mut self, lookup: &BucketKey, frame: Option<&Frame>) {
+    fn count_path(&mut self, lookup: &BucketRef, frame: Option<&Frame>) {
         let mut passed =
             frames(frame).filter_map(|frame| frame.source).map(|((definition, _), _)| *definition);
         if self.only_through.is_none_or(|through| passed.any(|definition| definition == through))
@@ -468,7 +468,7 @@ impl<'a> Search<'a> {
         &mut self,
         walk: &Walk,
         step: usize,
-        bucket: &BucketKey,
+        bucket: &BucketRef,
         outer: Option<&Frame>,
     ) -> Result<(), LimitError> {
         for row in self.rows(walk, bucket)?.iter() {
@@ -478,7 +478,7 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn rows(&mut self, walk: &Walk, bucket: &BucketKey) -> Result<Rc<BTreeSet<String>>, LimitError> {
+    fn rows(&mut self, walk: &Walk, bucket: &BucketRef) -> Result<Rc<BTreeSet<String>>, LimitError> {
         if let Some((rows, _)) = self.looked_up.get(bucket) {
             return Ok(rows.clone());
         }

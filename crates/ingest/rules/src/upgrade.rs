@@ -16,13 +16,13 @@ pub struct Upgrade {
     stored: Plan,
     /// Whether the current reading has the other kind of `*`.
     has_other_star: bool,
-    changes: Vec<Change>,
+    changes: Vec<ChangedDefinition>,
     has_same_buckets: bool,
 }
 
 /// A definition of the stored plan that would give some user other rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Change {
+pub struct ChangedDefinition {
     pub definition: usize,
     /// Names the stream or query, and its line.
     pub reason: String,
@@ -60,7 +60,7 @@ impl Upgrade {
                         format!("`{name}` (line {}) now means what it does on PowerSync Service", stream.line)
                     }
                 };
-                changes.push(Change { definition: grant.definition, reason });
+                changes.push(ChangedDefinition { definition: grant.definition, reason });
             }
         }
         let fingerprints =
@@ -73,7 +73,7 @@ impl Upgrade {
     }
 
     /// Each affected definition once, by its index in [`Plan::compile_stored`].
-    pub fn changes(&self, tables: &[SourceTable]) -> Vec<Change> {
+    pub fn changes(&self, tables: &[SourceTable]) -> Vec<ChangedDefinition> {
         let definitions = self.stored.definitions.iter().enumerate().filter(|_| self.has_other_star);
         let by_star = definitions.filter_map(|(index, definition)| {
             let (table, column) = definition.column_that_star_decides(tables)?;
@@ -81,7 +81,7 @@ impl Upgrade {
                 "in `{}`, `*` would no longer send the column `{column}` of {}.{} as it is",
                 definition.name, table.schema, table.name
             );
-            Some(Change { definition: index, reason })
+            Some(ChangedDefinition { definition: index, reason })
         });
         let mut changes: Vec<_> = self.changes.iter().cloned().chain(by_star).collect();
         changes.sort_by_key(|change| change.definition);

@@ -168,7 +168,7 @@ pub struct Table {
     /// The highest column number that it has ever had.
     #[serde(default)]
     pub last_column: i16,
-    pub identity: Identity,
+    pub identity: ReplicaIdentity,
     /// Whether its own replica identity is FULL, in which case the stream does not say what its key is.
     #[serde(default)]
     pub logs_whole_rows: bool,
@@ -222,7 +222,7 @@ pub enum Unstreamed {
 
 /// How an update or delete says which row it means. Numbers are ascending indexes into [`Table::columns`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Identity {
+pub enum ReplicaIdentity {
     /// The primary key or the identity index. An old tuple holds only these columns.
     Key(Vec<usize>),
     /// Every update and delete has the whole old row. `key` is the primary key, if it is never duplicated (it is not
@@ -233,7 +233,7 @@ pub enum Identity {
     None,
 }
 
-impl Identity {
+impl ReplicaIdentity {
     /// The columns that are unique at every moment, if any.
     pub fn key(&self) -> Option<&[usize]> {
         match self {

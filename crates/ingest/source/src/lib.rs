@@ -26,15 +26,15 @@ mod value;
 mod visibility;
 
 pub use catalog::{
-    CatalogVersion, Column, Exclusion, Heap, Identity, ObjectId, Publication, RowVersion, StaleRoutes, Table,
-    TableName, Unpublished, Unstreamed, Wanted,
+    CatalogVersion, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity, RowVersion, StaleRoutes,
+    Table, TableName, Unpublished, Unstreamed, Wanted,
 };
 pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};
 pub use error::{Error, Result};
 pub use message::{CommitId, Message, OldTuple, Relation, RelationColumn};
 pub use position::Position;
-pub use snapshot::{Copier, Extent, Selection, Snapshot, WhenAwaited};
-pub use subscription::{Acknowledger, Continuity, Lineage, Resumed, Server, Stream, Subscription};
+pub use snapshot::{Copier, RowScope, Selection, Snapshot, WhenAwaited};
+pub use subscription::{Acknowledger, Continuity, Resumed, Server, Stream, Subscription, WalId};
 pub use tuple::{Field, Fields, Tuple};
 pub use value::{Precision, Type, ValueOptions};
 pub use visibility::Visibility;

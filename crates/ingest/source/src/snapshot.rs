@@ -54,15 +54,15 @@ pub struct Selection<'a> {
     pub table: &'a Table,
     /// A flag for each column. If the role may read only some columns, those that are not needed come as NULL.
     pub needed: &'a [bool],
-    pub extent: &'a Extent,
+    pub extent: &'a RowScope,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Extent {
+pub enum RowScope {
     Whole,
     /// The rows in these of [`Table::heaps`].
     Heaps(Vec<ObjectId>),
-    /// The rows whose [key](crate::Identity::key) columns have this text.
+    /// The rows whose [key](crate::ReplicaIdentity::key) columns have this text.
     Keys(Vec<Vec<String>>),
     /// At least the rows that match one of these lists of a column and its text. Only integers and text are sure to be
     /// compared, so the caller must test each row itself.

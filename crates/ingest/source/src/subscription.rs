@@ -16,7 +16,7 @@ pub trait Subscription: Send {
     async fn server(&mut self) -> Result<Server>;
 
     /// Whether this server's log contains everything up to `position` of `earlier`.
-    async fn continuity(&mut self, earlier: Lineage, position: Position) -> Result<Continuity>;
+    async fn continuity(&mut self, earlier: WalId, position: Position) -> Result<Continuity>;
 
     /// Any later snapshot sees every transaction that commits below the position that is returned. It may wait for open
     /// transactions, however long they take; dropping the future gives up.
@@ -59,7 +59,7 @@ impl Acknowledger {
 
 /// Which server, and which branch of its history, positions belong to. Store it with the position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
+pub struct WalId {
     pub system_id: u64,
     pub timeline: u32,
 }
@@ -67,7 +67,7 @@ pub struct Lineage {
 /// What a server says of itself and of the database that we are connected to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Server {
-    pub lineage: Lineage,
+    pub wal_id: WalId,
     pub database: ObjectId,
     pub major_version: u32,
     /// The start of the WAL segment that it is writing.

@@ -11,14 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{WriteRequest, bucket_prefix, write_checkpoint_bucket};
-use bucketsync_store::{Position, Store};
+use bucketsync_store::{Store, TabletPosition};
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::refusal::Refusal;
-use crate::registry::Record;
+use crate::registry::StreamInfo;
 use crate::server::Shared;
 
 /// How many enrolments a node asks for at once. Each costs the leader about as much as ten changes.
@@ -52,7 +52,7 @@ pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamReque
     };
     let Some(newest) = buckets.iter().map(|it| it.after).max() else { return Ok(()) };
     let is_back = !buckets.iter().any(is_ours);
-    let may_be_forgotten = Position::predates_loss(newest, &store.snapshot());
+    let may_be_forgotten = TabletPosition::predates_loss(newest, &store.snapshot());
     if !is_back && !may_be_forgotten {
         return Ok(());
     }
@@ -67,7 +67,7 @@ pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamReque
 }
 
 /// For a client that has no record. `is_new` means that it holds no bucket.
-pub fn enroll_later(shared: &Shared, stream: Arc<Record>, is_new: bool) -> AbortOnDropHandle<()> {
+pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> AbortOnDropHandle<()> {
     // A client that chooses its numbers does so as it connects, and keeps small ones if it is first. A device with no
     // bucket is hardly ever waiting, and is busy with its download.
     let retry = shared.timeouts.keepalive / 10;

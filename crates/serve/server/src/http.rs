@@ -27,7 +27,7 @@ use crate::link::Link;
 use crate::metrics::Share;
 use crate::opening;
 use crate::pump::Pump;
-use crate::routes::{self, Answer, Takeover};
+use crate::routes::{self, Answer, Handoff};
 use crate::server::Shared;
 use crate::socket::{self, Socket};
 
@@ -119,7 +119,7 @@ pub async fn serve(
         (parts.io.into_inner(), parts.read_buf)
     };
     match takeover {
-        Some(Takeover::Stream { mut asked, version }) => {
+        Some(Handoff::Stream { mut asked, version }) => {
             asked.origin.is_far = socket::round_trip(&socket) >= FAR;
             let opened = tokio::select! {
                 biased;
@@ -139,11 +139,11 @@ pub async fn serve(
             let link = Link::http(socket, version, opened.format.content_type(), opened.encoding);
             Box::pin(Pump::start(shared, opened, link)).await
         }
-        Some(Takeover::Snapshot { snapshot, version }) => {
+        Some(Handoff::Snapshot { snapshot, version }) => {
             Box::pin(snapshot.send(shared, socket, version)).await;
             None
         }
-        Some(Takeover::WebSocket { upgrade, mut origin }) => {
+        Some(Handoff::WebSocket { upgrade, mut origin }) => {
             origin.is_far = socket::round_trip(&socket) >= FAR;
             let link = Link::websocket(socket, &upgrade, &early);
             Box::pin(opening::over_rsocket(shared, link, origin)).await

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use crate::auth::Identity;
+use crate::auth::Principal;
 use crate::budget::{Charge, Turn};
 use crate::catch_up::Stage;
 use crate::charged::{ChargedSession, STREAM_BYTES};
@@ -20,9 +20,9 @@ use crate::enrollment::{self, Enrollment};
 use crate::http::MAX_HEAD_BYTES;
 use crate::link::{Content, Event, Link};
 use crate::metrics::Share;
-use crate::pump::{FirstStep, Pump, Source};
+use crate::pump::{FirstStep, Pump, SessionOutput};
 use crate::refusal::{Reason, Refusal, excerpt};
-use crate::registry::{End, Origin, Record, Registration};
+use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
 use crate::waiting::{Queued, SILENT_WAIT};
 use crate::{line_size, referral, request};
@@ -37,7 +37,7 @@ const FEW_BUCKETS: usize = 8;
 const POSITION_SAVING: usize = 700;
 
 /// A place among the node's streams.
-pub struct Admission {
+pub struct StreamPermit {
     _place: Share,
     /// [`Credentials::revocations`](crate::credentials::Credentials::revocations), from before the token was verified.
     revocations: u64,
@@ -45,9 +45,9 @@ pub struct Admission {
 
 /// A request for a stream that has been admitted, authenticated and read.
 pub struct Asked {
-    pub admission: Admission,
+    pub admission: StreamPermit,
     pub origin: Origin,
-    pub identity: Identity,
+    pub identity: Principal,
     pub request: StreamRequest,
     pub charge: Charge,
     pub format: Format,
@@ -63,14 +63,14 @@ pub enum Start<'a> {
 
 /// A session that has taken its first step.
 pub struct Begun {
-    pub source: Box<Source>,
+    pub source: Box<SessionOutput>,
     pub first_step: FirstStep,
     pub enrollment: Enrollment,
 }
 
 /// Who asks, and for what.
 pub struct Applicant {
-    identity: Identity,
+    identity: Principal,
     request: StreamRequest,
     charge: Charge,
 }
@@ -81,10 +81,10 @@ pub struct Opened<'a> {
     pub encoding: Encoding,
     pub token_expires: Instant,
     pub registration: Registration,
-    pub admission: Admission,
+    pub admission: StreamPermit,
 }
 
-pub async fn admit(shared: &Shared) -> Result<Admission, Refusal> {
+pub async fn admit(shared: &Shared) -> Result<StreamPermit, Refusal> {
     if let Err(unavailable) = shared.readiness()
         && !shared.backend.has_ready_peer().await
     {
@@ -92,11 +92,11 @@ pub async fn admit(shared: &Shared) -> Result<Admission, Refusal> {
     }
     let place = shared.metrics.streams.add_one_below(shared.max_streams);
     place
-        .map(|_place| Admission { _place, revocations: shared.credentials.revocations() })
+        .map(|_place| StreamPermit { _place, revocations: shared.credentials.revocations() })
         .ok_or_else(|| Reason::Overloaded.because("This node has as many streams as it can hold"))
 }
 
-impl Admission {
+impl StreamPermit {
     /// Whether a key has been withdrawn since, so that the token may no longer be good.
     pub fn is_revoked(&self, shared: &Shared) -> bool {
         self.revocations != shared.credentials.revocations()
@@ -134,7 +134,7 @@ impl Applicant {
     async fn refer_or_serve<'a>(
         self,
         shared: &'a Shared,
-        record: &Arc<Record>,
+        record: &Arc<StreamInfo>,
         body: Body,
     ) -> Result<Start<'a>, Refusal> {
         let has_quota = || shared.referrals.take(record);
@@ -162,7 +162,7 @@ impl Applicant {
     }
 
     /// Everything that waits for the cluster. Returns its place among the applicants.
-    pub async fn prepare(&self, shared: &Shared, record: &Record) -> Result<Share, Refusal> {
+    pub async fn prepare(&self, shared: &Shared, record: &StreamInfo) -> Result<Share, Refusal> {
         let (began, place) = (Instant::now(), shared.metrics.applicants.add(1));
         // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
         shared.may_serve()?;
@@ -176,7 +176,7 @@ impl Applicant {
     }
 
     /// On a catch-up thread, reads the tablet's lookups and heads, which may be on the disk, and takes the first step.
-    pub fn queue(self, shared: &Shared, place: Share, record: Arc<Record>, body: Body) -> Queued<'_> {
+    pub fn queue(self, shared: &Shared, place: Share, record: Arc<StreamInfo>, body: Body) -> Queued<'_> {
         let (hub, Self { identity, request, charge }) = (shared.hub.clone(), self);
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
@@ -185,7 +185,7 @@ impl Applicant {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;
-            Source::begin(charged, body, stage)
+            SessionOutput::begin(charged, body, stage)
         };
         let session = Box::pin(async move {
             let _place = place;

@@ -22,7 +22,7 @@ use crate::enrollment::Enrollment;
 use crate::line_size::{self, LineSize};
 use crate::link::Link;
 use crate::metrics::Share;
-use crate::opening::{Admission, Begun, Opened, Start};
+use crate::opening::{Begun, Opened, Start, StreamPermit};
 use crate::overload::{Pass, Ticket};
 use crate::referral::RENEWAL_NOTICE;
 use crate::refusal::{Reason, Refusal};
@@ -42,7 +42,7 @@ const MAX_LONG_STEPS: usize = 4;
 
 pub struct Pump {
     /// Absent while a catch-up thread has it.
-    source: Option<Box<Source>>,
+    source: Option<Box<SessionOutput>>,
     /// Until its lines are sent.
     first_step: Option<FirstStep>,
     link: Link,
@@ -61,7 +61,7 @@ pub struct Pump {
     /// Why the session failed, if it did.
     failure: Option<Refusal>,
     registration: Registration,
-    _admission: Admission,
+    _admission: StreamPermit,
     _enrollment: Enrollment,
 }
 
@@ -72,12 +72,12 @@ pub struct FirstStep {
     follows_others: bool,
 }
 
-pub struct Source {
+pub struct SessionOutput {
     charged: ChargedSession,
     body: Body,
 }
 
-impl Source {
+impl SessionOutput {
     /// Takes a new session's first step, while all that opening it has read is still in the processor's cache.
     pub fn begin(
         charged: ChargedSession,
@@ -200,7 +200,7 @@ impl Pump {
                 Progress::Idle => break,
             }
         }
-        let Source { charged, body } = &**self.source.as_ref().expect("no step is running");
+        let SessionOutput { charged, body } = &**self.source.as_ref().expect("no step is running");
         let lines = self.update_bytes.map_or(0, |_| (body.plain_total() - plain_before) as usize);
         self.update_bytes = Some(lines + charged.charge.footprint().own / BUCKETS_AS_LINES);
 
@@ -225,7 +225,7 @@ impl Pump {
         Ok(())
     }
 
-    fn source(&mut self) -> &mut Source {
+    fn source(&mut self) -> &mut SessionOutput {
         self.source.as_mut().expect("the stream ends if a step loses its source")
     }
 
@@ -324,7 +324,7 @@ impl Pump {
     fn tend_waiting_step(
         &mut self,
         shared: &Shared,
-        waiting: &Mutex<Option<Box<Source>>>,
+        waiting: &Mutex<Option<Box<SessionOutput>>>,
         ended: Option<End>,
     ) -> Result<bool, End> {
         let mut waiting = waiting.lock();
@@ -460,7 +460,7 @@ impl Pump {
 
     async fn say_goodbye(&mut self, shared: &Shared, end: End) {
         // The session is dropped first, so that a lingering socket holds nothing back.
-        let close = |source: Box<Source>| {
+        let close = |source: Box<SessionOutput>| {
             source.charged.close(&shared.catch_ups);
             source.body
         };

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
-use crate::registry::{End, Record};
+use crate::registry::{End, StreamInfo};
 use crate::server::Shared;
 
 pub const RENEWAL_NOTICE: Duration = Duration::from_secs(20);
@@ -34,7 +34,7 @@ pub fn is_due(shared: &Shared) -> bool {
 }
 
 /// Whether a tablet that has waited a while for its session would now be better off elsewhere.
-pub fn is_due_while_waiting(shared: &Shared, stream: &Record) -> bool {
+pub fn is_due_while_waiting(shared: &Shared, stream: &StreamInfo) -> bool {
     rand::random_bool(shared.overload.decisions().share_to_move) && shared.referrals.take(stream)
 }
 
@@ -46,7 +46,7 @@ pub async fn ask_to_reconnect(body: &mut Body, link: &mut Link, patience: Durati
 }
 
 /// Spreads the dismissals over at most `longest`, since tablets that leave together come back together.
-pub async fn dismiss_evenly(streams: Vec<Arc<Record>>, why: End, longest: Duration) {
+pub async fn dismiss_evenly(streams: Vec<Arc<StreamInfo>>, why: End, longest: Duration) {
     let (start, gap) = (Instant::now(), GAP.min(longest / streams.len().max(1) as u32));
     for (index, record) in (0..).zip(streams) {
         let due = start + gap * index;
@@ -76,7 +76,7 @@ impl Quota {
     const WINDOW: Duration = Duration::from_secs(60);
 
     /// Counts a referral, unless this client has had its share.
-    pub fn take(&self, stream: &Record) -> bool {
+    pub fn take(&self, stream: &StreamInfo) -> bool {
         let mut window = self.0.lock();
         if window.began.is_none_or(|began| began.elapsed() >= Self::WINDOW) {
             *window = Window { began: Some(Instant::now()), counts: HashMap::new() };

@@ -69,7 +69,7 @@ pub struct Origin {
 }
 
 /// What is known of one stream.
-pub struct Record {
+pub struct StreamInfo {
     pub origin: Origin,
     pub bytes_sent: AtomicU64,
     user_id: Box<str>,
@@ -84,7 +84,7 @@ pub struct Record {
     waker: AtomicWaker,
 }
 
-impl Record {
+impl StreamInfo {
     /// Asks the stream to end. The first reason given stands.
     pub fn dismiss(&self, why: End) {
         let _ = self.dismissal.set(why);
@@ -170,9 +170,9 @@ struct Outcome {
 
 #[derive(Default)]
 struct Records {
-    open: Slab<Arc<Record>>,
+    open: Slab<Arc<StreamInfo>>,
     /// Oldest first.
-    ended: VecDeque<(Arc<Record>, Outcome)>,
+    ended: VecDeque<(Arc<StreamInfo>, Outcome)>,
 }
 
 pub struct Registry {
@@ -182,7 +182,7 @@ pub struct Registry {
 
 /// A stream's place among the open ones. Dropping it moves the record to the ended ones.
 pub struct Registration {
-    pub record: Arc<Record>,
+    pub record: Arc<StreamInfo>,
     registry: Arc<Registry>,
     key: usize,
     reason: &'static str,
@@ -197,7 +197,7 @@ impl Registry {
     pub fn register(self: &Arc<Self>, origin: Origin, user_id: &str, client_id: &str) -> Registration {
         let (bytes_sent, last_checkpoint, dismissal, has_ended, waker) = Default::default();
         let (user_id, client_id) = (user_id.into(), client_id.into());
-        let record = Arc::new(Record {
+        let record = Arc::new(StreamInfo {
             origin,
             bytes_sent,
             user_id,
@@ -214,7 +214,7 @@ impl Registry {
         Registration { record, registry: self.clone(), key, reason: End::ClientLeft.name(), detail: None }
     }
 
-    pub fn open(&self) -> Vec<Arc<Record>> {
+    pub fn open(&self) -> Vec<Arc<StreamInfo>> {
         self.records.lock().open.iter().map(|(_, record)| record.clone()).collect()
     }
 

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
-use crate::auth::Identity;
+use crate::auth::Principal;
 use crate::budget::Charge;
 use crate::link::{Content, Upgrade};
 use crate::opening::{self, Asked};
@@ -43,10 +43,10 @@ type Request = hyper::Request<Incoming>;
 
 pub enum Answer {
     Respond(Response),
-    TakeOver(Takeover),
+    TakeOver(Handoff),
 }
 
-pub enum Takeover {
+pub enum Handoff {
     Stream { asked: Box<Asked>, version: Version },
     Snapshot { snapshot: Snapshot, version: Version },
     WebSocket { upgrade: Upgrade, origin: Origin },
@@ -162,7 +162,7 @@ fn probe(shared: &Shared, kind: Probe) -> Response {
     (if kind == Probe::Alive { StatusCode::OK } else { StatusCode::BAD_REQUEST }, Json(body)).into_response()
 }
 
-async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Takeover, Refusal> {
+async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Handoff, Refusal> {
     let (head, body) = request.into_parts();
     let headers = &head.headers;
     let agent = text(headers, HeaderName::from_static("x-user-agent")).or(text(headers, header::USER_AGENT));
@@ -173,7 +173,7 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
     if head.method == Method::GET {
         let not_an_upgrade = || Reason::BadRequest.because("A stream needs a POST or a WebSocket upgrade");
         let upgrade = Upgrade::of(headers).ok_or_else(not_an_upgrade)?;
-        return Ok(Takeover::WebSocket { upgrade, origin: origin("websocket") });
+        return Ok(Handoff::WebSocket { upgrade, origin: origin("websocket") });
     }
     let origin = origin("http");
     let admission = opening::admit(shared).await?;
@@ -181,10 +181,10 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
     let (request, charge) = json_body(shared, body, &identity).await?;
     let (format, encoding) = (negotiate::format(headers), negotiate::encoding(headers));
     let asked = Box::new(Asked { admission, origin, identity, request, charge, format, encoding });
-    Ok(Takeover::Stream { asked, version: head.version })
+    Ok(Handoff::Stream { asked, version: head.version })
 }
 
-async fn snapshot(shared: &Shared, request: Request) -> Result<Takeover, Refusal> {
+async fn snapshot(shared: &Shared, request: Request) -> Result<Handoff, Refusal> {
     let (head, body) = request.into_parts();
     // Unlike a stream, it cannot be referred to another node.
     shared.readiness()?;
@@ -193,7 +193,7 @@ async fn snapshot(shared: &Shared, request: Request) -> Result<Takeover, Refusal
     let wanted = json_body(shared, body, &identity).await?;
     let snapshot =
         snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers)).await?;
-    Ok(Takeover::Snapshot { snapshot, version: head.version })
+    Ok(Handoff::Snapshot { snapshot, version: head.version })
 }
 
 async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response, Refusal> {
@@ -250,7 +250,7 @@ fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
 async fn json_body<T: DeserializeOwned + Send + 'static>(
     shared: &Shared,
     mut body: Incoming,
-    identity: &Identity,
+    identity: &Principal,
 ) -> Result<(T, Charge), Refusal> {
     let mut charge = Charge::new(shared.budget.user(&identity.user_id));
     let limit = shared.limits.max_request_bytes;

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::Identity;
+use crate::auth::Principal;
 use crate::budget::{self, Budget, Turn, User};
 use crate::catch_up::{CatchUps, Stage};
 use crate::credentials::Credentials;
@@ -229,7 +229,7 @@ impl Shared {
         self.readiness.borrow().clone()
     }
 
-    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Identity, Refusal> {
+    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Principal, Refusal> {
         self.credentials.authenticator().authenticate(authorization).await
     }
 

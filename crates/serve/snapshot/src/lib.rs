@@ -21,7 +21,7 @@ mod rows;
 mod skeleton;
 mod sorter;
 
-pub use crate::plan::{Part, PartId, Plan, Summary};
+pub use crate::plan::{FilePlan, Part, PartId, Summary};
 pub use crate::request::{ClientSchema, Resume, SnapshotRequest};
 
 #[derive(Debug, thiserror::Error)]

@@ -23,7 +23,7 @@ const LIGHT_BYTES: u64 = 4 << 20;
 /// A client takes about 130 bytes of memory for each row that it unpacks. With more rows than this it gets a file.
 const MAX_PACKED_ROWS: u64 = 1_500_000;
 
-pub struct Plan {
+pub struct FilePlan {
     pub parts: Vec<Arc<Part>>,
     pub is_packed: bool,
     schema: Option<ClientSchema>,
@@ -52,7 +52,7 @@ pub struct Summary {
     page_count: PageNumber,
 }
 
-impl Plan {
+impl FilePlan {
     pub fn new(contents: &Contents, schema: Option<ClientSchema>, packed: Option<u32>) -> Self {
         let mut buckets: Vec<_> = contents.buckets().collect();
         let part = |buckets, layout: &[u8]| Part::new(buckets, layout, contents.config_version());

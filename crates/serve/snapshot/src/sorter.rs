@@ -154,7 +154,7 @@ impl<'a> Sorter<'a> {
         for (age, end) in ends.into_iter().enumerate() {
             let run = Run { file: &file, at: std::mem::replace(&mut start, end), end };
             let run = BufReader::with_capacity(FILE_BUFFER_BYTES, run);
-            let mut head = Box::new(Head { run, age, start: (0, 0), frame: Vec::new() });
+            let mut head = Box::new(NextRecord { run, age, start: (0, 0), frame: Vec::new() });
             heads.extend(head.advance(&ranks)?.then_some(head));
         }
         while let Some(mut head) = heads.peek_mut() {
@@ -184,7 +184,7 @@ impl Read for Run<'_> {
 }
 
 /// A run's next record. The one that comes first is the greatest, as a heap wants it.
-struct Head<'a> {
+struct NextRecord<'a> {
     run: BufReader<Run<'a>>,
     age: usize,
     /// Its group's rank, and its key's prefix.
@@ -192,7 +192,7 @@ struct Head<'a> {
     frame: Vec<u8>,
 }
 
-impl Head<'_> {
+impl NextRecord<'_> {
     /// Returns whether there was another record.
     fn advance(&mut self, ranks: &[u32]) -> io::Result<bool> {
         if self.run.fill_buf()?.is_empty() {
@@ -212,25 +212,25 @@ impl Head<'_> {
     }
 }
 
-impl Ord for Head<'_> {
+impl Ord for NextRecord<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
         other.start.cmp(&self.start).then_with(|| (other.key(), other.age).cmp(&(self.key(), self.age)))
     }
 }
 
-impl PartialOrd for Head<'_> {
+impl PartialOrd for NextRecord<'_> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for Head<'_> {
+impl PartialEq for NextRecord<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl Eq for Head<'_> {}
+impl Eq for NextRecord<'_> {}
 
 #[cfg(test)]
 mod tests {

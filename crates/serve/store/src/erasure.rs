@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Era, Row};
 
-use crate::codec::Context;
+use crate::codec::BucketContext;
 use crate::disk::page::Entry;
 use crate::version::Version;
 
@@ -38,7 +38,12 @@ impl Erasure {
         }
         let Some(ids) = &self.ids else { return Ok(true) };
         let mut bytes = Vec::new();
-        version.dictionary.unpack(packed_row, entry.row_len as usize, Context::of(bucket), &mut bytes)?;
+        version.dictionary.unpack(
+            packed_row,
+            entry.row_len as usize,
+            BucketContext::of(bucket),
+            &mut bytes,
+        )?;
         let row = Row::decode(&bytes)?;
         // A row of no table is in a lookup, which no tablet downloads.
         Ok(row.object_type.is_empty() || ids.contains(&row.object_id.to_lowercase()))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bucketsync_model::{OpId, Row};
 use parking_lot::Mutex;
 
-use crate::codec::{Context, Dictionary, Packer};
+use crate::codec::{BucketContext, Dictionary, Packer};
 use crate::disk::files::{DataFile, Files};
 use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
@@ -113,7 +113,7 @@ impl Flusher {
             if at % WARMED_TAILS == 0 {
                 memtable.warm(tails[at..].iter().take(WARMED_TAILS).map(|(.., tail)| *tail));
             }
-            let (writer, context) = (lanes.writer_for(*key)?, Context::of(name));
+            let (writer, context) = (lanes.writer_for(*key)?, BucketContext::of(name));
             builder.begin(Point::default());
             for op in &tail.ops {
                 if builder.size() >= options.page_bytes {
@@ -194,7 +194,7 @@ fn note_grants(
     version: &Version,
     readings: &Mutex<Readings>,
 ) {
-    /// Whoever is granted more at once is left to the survey.
+    /// Whoever is granted more at once is left to the regrouping.
     const MOST_GRANTS: usize = 256;
     let mut granted = Vec::new();
     for op in tail.ops.iter().filter(|op| !op.entry.is_remove() && tail.ops.len() <= MOST_GRANTS) {

@@ -18,20 +18,20 @@ use slab::Slab;
 use crate::followed_name::{FollowedName, SharedPrefixes};
 use crate::head::{Head, Heads};
 use crate::key::hash_name;
-use crate::{BucketKey, Snapshot};
+use crate::{BucketKey, CheckpointGuard};
 
 const SHARDS: usize = 256;
 
 /// Which of a follower's buckets may have changed: one bit for each 64th of all names. It never grows,
 /// however long a tablet stalls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Changes(u64);
+pub struct ChangedBuckets(u64);
 
-/// A bucket's place in [`Changes`].
+/// A bucket's place in [`ChangedBuckets`].
 #[derive(Clone, Copy, Debug)]
 pub struct ChangeBit(u8);
 
-impl Changes {
+impl ChangedBuckets {
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
@@ -82,8 +82,8 @@ impl Follower {
         .await;
     }
 
-    pub fn changes(&self) -> Changes {
-        Changes(self.changes.load(SeqCst))
+    pub fn changes(&self) -> ChangedBuckets {
+        ChangedBuckets(self.changes.load(SeqCst))
     }
 
     /// How many followed the bucket whose change last woke it.
@@ -93,20 +93,20 @@ impl Follower {
 
     /// For its own task: counts the bucket as changed.
     pub fn recheck(&self, key: &BucketKey) {
-        self.mark(Changes::bit(key.hash));
+        self.mark(ChangedBuckets::bit(key.hash));
     }
 
     /// Counts the bucket as changed, and wakes the follower.
     pub fn notify(&self, key: &BucketKey) {
-        if self.mark(Changes::bit(key.hash)) {
+        if self.mark(ChangedBuckets::bit(key.hash)) {
             self.wake();
         }
     }
 
     /// Keeps what the snapshot's checkpoint needs, and takes all changes up to it.
-    pub fn aim(&self, snapshot: &Snapshot) -> Changes {
+    pub fn aim(&self, snapshot: &CheckpointGuard) -> ChangedBuckets {
         self.target.store(snapshot.checkpoint().0, SeqCst);
-        Changes(self.changes.swap(0, SeqCst))
+        ChangedBuckets(self.changes.swap(0, SeqCst))
     }
 
     /// Keeps the REMOVEs after this id.
@@ -275,7 +275,7 @@ impl Topic {
         let slot = state.insert(follower.clone());
         all.count_with(state.follower_count()).inspect(|count| _ = count.fetch_add(1, Relaxed));
         let share = ((self.bytes() / state.follower_count() + 32) / 64).try_into().unwrap_or(u16::MAX);
-        Followed { topic: self.clone(), slot, share, bit: ChangeBit(Changes::bit(hash).ilog2() as u8) }
+        Followed { topic: self.clone(), slot, share, bit: ChangeBit(ChangedBuckets::bit(hash).ilog2() as u8) }
     }
 
     fn hash(&self) -> u64 {
@@ -438,7 +438,7 @@ impl Followers {
         for (topic, hash) in changed {
             let mut state = topic.state.lock();
             state.settle();
-            state.mark(Changes::bit(hash), &mut woken);
+            state.mark(ChangedBuckets::bit(hash), &mut woken);
         }
         woken
     }

@@ -3,10 +3,10 @@
 use bucketsync_disk::Dir;
 use bucketsync_model::{Digest, OpId, Row};
 
-use crate::codec::Context;
+use crate::codec::BucketContext;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Part, Point};
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::disk::root::RootFile;
 use crate::disk::run::Footer;
 use crate::error::{At, Error, Result};
@@ -32,7 +32,7 @@ pub(crate) fn version(version: &Version) -> Result<u64> {
 }
 
 /// The head was added up from what each op said of the row that it replaced, so this sum is independent of it.
-fn bucket(version: &Version, records: &[Record]) -> Result<()> {
+fn bucket(version: &Version, records: &[BucketRecord]) -> Result<()> {
     let (name, path) = (version.name_of(&records[0])?, records[0].file.path());
     let (mut pages, mut start) = (Vec::new(), Point::default());
     for record in records {
@@ -47,7 +47,7 @@ fn bucket(version: &Version, records: &[Record]) -> Result<()> {
         for (index, entry) in page.entries.iter().enumerate().rev() {
             row.clear();
             let (packed, len) = (page.packed_row(index)?, entry.row_len as usize);
-            version.dictionary.unpack(packed, len, Context::of(&name), &mut row).at(path)?;
+            version.dictionary.unpack(packed, len, BucketContext::of(&name), &mut row).at(path)?;
             if !entry.is_remove() && !dead.remove(&entry.id) {
                 live += Row::decode(&row).at(path)?.digest();
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bucketsync_model::OpId;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::error::Result;
 use crate::memtable::Tail;
 use crate::tree::Tree;
@@ -161,7 +161,7 @@ pub(crate) fn biggest_buckets(view: &View, count: usize) -> Result<Vec<BucketSta
             }
         }
         let (live_rows, stored_bytes) =
-            (head.live_rows.into(), records.iter().map(Record::stored_bytes).sum());
+            (head.live_rows.into(), records.iter().map(BucketRecord::stored_bytes).sum());
         biggest.push(BucketStats { name, live_rows, live_bytes: head.live_bytes, stored_bytes, recent_ops });
     }
     biggest.retain(|bucket| bucket.live_bytes > 0);

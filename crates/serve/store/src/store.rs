@@ -23,8 +23,8 @@ use crate::stats::{self, BucketStats, Stats};
 use crate::tree::Tree;
 use crate::version::Version;
 use crate::{
-    BucketKey, Erasure, Followed, Follower, Head, Options, PastChecksum, Prefetched, Snapshot, View, scrub,
-    transfer,
+    BucketKey, CheckpointGuard, Erasure, Followed, Follower, Head, Options, PastChecksum, Prefetched, View,
+    scrub, transfer,
 };
 
 /// Blocking and thread-safe. It keeps no threads: see [`Maintenance`](crate::Maintenance).
@@ -119,7 +119,7 @@ impl Store {
         }
     }
 
-    pub fn snapshot(&self) -> Snapshot<'_> {
+    pub fn snapshot(&self) -> CheckpointGuard<'_> {
         self.tree.snapshot()
     }
 

@@ -106,8 +106,8 @@ impl Tree {
         Self { state: state.into(), followers: Followers::default(), readings: Mutex::default() }
     }
 
-    pub fn snapshot(&self) -> Snapshot<'_> {
-        Snapshot(self.state.read())
+    pub fn snapshot(&self) -> CheckpointGuard<'_> {
+        CheckpointGuard(self.state.read())
     }
 
     pub fn layers(&self) -> Arc<Layers> {
@@ -280,9 +280,9 @@ impl State {
 }
 
 /// The published checkpoint. The next one waits until this is dropped, so hold it for microseconds.
-pub struct Snapshot<'a>(pub(crate) RwLockReadGuard<'a, State>);
+pub struct CheckpointGuard<'a>(pub(crate) RwLockReadGuard<'a, State>);
 
-impl Snapshot<'_> {
+impl CheckpointGuard<'_> {
     pub fn checkpoint(&self) -> OpId {
         self.0.timeline.published
     }

@@ -12,7 +12,7 @@ use crate::disk::files::{DataFile, Files, Urgency};
 use crate::disk::find::{OpenBlocks, Probe};
 use crate::disk::head_index::Indexed;
 use crate::disk::page::Weight;
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::disk::root::{self, Root, RootFile, RootLane};
 use crate::disk::run::Run;
 use crate::disk::scan::Scan;
@@ -53,7 +53,7 @@ pub(crate) struct Lane {
 pub(crate) struct Schedule {
     /// When all garbage was last purged, by the leader's clock.
     pub swept_ms: u64,
-    /// Ops flushed since the last survey began, and those of them that changed lookups.
+    /// Ops flushed since the last regrouping began, and those of them that changed lookups.
     pub ops: u64,
     pub lookup_ops: u64,
     /// Whether many tablets' buckets lie far apart, however they are grouped. Runs then keep their heads in memory.
@@ -79,7 +79,7 @@ impl Lane {
 }
 
 /// The heads of adjoining records, as of a checkpoint that is no older than any of them.
-pub(crate) fn heads_of<'a>(records: impl IntoIterator<Item = &'a Record>, checkpoint: OpId) -> Heads {
+pub(crate) fn heads_of<'a>(records: impl IntoIterator<Item = &'a BucketRecord>, checkpoint: OpId) -> Heads {
     records.into_iter().fold(Heads::default(), |heads, record| heads.then(&record.header.heads, checkpoint))
 }
 
@@ -94,7 +94,7 @@ impl Version {
     }
 
     /// A bucket's records, oldest first.
-    pub fn records(&self, bucket: &str) -> Result<Vec<Record>> {
+    pub fn records(&self, bucket: &str) -> Result<Vec<BucketRecord>> {
         let mut records = Vec::new();
         if let Some(name) = self.prefixes.pack(bucket) {
             let probe = self.probe(self.key_of(bucket), &name);
@@ -117,7 +117,7 @@ impl Version {
         probe: &Probe,
         upcoming: &[Probe],
         blocks: &mut OpenBlocks,
-        records: &mut Vec<Record>,
+        records: &mut Vec<BucketRecord>,
     ) -> Result<()> {
         let first = records.len();
         for (depth, run) in self.lanes[probe.key.lane()].runs.iter().rev().enumerate() {
@@ -153,18 +153,18 @@ impl Version {
     }
 
     /// Whether a record that a scan has found is of a bucket that has been neither moved nor dropped.
-    pub fn is_current(&self, key: Key, record: &Record) -> bool {
+    pub fn is_current(&self, key: Key, record: &BucketRecord) -> bool {
         let may_be_moved = Some(key) <= self.lanes[key.lane()].last_moved;
         self.prefixes.of_packed(record.name()).is_some()
             && (!may_be_moved || self.placement.key(key.affinity()) == key)
     }
 
-    pub fn name_of(&self, record: &Record) -> Result<String> {
+    pub fn name_of(&self, record: &BucketRecord) -> Result<String> {
         self.prefixes.unpack(record.name()).at(record.file.path())
     }
 
     /// Visits the records of each of a lane's buckets, in key order.
-    pub fn scan(&self, lane: usize, mut visit: impl FnMut(Key, &[Record]) -> Result<()>) -> Result<()> {
+    pub fn scan(&self, lane: usize, mut visit: impl FnMut(Key, &[BucketRecord]) -> Result<()>) -> Result<()> {
         let (mut scan, mut records) =
             (Scan::new(&self.lanes[lane].runs, Key(0), Urgency::Background)?, Vec::new());
         while let Some(key) = scan.next(&mut records)? {

@@ -108,7 +108,7 @@ fn node_that_has_seen_every_user() -> Node {
 }
 
 #[test]
-fn buckets_that_no_lookup_grants_are_grouped_by_their_sessions_and_stay_so_through_a_survey() {
+fn buckets_that_no_lookup_grants_are_grouped_by_their_sessions_and_stay_so_through_a_regrouping() {
     let mut node = node_that_has_seen_every_user();
     assert_eq!(node.most_cost(|user| vans_of(user).map(van)).0, 1);
 
@@ -170,7 +170,7 @@ fn buckets_behind_two_lookups_are_grouped_before_any_session() {
 }
 
 #[test]
-fn a_new_bucket_joins_its_readers_group_before_any_session_or_survey() {
+fn a_new_bucket_joins_its_readers_group_before_any_session_or_regrouping() {
     let (mut node, lookup) = (Node::new(), |user| format!("drives#2[\"u{user}\"]"));
     node.add_trips(0..DEPOTS * VANS_PER_DEPOT);
     node.grant(

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use bucketsync_model::{Holds, WireId};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
-use bucketsync_store::{BucketKey, ChangeBit, Changes, Position, Prefetched, Snapshot, View};
+use bucketsync_store::{
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Prefetched, TabletPosition, View,
+};
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
@@ -21,7 +23,7 @@ const PREFETCHED_BUCKETS: usize = 128;
 
 pub(crate) struct Bucket {
     pub watched: Watched,
-    pub position: Position,
+    pub position: TabletPosition,
     pub priority: u8,
     /// An index into [`Buckets::reasons`].
     reasons: u32,
@@ -100,7 +102,7 @@ impl Buckets {
         }
     }
 
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         for (at, _) in self.bits.iter().enumerate().filter(|(_, bit)| changes.has(**bit)) {
             if self.all[at].watched.refresh(snapshot, changes) {
                 self.all[at].is_changed = true;
@@ -238,8 +240,9 @@ impl Buckets {
         view: &View,
     ) -> Result<Bucket, Error> {
         let claim = self.claims.get(key.name()).copied();
-        let position = claim
-            .map_or(Position::EMPTY, |after| Position::claimed(after, &following.hub.store().snapshot()));
+        let position = claim.map_or(TabletPosition::EMPTY, |after| {
+            TabletPosition::claimed(after, &following.hub.store().snapshot())
+        });
         let watched = following.watch_prefetched(key, view, &self.prefetched)?;
         Ok(Bucket { watched, position, priority, reasons, paths, is_listed: false, is_changed: true })
     }

@@ -1,7 +1,7 @@
 //! All that a tablet which holds nothing would download, for a reader that is not a stream.
 
 use bucketsync_model::WireOp;
-use bucketsync_store::{BucketKey, Cursor, Head, Position, Step};
+use bucketsync_store::{BucketKey, Cursor, Head, Step, TabletPosition};
 
 use crate::{Error, Footprint, Session};
 
@@ -26,7 +26,7 @@ impl Contents {
 
     /// Those that have ever had an op.
     pub fn buckets(&self) -> impl Iterator<Item = (BucketKey, Head)> {
-        self.0.heads().filter(|(_, head)| !Position::EMPTY.has(head))
+        self.0.heads().filter(|(_, head)| !TabletPosition::EMPTY.has(head))
     }
 
     /// Visits one of the [buckets](Contents::buckets), a line at a time.
@@ -38,7 +38,7 @@ impl Contents {
     ) -> Result<(), E> {
         let following = self.0.following();
         let (store, mut cursor) =
-            (following.hub.store(), Cursor::new(Position::EMPTY, head, following.checkpoint));
+            (following.hub.store(), Cursor::new(TabletPosition::EMPTY, head, following.checkpoint));
         loop {
             following.ensure_not_rewound()?;
             let step = cursor.step(store, key).map_err(Error::from)?;

@@ -1,7 +1,7 @@
 //! One bucket's part of a round: reads its short lines, and sends them one by one or joined as long ones.
 
 use bucketsync_model::OpId;
-use bucketsync_store::{Cursor, Line, Position, Prefetched, Step};
+use bucketsync_store::{Cursor, DataLine, Prefetched, Step, TabletPosition};
 
 use crate::Error;
 use crate::buckets::Bucket;
@@ -27,7 +27,7 @@ pub(crate) struct Download {
 impl Download {
     pub fn new(bucket: &Bucket, checkpoint: OpId) -> Self {
         let cursor = Cursor::new(bucket.position, bucket.watched.head, checkpoint);
-        Self { cursor, cuts: Cuts::default(), is_fresh: bucket.position == Position::EMPTY }
+        Self { cursor, cuts: Cuts::default(), is_fresh: bucket.position == TabletPosition::EMPTY }
     }
 
     /// Sends one data line, as a rule. Also returns the number of ops sent.
@@ -101,7 +101,7 @@ impl Download {
         for _ in 0..STEPS_PER_LONG_LINE {
             let mut needed = 0;
             let mut fits = true;
-            let accept = |line: &Line| {
+            let accept = |line: &DataLine| {
                 (needed, fits) = (COPIES * encoded_bytes(line), long.can_take(line));
                 fits && sender.has_room_for(COPIES * long.bytes() + needed)
             };

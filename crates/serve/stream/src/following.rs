@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bucketsync_model::{OpId, Row};
-use bucketsync_store::{BucketKey, ChangeBit, Changes, Followed, Follower, Head, Prefetched, Snapshot, View};
+use bucketsync_store::{
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Followed, Follower, Head, Prefetched, View,
+};
 
 use crate::{Error, Footprint, Hub};
 
@@ -47,12 +49,12 @@ impl Watched {
         Footprint { own: 16, share: self.followed.share_bytes() }
     }
 
-    pub fn has_moved(&self, snapshot: &Snapshot, changes: Changes) -> bool {
+    pub fn has_moved(&self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         changes.may_include(&self.followed) && snapshot.head(&self.followed) != self.head
     }
 
     /// Returns whether the head moved.
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) -> bool {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         changes.may_include(&self.followed) && {
             let head = snapshot.head(&self.followed);
             std::mem::replace(&mut self.head, head) != head

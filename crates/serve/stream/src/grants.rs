@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucketsync_model::{Catalog, Holds};
 use bucketsync_rules::{Asker, JsonObject, Querier, StreamStatus};
-use bucketsync_store::{Changes, Snapshot, View};
+use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 use bucketsync_wire::Streams;
 
 use crate::buckets::Buckets;
@@ -59,7 +59,7 @@ impl Grants {
         Ok(())
     }
 
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         for lookup in self.lookups.iter_mut() {
             lookup.refresh(snapshot, changes);
             self.is_stale |= snapshot.holds().is_some_and(|holds| holds.covers(&lookup.name()));
@@ -67,7 +67,7 @@ impl Grants {
     }
 
     /// Whether a lookup has changed after the session's checkpoint.
-    pub fn has_moved(&self, snapshot: &Snapshot, changes: Changes) -> bool {
+    pub fn has_moved(&self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         self.lookups.iter().any(|lookup| lookup.has_moved(snapshot, changes))
     }
 

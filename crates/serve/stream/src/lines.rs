@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::{Checksum, OpId, WireOp};
-use bucketsync_store::{Line, Position, Store};
-use bucketsync_wire::{Block, Body, Encoding, Format, Span};
+use bucketsync_store::{DataLine, Store, TabletPosition};
+use bucketsync_wire::{Body, EncodedLines, Encoding, Format, Span};
 use foldhash::quality::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -40,7 +40,7 @@ const LARGE_BUCKET_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
-    /// A [`Line::fingerprint`], and whether the line is terse.
+    /// A [`DataLine::fingerprint`], and whether the line is terse.
     Ops(u128, bool),
     /// The bucket's latest line for a fresh tablet, or for a returning one.
     Journey { name_hash: u64, is_fresh: bool, rewinds: u64 },
@@ -52,11 +52,11 @@ type Key = (Subject, Format, Encoding);
 
 #[derive(Clone)]
 pub(crate) struct Encoded {
-    block: Block,
+    block: EncodedLines,
     op_count: usize,
-    /// Its [`Line::suits`].
+    /// Its [`DataLine::suits`].
     suits: Range<OpId>,
-    /// What it was made for: a long line's [`LongLine::parts`], or a [`Position::journey`].
+    /// What it was made for: a long line's [`LongLine::parts`], or a [`TabletPosition::journey`].
     parts: Option<Arc<[u128]>>,
 }
 
@@ -129,7 +129,7 @@ impl<'a> Sender<'a> {
         (self.reserve)(self.body.len() + bytes)
     }
 
-    pub fn join(&self, long: &mut LongLine, line: &Line) -> Result<(), Error> {
+    pub fn join(&self, long: &mut LongLine, line: &DataLine) -> Result<(), Error> {
         self.count(line);
         long.push(self.following.hub.store(), line)
     }
@@ -173,7 +173,7 @@ impl<'a> Sender<'a> {
         let Hub { cache, counters, .. } = &*self.following.hub;
         counters.shared_lines.fetch_add(1, Relaxed);
         counters.cache_misses.fetch_add(1, Relaxed);
-        let block = Block::encode(&line, self.body.format(), self.body.encoding(), self.body.effort);
+        let block = EncodedLines::encode(&line, self.body.format(), self.body.encoding(), self.body.effort);
         self.body.block(&block);
         let parts = Some(long.parts[..].into());
         let encoded = Encoded { block, op_count: ops.len(), suits: Range::default(), parts };
@@ -185,14 +185,14 @@ impl<'a> Sender<'a> {
 
     /// Sends all that the tablet lacks of the bucket, if that is a line which another tablet was sent.
     /// Returns its number of ops.
-    pub fn send_again(&mut self, bucket: &Watched, from: Position) -> Option<usize> {
+    pub fn send_again(&mut self, bucket: &Watched, from: TabletPosition) -> Option<usize> {
         let (journey, start) = self.is_worth_keeping(bucket).then(|| self.journey(bucket, from))??;
         let line = self.following.hub.cache.lines.get(&self.journey_key(bucket, from))?;
         let suits = line.parts() == [journey] && line.suits.contains(&start);
         (suits && line.block.is_as_small_as(self.body.effort)).then(|| self.send_kept(&line))?
     }
 
-    pub fn send(&mut self, bucket: &Watched, from: Position, line: &Line) -> Result<(), Error> {
+    pub fn send(&mut self, bucket: &Watched, from: TabletPosition, line: &DataLine) -> Result<(), Error> {
         let hub = &*self.following.hub;
         let (store, counters, op_count) = (hub.store(), &hub.counters, line.op_count());
         self.count(line);
@@ -209,7 +209,7 @@ impl<'a> Sender<'a> {
             counters.cache_misses.fetch_add(1, Relaxed);
             let encoding = if stands_alone { encoding } else { Encoding::Identity };
             let block = on_the_wire(store, name, line, is_terse, |line| {
-                Block::encode(line, format, encoding, effort)
+                EncodedLines::encode(line, format, encoding, effort)
             })?;
             Ok::<_, Error>(Encoded { block, op_count, suits: line.suits.clone(), parts: None })
         };
@@ -235,7 +235,7 @@ impl<'a> Sender<'a> {
             || self.following.hub.store().shared_fraction() >= OFTEN_SHARED
     }
 
-    fn count(&self, line: &Line) {
+    fn count(&self, line: &DataLine) {
         let counters = &self.following.hub.counters;
         counters.ops_sent.fetch_add(line.op_count() as u64, Relaxed);
         if line.resets {
@@ -245,14 +245,14 @@ impl<'a> Sender<'a> {
     }
 
     /// A line with a span names its tablet's position, so only terse ones suit a range of positions.
-    fn journey(&self, bucket: &Watched, from: Position) -> Option<(u128, OpId)> {
+    fn journey(&self, bucket: &Watched, from: TabletPosition) -> Option<(u128, OpId)> {
         from.journey(&bucket.key(), &bucket.head).filter(|_| self.is_terse)
     }
 
-    fn journey_key(&self, bucket: &Watched, from: Position) -> Key {
+    fn journey_key(&self, bucket: &Watched, from: TabletPosition) -> Key {
         let Following { hub, rewinds, .. } = self.following;
         let name_hash = hub.cache.names.hash_one(bucket.name());
-        self.key(Subject::Journey { name_hash, is_fresh: from == Position::EMPTY, rewinds: *rewinds })
+        self.key(Subject::Journey { name_hash, is_fresh: from == TabletPosition::EMPTY, rewinds: *rewinds })
     }
 
     fn key(&self, subject: Subject) -> Key {
@@ -263,7 +263,7 @@ impl<'a> Sender<'a> {
 fn on_the_wire<T>(
     store: &Store,
     bucket: &str,
-    line: &Line,
+    line: &DataLine,
     is_terse: bool,
     encode: impl FnOnce(&bucketsync_wire::Line) -> T,
 ) -> Result<T, Error> {

@@ -7,7 +7,7 @@
 //! CLEAR stays first, and the last op, whose id becomes its position, stays last.
 
 use bucketsync_model::{Row, WireOp};
-use bucketsync_store::{Line, Store};
+use bucketsync_store::{DataLine, Store};
 
 use crate::Error;
 
@@ -23,12 +23,12 @@ pub(crate) struct LongLine {
     text: String,
     /// Each op without its row, and where in `text` the row's fields begin and end.
     ops: Vec<(WireOp<'static>, [u32; 5])>,
-    /// The [`Line::fingerprint`] of each short line in it.
+    /// The [`DataLine::fingerprint`] of each short line in it.
     pub parts: Vec<u128>,
 }
 
 /// About a short line's size before compression.
-pub(crate) fn encoded_bytes(line: &Line) -> usize {
+pub(crate) fn encoded_bytes(line: &DataLine) -> usize {
     line.row_bytes + OP_BYTES * line.op_count()
 }
 
@@ -42,11 +42,11 @@ impl LongLine {
         self.ops.is_empty()
     }
 
-    pub fn can_take(&self, line: &Line) -> bool {
+    pub fn can_take(&self, line: &DataLine) -> bool {
         self.is_empty() || (!line.resets && self.bytes() + encoded_bytes(line) <= MAX_BYTES)
     }
 
-    pub fn push(&mut self, store: &Store, line: &Line) -> Result<(), Error> {
+    pub fn push(&mut self, store: &Store, line: &DataLine) -> Result<(), Error> {
         assert!(self.can_take(line));
         self.parts.push(line.fingerprint());
         Ok(line.ops(store, |op| self.push_op(op))?)

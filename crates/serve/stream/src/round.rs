@@ -1,7 +1,7 @@
 //! Sends what a tablet lacks of one checkpoint: bucket by bucket, the most urgent first.
 
 use bucketsync_model::OpId;
-use bucketsync_store::Position;
+use bucketsync_store::TabletPosition;
 use bucketsync_wire::Line;
 
 use crate::Error;
@@ -64,7 +64,7 @@ impl Round {
                     && let Some(op_count) = sender.send_again(&bucket.watched, bucket.position)
                 {
                     self.ops_sent += op_count;
-                    bucket.position = Position::at(&head);
+                    bucket.position = TabletPosition::at(&head);
                     return Ok(Sent::Part);
                 }
                 let download = self.download.get_or_insert_with(|| Download::new(bucket, *checkpoint));
@@ -72,7 +72,7 @@ impl Round {
                 self.ops_sent += op_count;
                 return Ok(sent);
             }
-            bucket.position = Position::at(&head);
+            bucket.position = TabletPosition::at(&head);
             self.download = None;
             self.queue.pop();
             if self.priority(buckets).is_some_and(|next| next > priority) {

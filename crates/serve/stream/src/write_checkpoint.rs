@@ -1,7 +1,7 @@
 //! The write checkpoint that a session's checkpoints carry.
 
 use bucketsync_model::{OpId, WriteCheckpoint, WriteFloor};
-use bucketsync_store::{Changes, Snapshot, View};
+use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 
 use crate::Error;
 use crate::following::{Following, Watched};
@@ -23,7 +23,7 @@ impl WriteRecord {
         Self { name, bucket: None, read_at: OpId::ZERO, record: None, floor: WriteFloor::default() }
     }
 
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         self.bucket.iter_mut().for_each(|bucket| _ = bucket.refresh(snapshot, changes));
         self.floor = snapshot.write_floor();
     }

@@ -37,7 +37,7 @@ fn recycle(mut buffer: Vec<u8>) {
 /// Lines that are ready to go into any [`Body`] of the same format and encoding. An uncompressed block suits
 /// any encoding, and is compressed together with its neighbours. Cloning one copies nothing.
 #[derive(Clone, Debug)]
-pub struct Block {
+pub struct EncodedLines {
     bytes: Bytes,
     plain_len: u32,
     /// Of the plain bytes. Only gzip needs it.
@@ -46,7 +46,7 @@ pub struct Block {
     effort: Effort,
 }
 
-impl Block {
+impl EncodedLines {
     pub fn encode(line: &Line<'_>, format: Format, encoding: Encoding, effort: Effort) -> Self {
         let mut plain = spare();
         line.write(format, &mut plain);
@@ -103,12 +103,12 @@ impl Block {
         mem::take(&mut self.bytes)
     }
 
-    /// Undoes [`Block::take_bytes`].
+    /// Undoes [`EncodedLines::take_bytes`].
     pub fn with_bytes(&self, bytes: Bytes) -> Self {
         Self { bytes, ..self.clone() }
     }
 
-    /// What [`Block::of`] was given.
+    /// What [`EncodedLines::of`] was given.
     pub fn decode(&self) -> io::Result<Vec<u8>> {
         let mut plain = vec![0; self.plain_len()];
         let (header, bytes) = (compress::header(self.kind.1), &self.bytes[..]);
@@ -181,7 +181,7 @@ impl Body {
 
     /// # Panics
     /// If the block was made for another format or encoding.
-    pub fn block(&mut self, block: &Block) {
+    pub fn block(&mut self, block: &EncodedLines) {
         self.plain_total += u64::from(block.plain_len);
         if block.kind == (self.format, Encoding::Identity) && self.encoding != Encoding::Identity {
             return self.plain().extend_from_slice(&block.bytes);

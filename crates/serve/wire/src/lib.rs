@@ -1,6 +1,6 @@
 //! What tablets send and receive, with no I/O.
 //!
-//! A [`Line`] that many tablets want is encoded and compressed once, as a [`Block`]. A connection's [`Body`]
+//! A [`Line`] that many tablets want is encoded and compressed once, as [`EncodedLines`]. A connection's [`Body`]
 //! strings blocks and lines of its own into one valid response, in any order, and keeps no compressor.
 
 mod body;
@@ -15,7 +15,7 @@ mod messages;
 mod request;
 mod zstd_blocks;
 
-pub use body::{Block, Body};
+pub use body::{Body, EncodedLines};
 pub use bson::{split_documents, take_document};
 pub use bucketsync_model::WireOp;
 pub use line::{BucketEntry, DEFAULT_PRIORITY, Line, LiveRows, Reason, Span, StreamEntry, StreamError};

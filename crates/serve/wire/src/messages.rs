@@ -1,7 +1,7 @@
 //! BSON lines as RSocket PAYLOAD frames, each compressed as one WebSocket message (RFC 7692).
 //!
 //! Lines that are compressed together refer to each other, as they would with a compressor for each connection. They refer
-//! to nothing earlier, so a connection keeps no state, and a [`Block`](crate::Block) can follow any message.
+//! to nothing earlier, so a connection keeps no state, and [`EncodedLines`](crate::EncodedLines) can follow any message.
 //!
 //! In a body, each message follows a little-endian word: twice its length, plus one if it ends a line.
 

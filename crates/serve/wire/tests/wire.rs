@@ -221,7 +221,9 @@ fn decode_whole(encoding: Encoding, sent: &[u8]) -> Vec<u8> {
 fn a_block_decodes_alike_after_any_other() {
     let encode = |text: &str, format, encoding, effort| {
         let line = Line::Data { bucket: text, span: None, ops: &[] };
-        [encoding, Encoding::Identity].map(|encoding| Block::encode(&line, format, encoding, effort)).into()
+        [encoding, Encoding::Identity]
+            .map(|encoding| EncodedLines::encode(&line, format, encoding, effort))
+            .into()
     };
     let noise = |len: u32| (0..len).map(|n| format!("{:x}", n.wrapping_mul(0x9e37_79b9))).collect::<String>();
     let mut texts = ["a", "abcd", "abcdefgh", "abcdefghijk"].map(|period| period.repeat(2000)).to_vec();
@@ -229,7 +231,7 @@ fn a_block_decodes_alike_after_any_other() {
     texts.extend(["a".repeat(600_000), noise(20_000).repeat(3), noise(50_000).repeat(2)]);
     for (format, encoding) in FORMATS.into_iter().flat_map(|it| [(it, Encoding::Gzip), (it, Encoding::Zstd)])
     {
-        let blocks: Vec<(Block, Block)> = texts
+        let blocks: Vec<(EncodedLines, EncodedLines)> = texts
             .iter()
             .flat_map(|text| EFFORTS.map(|effort| encode(text, format, encoding, effort)))
             .collect();
@@ -303,7 +305,7 @@ proptest! {
                 let ops = &[WireOp::Put { id: WireId(1), checksum: Checksum(1), row }];
                 let line = Line::Data { bucket: "b", span: None, ops };
                 line.write(format, &mut plain);
-                if *shared { body.block(&Block::encode(&line, format, encoding, body.effort)) } else { body.line(&line) }
+                if *shared { body.block(&EncodedLines::encode(&line, format, encoding, body.effort)) } else { body.line(&line) }
                 if *take {
                     sent.extend(body.take().concat());
                     prop_assert!(body.is_empty());

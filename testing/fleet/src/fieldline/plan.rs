@@ -1,7 +1,7 @@
 //! Decides what each transaction changes. No I/O happens here.
 //!
-//! Work is split into *lanes*, one a connection. Every lane draws the same sequence of transactions and keeps those
-//! of its own crews, so the skew is that of one Zipf distribution. No two lanes share a row: they never wait for
+//! Work is split among *workers*, one a connection. Every worker draws the same sequence of transactions and keeps those
+//! of its own crews, so the skew is that of one Zipf distribution. No two workers share a row: they never wait for
 //! each other's locks, and a row's stamps rise in commit order.
 
 use std::collections::HashMap;
@@ -23,7 +23,7 @@ pub type Generations = HashMap<u64, u32>;
 /// One transaction of the shared sequence.
 #[derive(Clone, Copy, Debug)]
 pub struct Transaction {
-    /// How many changes all lanes make before it.
+    /// How many changes all workers make before it.
     pub changes_before: u64,
     pub rows: u64,
     order: u64,
@@ -61,38 +61,38 @@ impl Changes {
     }
 }
 
-pub struct Lane {
+pub struct Worker {
     generations: Generations,
     /// The share of transactions that are turnovers.
     turnover_chance: f64,
     layout: Layout,
     index: u64,
-    lanes: u64,
+    workers: u64,
     popularity: Option<Zipf<f64>>,
-    /// In step with every other lane's.
+    /// In step with every other worker's.
     shared: SmallRng,
     own: SmallRng,
     changes: u64,
 }
 
-impl Lane {
+impl Worker {
     pub fn new(
         layout: &Layout,
         generations: &Generations,
         seed: u64,
         index: u64,
-        lanes: u64,
+        workers: u64,
     ) -> Result<Self> {
         let notices = layout.notice_slots(0).count() as u64;
         ensure!(
-            (1..=notices).contains(&lanes),
+            (1..=notices).contains(&workers),
             "a writer needs from 1 to {notices} connections on this database"
         );
         let orders = layout.orders();
         let Mix { turnover, transaction_rows, .. } = layout.mix;
         let turnovers = turnover / layout.turnover_changes() as f64;
         let others = (1.0 - turnover) * 2.0 / (1 + transaction_rows) as f64;
-        let is_own = |order: &u64| order / layout.orders_per_crew % lanes == index;
+        let is_own = |order: &u64| order / layout.orders_per_crew % workers == index;
         Ok(Self {
             generations: generations
                 .iter()
@@ -102,7 +102,7 @@ impl Lane {
             turnover_chance: turnovers / (turnovers + others),
             layout: layout.clone(),
             index,
-            lanes,
+            workers,
             popularity: (orders > 0).then(|| Zipf::new(orders as f64, layout.mix.skew)).transpose()?,
             shared: SmallRng::seed_from_u64(seed),
             own: SmallRng::seed_from_u64(seed.rotate_left(16) ^ !index),
@@ -110,7 +110,7 @@ impl Lane {
         })
     }
 
-    /// The next transaction of the sequence, and whether it is this lane's.
+    /// The next transaction of the sequence, and whether it is this worker's.
     pub fn next(&mut self) -> (Transaction, bool) {
         let is_turnover = self.shared.random_bool(self.turnover_chance);
         let (rows, order) = if is_turnover {
@@ -122,14 +122,14 @@ impl Lane {
                 self.popularity.map(|popularity| self.layout.scatter(self.shared.sample(popularity) as u64)),
             )
         };
-        let lane = match order {
-            Some(order) => order / self.layout.orders_per_crew % self.lanes,
-            None => self.shared.random_range(0..self.lanes),
+        let worker = match order {
+            Some(order) => order / self.layout.orders_per_crew % self.workers,
+            None => self.shared.random_range(0..self.workers),
         };
         let transaction =
             Transaction { changes_before: self.changes, rows, order: order.unwrap_or(0), is_turnover };
         self.changes += rows;
-        (transaction, lane == self.index)
+        (transaction, worker == self.index)
     }
 
     /// Appends the transaction's changes, stamped with `due_us`.
@@ -182,8 +182,8 @@ impl Lane {
         let draw: f64 = random.random();
         let slot = if draw < mix.notices {
             let slots = layout.notice_slots(layout.region_of(crew));
-            let own_slots = (slots.end - slots.start - self.index).div_ceil(self.lanes);
-            slots.start + self.index + random.random_range(0..own_slots) * self.lanes
+            let own_slots = (slots.end - slots.start - self.index).div_ceil(self.workers);
+            slots.start + self.index + random.random_range(0..own_slots) * self.workers
         } else if draw < mix.notices + mix.crew_notes {
             random.random_range(layout.note_slots(crew))
         } else if draw < mix.notices + mix.crew_notes + mix.assignments {
@@ -211,16 +211,16 @@ mod tests {
     use crate::Shape;
 
     #[test]
-    fn lanes_share_no_row_and_together_make_every_transaction_once() {
+    fn workers_share_no_row_and_together_make_every_transaction_once() {
         for &shape in Shape::value_variants() {
             let layout = Layout { inspection_bytes: 10, ..Layout::new(shape, 200) };
             let (mut owners, mut made) = (HashMap::new(), 0);
             for index in 0..7 {
-                let (mut lane, mut changes) =
-                    (Lane::new(&layout, &Generations::new(), 5, index, 7).unwrap(), Changes::default());
+                let (mut worker, mut changes) =
+                    (Worker::new(&layout, &Generations::new(), 5, index, 7).unwrap(), Changes::default());
                 for _ in 0..3000 {
-                    if let (transaction, true) = lane.next() {
-                        lane.fill(transaction, 1, &mut changes);
+                    if let (transaction, true) = worker.next() {
+                        worker.fill(transaction, 1, &mut changes);
                         made += 1;
                     }
                 }

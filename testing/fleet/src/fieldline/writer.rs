@@ -11,14 +11,14 @@ use tokio::task::JoinSet;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
-use super::plan::{Changes, Generations, Lane};
+use super::plan::{Changes, Generations, Worker};
 use super::{Database, schema};
 use crate::{Latencies, clock};
 
 /// A call to Postgres carries up to this many changes, or this much text.
 const CALL_CHANGES: usize = 500;
 const CALL_BYTES: usize = 4 << 20;
-/// How far past the present a lane searches for its next transaction. A lane with no crews would never find one.
+/// How far past the present a worker searches for its next transaction. A worker with no crews would never find one.
 const LOOK_AHEAD_US: u64 = 100_000;
 
 /// A time of steady writing.
@@ -85,7 +85,7 @@ pub struct Writer {
     database: Database,
     /// Holds the lock that keeps other writers out.
     control: Client,
-    lanes: JoinSet<Result<Latencies>>,
+    workers: JoinSet<Result<Latencies>>,
     changes: Arc<AtomicU64>,
     stop: watch::Sender<bool>,
     started_us: u64,
@@ -102,7 +102,7 @@ impl Writer {
             };
             ensure!(stretches.iter().all(valid), "a write rate must be above zero");
         }
-        Lane::new(database.layout(), &Generations::new(), 0, 0, connections)?;
+        Worker::new(database.layout(), &Generations::new(), 0, 0, connections)?;
         let changes = Arc::new(AtomicU64::new(0));
         let sessions =
             try_join_all((0..connections).map(|_| Session::open(database, changes.clone()))).await?;
@@ -114,14 +114,14 @@ impl Writer {
             .iter()
             .map(|row| (row.get::<_, i64>(0) as u64, row.get::<_, i32>(1) as u32))
             .collect();
-        let plan = |index| Lane::new(database.layout(), &generations, seed, index, connections);
+        let plan = |index| Worker::new(database.layout(), &generations, seed, index, connections);
         let plans = (0..connections).map(plan).collect::<Result<Vec<_>>>()?;
 
-        let (started_us, stop, mut lanes) = (clock::now(), watch::Sender::new(false), JoinSet::new());
-        for (lane, session) in plans.into_iter().zip(sessions) {
-            lanes.spawn(session.run(lane, pace.clone(), started_us, stop.subscribe()));
+        let (started_us, stop, mut workers) = (clock::now(), watch::Sender::new(false), JoinSet::new());
+        for (worker, session) in plans.into_iter().zip(sessions) {
+            workers.spawn(session.run(worker, pace.clone(), started_us, stop.subscribe()));
         }
-        Ok(Self { database: database.clone(), control, lanes, changes, stop, started_us })
+        Ok(Self { database: database.clone(), control, workers, changes, stop, started_us })
     }
 
     /// How many changes have been committed.
@@ -132,8 +132,8 @@ impl Writer {
     /// Waits for the end of the pace, and raises the fence.
     pub async fn finish(mut self) -> Result<Written> {
         let mut delays = Latencies::default();
-        while let Some(lane) = self.lanes.join_next().await {
-            delays.merge(&lane??);
+        while let Some(worker) = self.workers.join_next().await {
+            delays.merge(&worker??);
         }
         let fence = self.database.raise_fence(&self.control).await?;
         Ok(Written { changes: self.changes(), started_us: self.started_us, fence, delays })
@@ -146,7 +146,7 @@ impl Writer {
     }
 }
 
-/// One lane's connection.
+/// One worker's connection.
 struct Session {
     client: Client,
     call: Statement,
@@ -171,11 +171,11 @@ impl Session {
         Ok(Self { client, call, pending, pending_since, delays, total })
     }
 
-    /// A lane that keeps up sends each transaction alone. One that is behind sends all that are due in one call,
+    /// A worker that keeps up sends each transaction alone. One that is behind sends all that are due in one call,
     /// where they commit one by one and share a flush.
     async fn run(
         mut self,
-        mut lane: Lane,
+        mut worker: Worker,
         pace: Pace,
         started_us: u64,
         mut stop: watch::Receiver<bool>,
@@ -183,7 +183,7 @@ impl Session {
         let mut stamp = 0;
         while !*stop.borrow() {
             tokio::task::consume_budget().await;
-            let (transaction, ours) = lane.next();
+            let (transaction, ours) = worker.next();
             let Some(due) = pace.due(transaction.changes_before) else { break };
             let due_us = started_us + (due * 1e6) as u64;
             let wake_us = if ours { due_us } else { due_us - LOOK_AHEAD_US };
@@ -206,7 +206,7 @@ impl Session {
             if let Some(last) = self.pending.commit_after.last_mut() {
                 *last = !matches!(pace, Pace::Bulk { .. });
             }
-            lane.fill(transaction, stamp, &mut self.pending);
+            worker.fill(transaction, stamp, &mut self.pending);
             if self.pending.slots.len() >= CALL_CHANGES || self.pending.body_bytes >= CALL_BYTES {
                 self.send().await?;
             }

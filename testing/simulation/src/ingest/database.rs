@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketsync_source::{
-    Column, Field, Heap, Identity, Message, ObjectId, OldTuple, Position, Relation, RelationColumn,
+    Column, Field, Heap, Message, ObjectId, OldTuple, Position, Relation, RelationColumn, ReplicaIdentity,
     RowVersion, Table, TableName, Tuple, Type,
 };
 use rand::Rng;
@@ -184,7 +184,11 @@ impl FakeTable {
             columns: self.columns.iter().map(column).collect(),
             unstreamed: Vec::new(),
             last_column: self.last_column,
-            identity: if self.has_key { Identity::Key(vec![0]) } else { Identity::Full { key: None } },
+            identity: if self.has_key {
+                ReplicaIdentity::Key(vec![0])
+            } else {
+                ReplicaIdentity::Full { key: None }
+            },
             logs_whole_rows: !self.has_key,
             primary_key: self.has_key.then_some(oid),
             filtered_by: None,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bucketsync_source::{
-    Column, Copier, Error, Extent, Field, Position, Result, Selection, Snapshot, Table, Tuple, Visibility,
+    Column, Copier, Error, Field, Position, Result, RowScope, Selection, Snapshot, Table, Tuple, Visibility,
     WhenAwaited,
 };
 use futures::StreamExt;
@@ -48,7 +48,7 @@ struct Read {
     export: Arc<Mutex<Export>>,
     when_awaited: WhenAwaited,
     table: Table,
-    extent: Extent,
+    extent: RowScope,
     unread: Vec<Tuple>,
 }
 
@@ -63,8 +63,8 @@ impl Read {
         let resolve = |wanted: &Column| now.columns.iter().find(|it| it.name == wanted.name);
         let columns = table.columns.iter().map(resolve).collect::<Option<Vec<_>>>().ok_or_else(changed)?;
         let rows = then.rows.iter().filter(|row| match &self.extent {
-            Extent::Keys(keys) => keys.iter().any(|key| *key[0] == *row[&ID]),
-            Extent::Whole | Extent::Heaps(_) | Extent::Matching(_) => true,
+            RowScope::Keys(keys) => keys.iter().any(|key| *key[0] == *row[&ID]),
+            RowScope::Whole | RowScope::Heaps(_) | RowScope::Matching(_) => true,
         });
         let tuples = rows.map(|row| {
             Tuple::from_fields(columns.iter().map(|column| {

@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bucketsync_source::{
     Acknowledger, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error, Exclusion, Finding,
-    Lineage, Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server, SlotStatus,
-    Source, StaleRoutes, Stream, Subscription, Unpublished, Visibility, Wanted,
+    Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server, SlotStatus, Source,
+    StaleRoutes, Stream, Subscription, Unpublished, Visibility, WalId, Wanted,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use super::database::{Commit, OpenWrite, State, end_of, start_of};
 use super::snapshot::FakeCopier;
 
 const SERVER: Server = Server {
-    lineage: Lineage { system_id: 1, timeline: 1 },
+    wal_id: WalId { system_id: 1, timeline: 1 },
     database: 1,
     major_version: 15,
     started_us: 0,
@@ -361,7 +361,7 @@ impl Subscription for FakeSubscription {
         self.wire.call(|_| SERVER).await
     }
 
-    async fn continuity(&mut self, _: Lineage, _: Position) -> Result<Continuity> {
+    async fn continuity(&mut self, _: WalId, _: Position) -> Result<Continuity> {
         self.wire.call(|_| Continuity::Proven).await
     }
 

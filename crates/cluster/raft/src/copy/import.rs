@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::export::{BUSY, Exporter};
 use crate::host::Workers;
-use crate::identity::Identity;
+use crate::identity::NodeIdentity;
 use crate::log::{Contents, Manifest};
-use crate::peer::{Lane, Offer, Peers, Reply, Request, unexpected_reply};
+use crate::peer::{Offer, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::phase::Lifecycle;
 use crate::storage::Storage;
 use crate::tasks::until;
@@ -35,7 +35,7 @@ pub enum Fetched {
 
 pub struct Importer {
     pub exporter: Arc<Exporter>,
-    pub identity: Arc<Identity>,
+    pub identity: Arc<NodeIdentity>,
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
     pub touch: Arc<Touch>,
@@ -55,14 +55,15 @@ impl Importer {
         let copied = match self.download(source, &caller, contents).await {
             Ok(manifest) => self.import(manifest).await?,
             Err(Error::Unavailable(why)) if why == BUSY => {
-                self.peers.hang_up(source, Lane::Copy);
+                self.peers.hang_up(source, TrafficClass::Copy);
                 sleep(BUSY_RETRY).await;
                 return Ok(Fetched::Busy);
             }
             Err(error) => Err(error),
         };
-        let _ = timeout(RETRY, self.peers.call(source, Lane::Copy, Request::EndCopy { caller })).await;
-        self.peers.hang_up(source, Lane::Copy);
+        let _ =
+            timeout(RETRY, self.peers.call(source, TrafficClass::Copy, Request::EndCopy { caller })).await;
+        self.peers.hang_up(source, TrafficClass::Copy);
         match &copied {
             Ok(()) => tracing::info!(source, index = self.storage.applier().end(), "copied the data"),
             Err(error) => {
@@ -77,14 +78,14 @@ impl Importer {
     async fn download(&self, source: &str, caller: &str, contents: Contents) -> Result<Manifest, Error> {
         let request =
             Request::StartCopy { caller: caller.to_owned(), with_voter_part: contents == Contents::Whole };
-        let Reply::Offer(offer) = self.peers.call(source, Lane::Copy, request).await? else {
+        let Reply::Offer(offer) = self.peers.call(source, TrafficClass::Copy, request).await? else {
             return Err(unexpected_reply());
         };
         let Offer { id, files, base, lineage } = (*offer).clone();
         let manifest = Manifest { base: base.try_into().map_err(Error::unavailable)?, lineage, contents };
         let fetch = async |wanted| {
             let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
-            match self.peers.call(source, Lane::Copy, request).await? {
+            match self.peers.call(source, TrafficClass::Copy, request).await? {
                 Reply::Piece(piece) => Ok(piece),
                 _ => Err(unexpected_reply()),
             }

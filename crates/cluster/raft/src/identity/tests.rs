@@ -13,15 +13,15 @@ fn voters() -> Membership {
     Membership::of(["a:1", "b:1", "c:1"].map(String::from))
 }
 
-fn start(dir: &TempDir, advertised: Option<&str>) -> Identity {
+fn start(dir: &TempDir, advertised: Option<&str>) -> NodeIdentity {
     let (listen, advertised) = (Some((IP, 1).into()), advertised.map(String::from));
     let workers = Arc::new(Threads(tokio::runtime::Handle::current()));
     let given = Given { listen, advertised, seeds: voters().voters() };
-    Identity::open(OWN, given, Dir::existing(dir.path()), workers).unwrap()
+    NodeIdentity::open(OWN, given, Dir::existing(dir.path()), workers).unwrap()
 }
 
 /// Which of the voters' names, and of one that is no voter's, it answers to.
-fn answers(identity: &Identity) -> Vec<&'static str> {
+fn answers(identity: &NodeIdentity) -> Vec<&'static str> {
     ["a:1", "b:1", "c:1", "d:1"]
         .into_iter()
         .filter(|name| identity.check_call(name, voters).is_ok())

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bucketsync_log::format::{self, LogId, Record};
+use bucketsync_log::format::{self, EntryRecord, LogId};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderError,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -58,7 +58,7 @@ pub struct Vote {
 pub struct Append {
     vote: Vote,
     previous: Option<LogId>,
-    entries: Vec<Record>,
+    entries: Vec<EntryRecord>,
     committed: Option<LogId>,
 }
 
@@ -121,7 +121,7 @@ impl From<Vote> for RaftVote {
 impl Append {
     pub fn of(request: AppendEntriesRequest<Types>) -> io::Result<Self> {
         let AppendEntriesRequest { vote, prev_log_id, entries, leader_commit } = request;
-        let entries = entries.iter().map(Record::of).collect::<io::Result<_>>()?;
+        let entries = entries.iter().map(EntryRecord::of).collect::<io::Result<_>>()?;
         Ok(Self { vote: vote.into(), previous: map(prev_log_id), entries, committed: map(leader_commit) })
     }
 
@@ -129,7 +129,7 @@ impl Append {
         Ok(AppendEntriesRequest {
             vote: self.vote.into(),
             prev_log_id: map(self.previous),
-            entries: self.entries.into_iter().map(Record::into_entry).collect::<io::Result<_>>()?,
+            entries: self.entries.into_iter().map(EntryRecord::into_entry).collect::<io::Result<_>>()?,
             leader_commit: map(self.committed),
         })
     }

@@ -8,7 +8,7 @@
 
 use std::net::IpAddr;
 
-use bucketsync_log::format::{Position, Record};
+use bucketsync_log::format::{EntryRecord, Position};
 use bucketsync_recovery::{Admission, Lineage, Report};
 use bucketsync_transfer::{Listed, Piece, Wanted};
 use bucketsync_transport::codec;
@@ -84,7 +84,7 @@ pub enum Request {
         body: Bytes,
         leader_only: bool,
     },
-    Change(Change),
+    Change(MembershipChange),
     /// Answered at once, with the loads that the other node knows.
     Gossip {
         caller: String,
@@ -183,7 +183,7 @@ pub struct Pull {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pulled {
-    pub entries: Vec<Record>,
+    pub entries: Vec<EntryRecord>,
     /// The nodes through which the feeder is fed, ending at a voter.
     pub path: Vec<String>,
     pub leader: Option<String>,
@@ -200,7 +200,7 @@ pub struct Offer {
 
 /// A change of voters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Change {
+pub struct MembershipChange {
     pub add: Option<String>,
     pub remove: Option<String>,
 }

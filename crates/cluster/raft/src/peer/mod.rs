@@ -8,12 +8,12 @@ mod tests;
 use std::sync::Arc;
 
 use bucketsync_transport::{CallError, MAX_MESSAGE_BYTES};
-pub use bucketsync_transport::{Credentials, Endpoint, Lane, Liveness, Service, serve};
+pub use bucketsync_transport::{Credentials, Endpoint, Liveness, Service, TrafficClass, serve};
 pub use consensus::{
     Append, Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transfer, Transferred,
 };
 pub use message::{
-    Call, Change, Details, Display, Offer, Pull, Pulled, ReadPoint, Refusal, Reply, Request, Rumour,
+    Call, Details, Display, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal, Reply, Request, Rumour,
 };
 
 use crate::{Error, MAX_ENTRY_BYTES};
@@ -36,15 +36,15 @@ impl Peers {
     }
 
     /// Sends the request at most once.
-    pub async fn call(&self, name: &str, lane: Lane, request: Request) -> Result<Reply, Error> {
+    pub async fn call(&self, name: &str, class: TrafficClass, request: Request) -> Result<Reply, Error> {
         let peers = self
             .connections
             .as_ref()
             .ok_or_else(|| Error::refused("this node was started without --peers"))?;
-        match peers.call(name, lane, Call { to: name.to_owned(), request }).await {
+        match peers.call(name, class, Call { to: name.to_owned(), request }).await {
             Ok(Ok(reply)) => Ok(reply),
             Ok(Err(Refusal::WrongNode(here))) => {
-                peers.hang_up(name, lane);
+                peers.hang_up(name, class);
                 Err(Error::Unavailable(format!("{name} leads to {here}")))
             }
             Ok(Err(Refusal::NotLeader)) => Err(Error::NotLeader),
@@ -55,8 +55,8 @@ impl Peers {
         }
     }
 
-    pub fn hang_up(&self, name: &str, lane: Lane) {
-        self.connections.iter().for_each(|peers| peers.hang_up(name, lane));
+    pub fn hang_up(&self, name: &str, class: TrafficClass) {
+        self.connections.iter().for_each(|peers| peers.hang_up(name, class));
     }
 }
 

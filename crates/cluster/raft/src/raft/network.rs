@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use super::{Types, Vote};
 use crate::peer::{
-    Append, Candidacy, Lane, Peers, RaftCall, RaftReply, RaftRequest, Reply, Request, Transfer,
+    Append, Candidacy, Peers, RaftCall, RaftReply, RaftRequest, Reply, Request, TrafficClass, Transfer,
 };
 use crate::roster::Roster;
 
@@ -30,8 +30,8 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    fn client(&self, node: &BasicNode, append_lane: Lane) -> Client {
-        Client { dialer: self.clone(), name: node.addr.clone(), append_lane }
+    fn client(&self, node: &BasicNode, append_class: TrafficClass) -> Client {
+        Client { dialer: self.clone(), name: node.addr.clone(), append_class }
     }
 }
 
@@ -39,18 +39,18 @@ impl RaftNetworkFactory<Types> for Dialer {
     type Network = Client;
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        self.client(node, Lane::Log)
+        self.client(node, TrafficClass::Log)
     }
 
     async fn new_heartbeat_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        self.client(node, Lane::Control)
+        self.client(node, TrafficClass::Control)
     }
 }
 
 pub struct Client {
     dialer: Dialer,
     name: String,
-    append_lane: Lane,
+    append_class: TrafficClass,
 }
 
 fn unreachable(reason: impl ToString) -> RPCError<Types> {
@@ -62,19 +62,19 @@ fn unexpected() -> RPCError<Types> {
 }
 
 impl Client {
-    async fn call(&self, lane: Lane, request: RaftRequest) -> Result<RaftReply, RPCError<Types>> {
+    async fn call(&self, class: TrafficClass, request: RaftRequest) -> Result<RaftReply, RPCError<Types>> {
         let Dialer { peers, name, process, incarnation, roster, is_cut_off } = &self.dialer;
         let (caller, roster) = (name.clone(), roster.borrow().clone());
         let (process, incarnation, is_cut_off) = (*process, *incarnation, is_cut_off.load(Ordering::Relaxed));
         let request = Request::Raft(RaftCall { caller, process, incarnation, roster, request, is_cut_off });
-        match peers.call(&self.name, lane, request).await.map_err(unreachable)? {
+        match peers.call(&self.name, class, request).await.map_err(unreachable)? {
             Reply::Raft(reply) => Ok(reply),
             _ => Err(unexpected()),
         }
     }
 
     async fn poll(&self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(Lane::Control, request).await? {
+        match self.call(TrafficClass::Control, request).await? {
             RaftReply::Vote(ballot) => Ok(ballot.into_raft()),
             _ => Err(unexpected()),
         }
@@ -90,7 +90,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let request = RaftRequest::Append(Append::of(request).map_err(unreachable)?);
-        match self.call(self.append_lane, request).await? {
+        match self.call(self.append_class, request).await? {
             RaftReply::Append(appended) => Ok(appended.into_raft()),
             _ => Err(unexpected()),
         }
@@ -122,7 +122,10 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         match self
-            .call(Lane::Log, RaftRequest::Floor { vote: vote.into(), position: (&snapshot.meta).into() })
+            .call(
+                TrafficClass::Log,
+                RaftRequest::Floor { vote: vote.into(), position: (&snapshot.meta).into() },
+            )
             .await?
         {
             RaftReply::Floor(vote) => Ok(SnapshotResponse::new(vote.into())),
@@ -135,7 +138,7 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call(Lane::Control, RaftRequest::Transfer(Transfer::of(request))).await? {
+        match self.call(TrafficClass::Control, RaftRequest::Transfer(Transfer::of(request))).await? {
             RaftReply::Transfer(response) => Ok(response.into_raft()),
             _ => Err(unexpected()),
         }

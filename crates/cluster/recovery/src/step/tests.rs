@@ -56,10 +56,11 @@ impl Scene {
         self.with(|it| change(it.record.as_mut().unwrap().as_mut().unwrap()))
     }
 
-    fn voting(self, name: &str, watermark: u64) -> Self {
-        let watermark = Watermark { incarnation: 1, entry: at(watermark) };
+    fn voting(self, name: &str, admission_point: u64) -> Self {
+        let admission_point = AdmissionPoint { incarnation: 1, entry: at(admission_point) };
         self.report(name, |it| {
-            it.state = State::Voting { watermark, is_connected: false, is_leader: false, invitation: None };
+            it.state =
+                State::Voting { admission_point, is_connected: false, is_leader: false, invitation: None };
         })
     }
 

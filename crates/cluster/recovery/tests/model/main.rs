@@ -84,7 +84,7 @@ fn a_cold_start_races_with_the_old_leader() {
         writes: 1,
         ..Budget::default()
     };
-    check(three_voters(budget), &[Watermark, IncarnationInMessages, Nonce, MostAdvancedLog, Fork]);
+    check(three_voters(budget), &[AdmissionPoint, IncarnationInMessages, Nonce, MostAdvancedLog, Fork]);
 }
 
 /// `b` holds an entry of a high term that nobody else has seen.

@@ -12,7 +12,7 @@ use crate::state::{Breach, Entry, Id, Review, Role, Voter, World, ids, membershi
 
 impl Scenario {
     fn may_elect(&self, voter: &Voter, last: Option<LogId>) -> bool {
-        voter.admission.watermark().is_reached_by(last) || self.lacks(Safeguard::Watermark)
+        voter.admission.admission_point().is_reached_by(last) || self.lacks(Safeguard::AdmissionPoint)
     }
 
     fn hears(&self, receiver: &Voter, sender: &Voter) -> bool {
@@ -84,7 +84,7 @@ impl Scenario {
             node.disk.log.extend_from_slice(&theirs.log[kept..end]);
         }
         let is_cut = kept < end && kept < node.disk.applied;
-        node.has_forgotten &= !voter.admission.watermark().is_reached_by(node.disk.last());
+        node.has_forgotten &= !voter.admission.admission_point().is_reached_by(node.disk.last());
         world.observer.require(!is_cut, Breach::ForeignEntryApplied);
         world.forget_requests_to(id);
 

@@ -15,7 +15,7 @@ pub enum Safeguard {
     /// It is admitted by an entry that is committed without it.
     NewEntryForAdmission,
     /// It then helps to elect no log that lacks that entry,
-    Watermark,
+    AdmissionPoint,
     /// and follows no leader from before it.
     TermOfAdmission,
     /// Raft's messages count only in their own incarnation.

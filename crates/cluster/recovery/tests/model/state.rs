@@ -89,7 +89,7 @@ pub struct Voter {
 
 impl Voter {
     pub fn incarnation(&self) -> u8 {
-        self.admission.watermark().incarnation as u8
+        self.admission.admission_point().incarnation as u8
     }
 }
 
@@ -118,8 +118,8 @@ impl Node {
             // Neither flag is set, so that no timer or preference rules out a step.
             None => State::Recovering { nonce: self.nonce, is_candidate: false },
             Some(voter) => {
-                let watermark = voter.admission.watermark();
-                State::Voting { watermark, is_connected: false, is_leader: false, invitation }
+                let admission_point = voter.admission.admission_point();
+                State::Voting { admission_point, is_connected: false, is_leader: false, invitation }
             }
         };
         Report {

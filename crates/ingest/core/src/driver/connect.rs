@@ -7,10 +7,10 @@ use bucketsync_model::Era;
 use bucketsync_source::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
 
 use super::{Driver, record};
-use crate::identity::{Loss, Survey, stop_serving};
+use crate::identity::{Loss, SourceFacts, stop_serving};
 use crate::pipeline::write_floor;
 use crate::shared_status::SharedStatus;
-use crate::state::{Cursor, SlotOrigin};
+use crate::state::{Progress, SlotOrigin};
 use crate::stop::{Result, Stop};
 
 /// A leader also has to be able to end its own earlier connection, which the source may not know is dead. So
@@ -44,18 +44,18 @@ impl Driver {
             Loss::note_new_slot(&mut self.pipeline.cx);
             let writer = &mut self.pipeline.cx.writer;
             writer.state_mut().slot =
-                Some(SlotOrigin { lineage: server.lineage, publication: publication.oid });
-            writer.cursor.position = position;
+                Some(SlotOrigin { wal_id: server.wal_id, publication: publication.oid });
+            writer.progress.position = position;
         }
         let origin = self.pipeline.cx.check_origin(&publication)?;
-        let Cursor { position, last_commit, .. } = self.pipeline.cx.writer.cursor;
+        let Progress { position, last_commit, .. } = self.pipeline.cx.writer.progress;
         if let Continuity::Broken(why) =
-            self.serve_during(subscription.continuity(origin.lineage, position)).await??
+            self.serve_during(subscription.continuity(origin.wal_id, position)).await??
         {
             return Err(self.note_rollback(&*connection, &why).await?);
         }
-        if server.lineage != origin.lineage {
-            self.pipeline.cx.writer.state_mut().slot = Some(SlotOrigin { lineage: server.lineage, ..origin });
+        if server.wal_id != origin.wal_id {
+            self.pipeline.cx.writer.state_mut().slot = Some(SlotOrigin { wal_id: server.wal_id, ..origin });
         }
         match self.serve_during(subscription.resume(position, last_commit)).await?? {
             Resumed::Stream(stream) => {
@@ -79,20 +79,19 @@ impl Driver {
     ) -> Result {
         let read = async { tokio::try_join!(connection.record(), connection.slot(), connection.era_mark()) };
         let (record, slot, era_mark) = self.serve_during(read).await??;
-        let survey = Survey {
+        let facts = SourceFacts {
             server,
             publication: publication.oid,
             has_our_slot: slot.is_some_and(|slot| !slot.lost),
             watermarks: record::watermarks(&record)?,
             era_mark: era_mark.map(Era),
         };
-        let origin = self.pipeline.recorder.judge_source(&mut self.pipeline.cx, &survey)?;
+        let origin = self.pipeline.recorder.judge_source(&mut self.pipeline.cx, &facts)?;
         self.claim(connection, &record).await?;
 
-        let mut succession =
-            self.pipeline.recorder.plan_succession(&mut self.pipeline.cx, &survey, origin)?;
+        let mut succession = self.pipeline.recorder.plan_succession(&mut self.pipeline.cx, &facts, origin)?;
         self.commit().await?;
-        let (found, incarnation) = (survey.watermarks.as_ref(), self.pipeline.cx.incarnation);
+        let (found, incarnation) = (facts.watermarks.as_ref(), self.pipeline.cx.incarnation);
         succession.watermarks =
             record::write_watermarks(connection, incarnation, found, succession.watermarks).await?;
         self.pipeline.recorder.succeed(&mut self.pipeline.cx, succession);

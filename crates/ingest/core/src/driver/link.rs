@@ -13,20 +13,20 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::Instant;
 
 use super::host::{Host, blocking, blocking_chunks};
-use super::round::Task;
+use super::reconciliation::Task;
 use super::{Driver, feed, joined, monitor, record};
 use crate::pipeline::tidy::Scan;
 use crate::pipeline::{Action, Event, MARKER_PREFIX};
 use crate::prepare::{Layouts, Preparer};
-use crate::reconcile::{RoundId, Step};
-use crate::record::Record;
+use crate::reconcile::{ReconciliationId, Step};
+use crate::record::RowRecord;
 use crate::rules::Rules;
 use crate::stop::Result;
 
 const KEYS_PER_SCAN: usize = 2048;
 const SPARE_LIFETIME: Duration = Duration::from_secs(5);
 
-pub struct Link {
+pub struct SourceLink {
     source: Arc<dyn Source>,
     host: Arc<dyn Host>,
     history: u64,
@@ -48,15 +48,15 @@ pub struct Link {
     stream_credit: usize,
     /// Each ends with an event, if it has one to give, or with an error that ends the session.
     calls: JoinSet<Result<Option<Event>>>,
-    rounds: JoinSet<Option<Box<dyn Copier>>>,
-    step_sender: mpsc::Sender<(RoundId, Step)>,
-    steps: mpsc::Receiver<(RoundId, Step)>,
-    /// The connections of the last round, and when it ended.
+    reconciliations: JoinSet<Option<Box<dyn Copier>>>,
+    step_sender: mpsc::Sender<(ReconciliationId, Step)>,
+    steps: mpsc::Receiver<(ReconciliationId, Step)>,
+    /// The connections of the last reconciliation, and when it ended.
     spare: Option<(Box<dyn Copier>, Instant)>,
     scan: Option<BoxStream<'static, Result<Vec<Key>>>>,
 }
 
-impl Link {
+impl SourceLink {
     pub fn start(driver: &Driver, connection: Arc<dyn Connection>, stream: Box<dyn Stream>) -> Self {
         let cx = &driver.pipeline.cx;
         let (step_sender, steps) = mpsc::channel(1);
@@ -77,7 +77,7 @@ impl Link {
             changes: mpsc::unbounded_channel().1,
             stream_credit: 0,
             calls: JoinSet::new(),
-            rounds: JoinSet::new(),
+            reconciliations: JoinSet::new(),
             step_sender,
             steps,
             spare: None,
@@ -120,9 +120,9 @@ impl Link {
             let scanned = OptionFuture::from(self.scan.as_mut().map(StreamExt::next));
             tokio::select! {
                 Some((changes, _)) = self.changes.recv(), if wants_changes => return changes.map(Event::Changes),
-                Some((round, step)) = self.steps.recv(), if wants_rows => {
+                Some((reconciliation, step)) = self.steps.recv(), if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
-                    return Ok(Event::Round(round, step));
+                    return Ok(Event::Reconciliation(reconciliation, step));
                 }
                 Some(keys) = scanned, if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
@@ -134,7 +134,7 @@ impl Link {
                         return Ok(event);
                     }
                 }
-                Some(ended) = self.rounds.join_next() => self.spare = joined(ended)?.map(|it| (it, Instant::now())),
+                Some(ended) = self.reconciliations.join_next() => self.spare = joined(ended)?.map(|it| (it, Instant::now())),
             }
         }
     }
@@ -205,12 +205,19 @@ impl Link {
             Action::FindChangedTables { commit, xid, delivered } => self.call(async move {
                 Ok(Event::ChangedTables(connection.tables_changed(commit, xid, delivered).await?))
             }),
-            Action::StartRound { round, connections, when_awaited } => {
+            Action::StartReconciliation { reconciliation, connections, when_awaited } => {
                 let (host, preparer, steps) =
                     (self.host.clone(), self.preparer.clone(), self.step_sender.clone());
-                let task =
-                    Task { round, workers: self.workers, connections, when_awaited, host, preparer, steps };
-                self.rounds.spawn(task.run(connection, self.spare.take().map(|(copier, _)| copier)));
+                let task = Task {
+                    reconciliation,
+                    workers: self.workers,
+                    connections,
+                    when_awaited,
+                    host,
+                    preparer,
+                    steps,
+                };
+                self.reconciliations.spawn(task.run(connection, self.spare.take().map(|(copier, _)| copier)));
             }
             Action::TakeCensus(census) => {
                 let index = self.preparer.index.clone();
@@ -228,7 +235,7 @@ impl Link {
         let index = self.preparer.index.clone();
         let found = index.records(scan.table).map(move |entry| {
             let (key, bytes) = entry?;
-            Ok(scan.finds(key, &Record::decode(&bytes)?, &index)?.then_some(key))
+            Ok(scan.finds(key, &RowRecord::decode(&bytes)?, &index)?.then_some(key))
         });
         blocking_chunks(self.host.clone(), found, KEYS_PER_SCAN).boxed()
     }

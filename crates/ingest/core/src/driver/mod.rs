@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `connect` | From a stored position to a stream that is proven to continue it |
 //! | `link` | The tasks of one session, and the actions that they carry out |
-//! | `feed`, `round` | The stream and copies, through the workers |
+//! | `feed`, `reconciliation` | The stream and copies, through the workers |
 //! | `record` | Reads and writes of our record in the source |
 //! | `monitor` | Watches the source for operators |
 //! | `appender` | Hands entries to the log |
@@ -16,8 +16,8 @@ mod feed;
 mod host;
 mod link;
 mod monitor;
+mod reconciliation;
 mod record;
-mod round;
 mod seen;
 
 use std::convert::Infallible;
@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::host::{Host, System};
-use self::link::Link;
+use self::link::SourceLink;
 use crate::handle::Responder;
 use crate::overlay::EntryNumber;
 use crate::pipeline::{Action, Event, Now, Pipeline};
@@ -106,7 +106,7 @@ impl Driver {
             self.serve_during(sleep(FIRST_RETRY)).await?;
         }
         let (connection, stream) = self.connect().await?;
-        let mut link = Link::start(self, connection, stream);
+        let mut link = SourceLink::start(self, connection, stream);
         let mut event = Event::Connected;
         loop {
             self.step(event, Some(&mut link))?;
@@ -141,7 +141,7 @@ impl Driver {
         Ok(Reply::TornDown { dropped_slots: vec![self.source.slot_name(history)?] })
     }
 
-    fn step(&mut self, event: Event, mut link: Option<&mut Link>) -> Result {
+    fn step(&mut self, event: Event, mut link: Option<&mut SourceLink>) -> Result {
         let outcome = self.pipeline.handle(now(&*self.host), event);
         for action in self.pipeline.take_actions() {
             match (action, &mut link) {

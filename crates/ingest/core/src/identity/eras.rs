@@ -46,10 +46,10 @@ pub(super) struct Eras {
     /// How many ids the last reservation was for.
     reservation: u64,
     /// The era whose ceiling is being written.
-    opening: Option<Opening>,
+    opening: Option<EraOpening>,
 }
 
-struct Opening {
+struct EraOpening {
     start: OpId,
     opened_ms: u64,
     /// If it was asked for, when requests will have been paid for.
@@ -66,7 +66,7 @@ impl Eras {
 
     /// Returns the watermarks that the source must have next, if any.
     pub fn tend(&mut self, cx: &mut Context) -> Result<Option<Watermarks>> {
-        let (now, state, last_id) = (cx.writer.now.unix_ms(), cx.state(), cx.writer.cursor.last_id);
+        let (now, state, last_id) = (cx.writer.now.unix_ms(), cx.state(), cx.writer.progress.last_id);
         if !self.requests.is_empty()
             && let Some(table) =
                 state.under_repair().filter(|_| cx.writer.clearance() == Clearance::AwaitRepair)
@@ -84,7 +84,7 @@ impl Eras {
         if is_full || (is_old || follows_loss || paid_ms.is_some()) && last_id.era() < Era::LAST {
             let (start, logged) = (Era(last_id.era().0 + 1).start(), logged_watermarks(cx).clone());
             ensure_ids_are_left(start)?;
-            self.opening = Some(Opening { start, opened_ms: now, paid_ms });
+            self.opening = Some(EraOpening { start, opened_ms: now, paid_ms });
             let id_ceiling = logged.id_ceiling.max(start.plus(self.reservation).next_block());
             return Ok(Some(Watermarks { id_ceiling, era_opened_ms: now, ..logged }));
         }
@@ -93,7 +93,7 @@ impl Eras {
     }
 
     pub fn note_written(&mut self, cx: &mut Context) {
-        let Some(Opening { start, opened_ms, paid_ms }) = self.opening.take() else { return };
+        let Some(EraOpening { start, opened_ms, paid_ms }) = self.opening.take() else { return };
         cx.writer.skip_to(start);
         let state = cx.writer.state_mut();
         (state.era_opened_ms, state.eras_paid_ms) = (opened_ms, paid_ms.unwrap_or(state.eras_paid_ms));

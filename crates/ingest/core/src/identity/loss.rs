@@ -45,7 +45,7 @@ impl Trace {
     pub fn covers(cx: &mut Context, written: &mut Option<OpId>) -> bool {
         let id = *written.get_or_insert_with(|| {
             cx.writer.seal();
-            cx.writer.cursor.last_id
+            cx.writer.progress.last_id
         });
         cx.trace.wanted = cx.trace.wanted.max(id);
         cx.trace.marked >= id
@@ -55,7 +55,7 @@ impl Trace {
 impl Loss {
     /// A cold start has skipped the ids after `last`, in a log that has been read from a source before.
     pub(super) fn note_cold_start(cx: &mut Context, last: OpId) {
-        let next = cx.writer.cursor.last_id;
+        let next = cx.writer.progress.last_id;
         let gaps = &mut cx.writer.state_mut().identity.loss.gaps;
         gaps.push((last, next));
         if gaps.len() > MAX_GAPS {
@@ -80,7 +80,7 @@ impl Loss {
     pub(super) fn assume(cx: &mut Context) {
         tracing::warn!("checkpoints may have been lost, so downloads that were cut off will start over");
         // The cold start has already moved past every id that was published.
-        let before = Some(cx.writer.cursor.last_id);
+        let before = Some(cx.writer.progress.last_id);
         cx.writer.state_mut().identity.loss = Loss { gaps: Vec::new(), before };
     }
 

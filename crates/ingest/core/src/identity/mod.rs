@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::eras::SPARE_IDS;
 pub use self::loss::{Loss, Trace};
-pub use self::recorder::{OWNER_FIELD, Recorder, Survey, ensure_config_is_current, stop_serving};
+pub use self::recorder::{OWNER_FIELD, Recorder, SourceFacts, ensure_config_is_current, stop_serving};
 use self::watermarks::ConfigMark;
 pub use self::watermarks::Watermarks;
 pub use self::write_ceiling::WriteCeiling;

@@ -6,7 +6,7 @@ use bucketsync_source::{ObjectId, Server};
 use super::Loss;
 use super::eras::{Eras, ensure_ids_are_left};
 use super::source::{self, Database, Found, Known, Origin};
-use super::watermarks::{ConfigMark, Leader, Succession, Watermarks};
+use super::watermarks::{ConfigMark, Succession, Successor, Watermarks};
 use crate::handle::Responder;
 use crate::overlay::EntryNumber;
 use crate::pipeline::{Action, Context, deploy};
@@ -18,7 +18,7 @@ pub const OWNER_FIELD: &str = "owner";
 const ADDRESSES_REMEMBERED: usize = 16;
 
 /// What a new connection has found.
-pub struct Survey {
+pub struct SourceFacts {
     pub server: Server,
     pub publication: ObjectId,
     pub has_our_slot: bool,
@@ -49,14 +49,15 @@ impl Recorder {
     }
 
     /// Where the server stands in our history, unless it needs an operator's word.
-    pub fn judge_source(&mut self, cx: &mut Context, survey: &Survey) -> Result<Origin> {
-        let (&Survey { server, publication, has_our_slot, .. }, found) = (survey, survey.watermarks.as_ref());
+    pub fn judge_source(&mut self, cx: &mut Context, facts: &SourceFacts) -> Result<Origin> {
+        let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
+            (facts, facts.watermarks.as_ref());
         let (state, database) = (cx.state(), Database::from(server));
         let (logged, address) = (state.identity.watermarks.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.history);
         // Release 0.1 stored only this much.
         let inferred = state.slot.map(|slot| Origin {
-            database: Database { lineage: slot.lineage, ..database },
+            database: Database { wal_id: slot.wal_id, ..database },
             publication: slot.publication,
             epoch: 0,
         });
@@ -71,7 +72,10 @@ impl Recorder {
                 origin: ours.map(|ours| ours.origin),
                 is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
             };
-            source::judge(&Known { origin, position: state.slot.map(|_| cx.writer.cursor.position) }, &found)
+            source::judge(
+                &Known { origin, position: state.slot.map(|_| cx.writer.progress.position) },
+                &found,
+            )
         });
         let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
         self.refused = verdict.is_err().then_some(database);
@@ -95,29 +99,29 @@ impl Recorder {
     pub fn plan_succession(
         &mut self,
         cx: &mut Context,
-        survey: &Survey,
+        facts: &SourceFacts,
         origin: Origin,
     ) -> Result<Succession> {
         let state = cx.state();
         let logged = state.identity.watermarks.as_ref();
-        let leader = Leader {
+        let leader = Successor {
             history: state.history,
             incarnation: cx.incarnation,
             origin,
-            server_started_us: survey.server.started_us,
+            server_started_us: facts.server.started_us,
             logged,
             configs: &state.configs,
             known_config: state.identity.known_config,
             required_config: state.identity.required_config,
-            last_id: cx.writer.cursor.last_id,
+            last_id: cx.writer.progress.last_id,
             era_opened_ms: state.era_opened_ms,
             eras_paid_ms: state.eras_paid_ms,
             is_founder: logged.is_none() && state.era_opened_ms == 0,
-            era_mark: survey.era_mark,
+            era_mark: facts.era_mark,
             now_ms: cx.writer.now.unix_ms(),
             era_length: cx.options.era_length,
         };
-        let succession = leader.succeed(survey.watermarks.as_ref());
+        let succession = leader.succeed(facts.watermarks.as_ref());
         ensure_ids_are_left(succession.next_id)?;
         account_for(cx, succession.watermarks.config, succession.required_config);
         Ok(succession)
@@ -133,7 +137,7 @@ impl Recorder {
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != cx.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
-        let last_id = cx.writer.cursor.last_id;
+        let last_id = cx.writer.progress.last_id;
         if next_id > last_id {
             cx.writer.skip_to(next_id);
         }
@@ -153,8 +157,7 @@ impl Recorder {
         }
         if self.adopted.take() == Some(origin.database) {
             cx.abandon_slot("an operator adopted another database");
-        } else if cx.state().slot.is_some_and(|it| it.lineage.system_id != origin.database.lineage.system_id)
-        {
+        } else if cx.state().slot.is_some_and(|it| it.wal_id.system_id != origin.database.wal_id.system_id) {
             cx.abandon_slot("Postgres was upgraded");
         }
     }

@@ -11,20 +11,21 @@
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
 
-use bucketsync_source::{Lineage, ObjectId, Position, Server};
+use bucketsync_source::{ObjectId, Position, Server, WalId};
 use serde::{Deserialize, Serialize};
 
 /// One database, on one branch of one server's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Database {
-    pub lineage: Lineage,
+    #[serde(rename = "lineage")]
+    pub wal_id: WalId,
     pub oid: ObjectId,
     pub major_version: u32,
 }
 
 impl From<Server> for Database {
     fn from(server: Server) -> Self {
-        Self { lineage: server.lineage, oid: server.database, major_version: server.major_version }
+        Self { wal_id: server.wal_id, oid: server.database, major_version: server.major_version }
     }
 }
 
@@ -67,12 +68,12 @@ pub fn judge(known: &Known, found: &Found) -> Result<u64, String> {
         _ => {}
     }
     let next = found.origin.map_or(epoch, |origin| origin.epoch.max(epoch)) + 1;
-    if now.lineage.system_id != then.lineage.system_id {
+    if now.wal_id.system_id != then.wal_id.system_id {
         return match is_upgrade(known, found) {
             true => Ok(next),
             false => Err(format!(
                 "its system id is {}, and the data came from {}",
-                now.lineage.system_id, then.lineage.system_id
+                now.wal_id.system_id, then.wal_id.system_id
             )),
         };
     }
@@ -84,10 +85,10 @@ pub fn judge(known: &Known, found: &Found) -> Result<u64, String> {
     }
     let is_unbroken =
         known.position.is_some() && found.has_our_slot && (found.is_record_current || found.origin.is_none());
-    match now.lineage.timeline.cmp(&then.lineage.timeline) {
+    match now.wal_id.timeline.cmp(&then.wal_id.timeline) {
         std::cmp::Ordering::Less => Err(format!(
             "it is on timeline {}, and the data came from timeline {}",
-            now.lineage.timeline, then.lineage.timeline
+            now.wal_id.timeline, then.wal_id.timeline
         )),
         std::cmp::Ordering::Greater => Ok(next),
         std::cmp::Ordering::Equal if is_unbroken => Ok(next - 1),
@@ -102,10 +103,8 @@ pub fn judge(known: &Known, found: &Found) -> Result<u64, String> {
 /// A standby that has taken over the source's address may lack the write that began our epoch. Its timeline is then
 /// one that we have never read, so it is no copy that we have left.
 fn is_lagging_standby(known: &Known, found: &Found, recorded: Origin) -> bool {
-    let ours = known.origin.database.lineage.timeline;
-    found.is_known_address
-        && recorded.database.lineage.timeline <= ours
-        && found.server.lineage.timeline > ours
+    let ours = known.origin.database.wal_id.timeline;
+    found.is_known_address && recorded.database.wal_id.timeline <= ours && found.server.wal_id.timeline > ours
 }
 
 /// `pg_upgrade` keeps the record as it was, and goes on in a later segment of the old server's WAL. A dump also keeps
@@ -122,7 +121,7 @@ mod tests {
     use super::*;
 
     const SERVER: Server = Server {
-        lineage: Lineage { system_id: 1, timeline: 2 },
+        wal_id: WalId { system_id: 1, timeline: 2 },
         database: 5,
         major_version: 15,
         wal_segment: Position(0),
@@ -161,10 +160,10 @@ mod tests {
     #[test]
     fn a_promoted_standby_is_followed_and_the_server_that_was_left_is_not() {
         let promoted = |found: &mut Found| {
-            (found.server.lineage.timeline, found.has_our_slot, found.is_known_address) = (3, false, false);
+            (found.server.wal_id.timeline, found.has_our_slot, found.is_known_address) = (3, false, false);
         };
         assert_eq!(after(promoted), Some(4));
-        assert_eq!(after(|found| found.server.lineage.timeline = 1), None);
+        assert_eq!(after(|found| found.server.wal_id.timeline = 1), None);
         assert_eq!(after(|found| found.origin.as_mut().unwrap().epoch = 2), None);
     }
 
@@ -172,13 +171,13 @@ mod tests {
     fn a_standby_that_lacks_our_epoch_is_followed_only_at_a_known_address_and_if_we_never_read_it() {
         let lagging = |change: fn(&mut Found)| {
             after(|found| {
-                (found.server.lineage.timeline, found.origin.as_mut().unwrap().epoch) = (3, 2);
+                (found.server.wal_id.timeline, found.origin.as_mut().unwrap().epoch) = (3, 2);
                 change(found);
             })
         };
         assert_eq!(lagging(|_| {}), Some(4));
         assert_eq!(lagging(|found| found.is_known_address = false), None);
-        assert_eq!(lagging(|found| found.origin.as_mut().unwrap().database.lineage.timeline = 3), None);
+        assert_eq!(lagging(|found| found.origin.as_mut().unwrap().database.wal_id.timeline = 3), None);
     }
 
     #[test]
@@ -195,7 +194,7 @@ mod tests {
         let upgraded = |change: fn(&mut Found)| {
             after(|found| {
                 found.server = Server { major_version: 17, wal_segment: Position(128), ..SERVER };
-                found.server.lineage = Lineage { system_id: 2, timeline: 1 };
+                found.server.wal_id = WalId { system_id: 2, timeline: 1 };
                 change(found);
             })
         };

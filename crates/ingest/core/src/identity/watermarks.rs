@@ -80,7 +80,7 @@ impl Watermarks {
 }
 
 /// A leader that has reached a source which it may read.
-pub struct Leader<'a> {
+pub struct Successor<'a> {
     pub history: u64,
     pub incarnation: u64,
     pub origin: Origin,
@@ -117,7 +117,7 @@ pub struct Succession {
     pub required_config: Option<ConfigMark>,
 }
 
-impl Leader<'_> {
+impl Successor<'_> {
     /// `found` is the source's copy, of whichever history.
     pub fn succeed(&self, found: Option<&Watermarks>) -> Succession {
         let copies = || self.logged.into_iter().chain(found);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::bucket_prefix;
 use bucketsync_rules::{Asker, BoundTable, Explanation, Limits, LookupRow, Plan, Scratch};
-use bucketsync_source::{Extent, Field, Selection, Snapshot, Table, Tuple, WhenAwaited};
+use bucketsync_source::{Field, RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -146,7 +146,7 @@ impl Search<'_> {
             (0..table.columns.len()).map(|it| queries.reads(it) || key_columns.contains(&it)).collect_vec();
         let mut scratch = Scratch::default();
         for keys in keys.chunks(KEYS_PER_READ) {
-            let extent = Extent::Matching(keys.iter().flat_map(|key| bound.columns_of_key(key)).collect());
+            let extent = RowScope::Matching(keys.iter().flat_map(|key| bound.columns_of_key(key)).collect());
             let mut chunks = snapshot.read(&Selection { table, needed: &needed, extent: &extent }, 1).await?;
             while let Some(tuples) = chunks.try_next().await? {
                 for tuple in &tuples {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
 use bucketsync_rules::{Asker, Limits, Output, Plan, Scratch};
-use bucketsync_source::{Extent, Publication, Selection, Snapshot, Table, TableName, WhenAwaited};
+use bucketsync_source::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -157,7 +157,7 @@ impl Comparison<'_> {
             return Ok(());
         }
         let needed = (0..table.columns.len()).map(|it| sides.iter().any(|(.., queries)| queries.reads(it)));
-        let selection = Selection { table, needed: &needed.collect_vec(), extent: &Extent::Whole };
+        let selection = Selection { table, needed: &needed.collect_vec(), extent: &RowScope::Whole };
         let (mut chunks, mut scratch) = (self.snapshot.read(&selection, 1).await?, Scratch::default());
         while let Some(tuples) = chunks.try_next().await? {
             for tuple in &tuples {

@@ -2,12 +2,12 @@
 
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
-use bucketsync_source::{Extent, Field, Selection, Table, TableName, Tuple, WhenAwaited};
+use bucketsync_source::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
 use super::{Inspector, Queries, active_plan, in_time};
-use crate::record::{Live, Record};
+use crate::record::{Live, RowRecord};
 use crate::rules::ReaderIndex;
 use crate::state::State;
 use crate::{Refusal, RowInBucket, RowReport, SourceRow};
@@ -40,7 +40,8 @@ impl Inspector {
         for (id, description) in parts {
             let record = Key::record(id, state.seed, &identity);
             let stored = self.read(move |index| index.get(record)).await?;
-            let record = Record::decode(&stored).map_err(|error| Refusal::Unavailable(error.to_string()))?;
+            let record =
+                RowRecord::decode(&stored).map_err(|error| Refusal::Unavailable(error.to_string()))?;
             buckets.extend(record.outputs.iter().filter_map(|Live { place, put, .. }| {
                 Some(RowInBucket {
                     bucket: format!("{}{}", active.get(&place.definition)?, place.parameters),
@@ -62,7 +63,7 @@ impl Inspector {
     ) -> Result<(Vec<String>, SourceRow), Refusal> {
         let unavailable = |why: &str| Refusal::Unavailable(why.into());
         let (plan, catalog) = active_plan(state)?;
-        let (readers, extent) = (ReaderIndex::new(&plan), Extent::Keys(vec![key.to_vec()]));
+        let (readers, extent) = (ReaderIndex::new(&plan), RowScope::Keys(vec![key.to_vec()]));
         let _turn = self.reading_row.lock().await;
         let snapshot =
             self.source.connect(state.history).await?.copier().await?.snapshot(WhenAwaited::GiveUp).await?;

@@ -114,7 +114,7 @@ impl CatalogWatch {
     /// Whether the stream may go on into this transaction. If not, a read is on its way.
     pub fn admits(&mut self, cx: &mut Context, xid: u32) -> bool {
         let is_seen = self.last.as_ref().is_some_and(|version| version.visibility.sees(xid));
-        let is_resumed = cx.writer.cursor.transaction.is_some();
+        let is_resumed = cx.writer.progress.transaction.is_some();
         if is_resumed || is_seen && cx.state().unseen.is_empty() {
             self.waiting_since = None;
         } else if cx.now() >= self.admits_until {
@@ -221,13 +221,13 @@ impl CatalogWatch {
             earlier: cx.publication.as_ref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,
-            position: cx.writer.cursor.position,
+            position: cx.writer.progress.position,
             is_announced: &|oid| stream.has_declared(oid),
         };
         let outcome = review.apply(cx.writer.state_mut())?;
         cx.writer.report(ProblemKind::MissingTable, outcome.missing_tables);
         cx.layout_version += u64::from(!outcome.changed.is_empty());
-        outcome.outdated.into_iter().for_each(|id| copies.abandon_round_with(cx, id));
+        outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(cx, id));
         outcome.grown.into_iter().for_each(|id| copies.note_new_partition(cx, id));
         let changeovers = cx.state().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).collect();

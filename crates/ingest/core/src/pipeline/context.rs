@@ -83,7 +83,7 @@ impl Context {
         for table in state.tables.values_mut() {
             table.require(self.rules.urgency_of_fault(table), reason);
         }
-        (self.writer.cursor.transaction, self.writer.cursor.last_commit) = (None, None);
+        (self.writer.progress.transaction, self.writer.progress.last_commit) = (None, None);
     }
 
     /// Handles items until the log has no room for more, and returns the rest.

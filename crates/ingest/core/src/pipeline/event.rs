@@ -15,7 +15,7 @@ use crate::handle::Responder;
 use crate::identity::Watermarks;
 use crate::overlay::EntryNumber;
 use crate::prepare::{Changes, Layouts};
-use crate::reconcile::{RoundId, Step};
+use crate::reconcile::{ReconciliationId, Step};
 use crate::rules::{ReaderIndex, Rules};
 
 /// Both clocks, as the driver read them for one event.
@@ -42,8 +42,8 @@ pub enum Event {
     Connected,
     /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes).
     Changes(Changes),
-    /// From a round's reader, if the pipeline [wants rows](super::Pipeline::wants_rows).
-    Round(RoundId, Step),
+    /// From a reconciliation's reader, if the pipeline [wants rows](super::Pipeline::wants_rows).
+    Reconciliation(ReconciliationId, Step),
     /// Likewise, keys that a [`Scan`] has found, and then `None`.
     Scanned(Option<Vec<Key>>),
     /// Answers [`Action::TakeCensus`].
@@ -88,8 +88,8 @@ pub enum Action {
     },
     /// To at least this.
     RaiseWriteCeiling(u64),
-    StartRound {
-        round: RoundId,
+    StartReconciliation {
+        reconciliation: ReconciliationId,
         connections: usize,
         when_awaited: WhenAwaited,
     },

@@ -18,7 +18,7 @@
 //! | [`Tidy`] | Clearing retired definitions out of the row index |
 //!
 //! The last three live as long as a *session*, which is one connection to the source. It may end between any two
-//! changes, and the writer's cursor says where the next one resumes.
+//! changes, and the writer's progress says where the next one resumes.
 
 mod catalog;
 mod context;
@@ -69,7 +69,7 @@ pub struct Pipeline {
     deploys: Deploys,
     copies: Copies,
     waits: Waits,
-    session: Option<Session>,
+    session: Option<StreamParts>,
     /// Why the last session ended, until the next has begun.
     outage: Option<String>,
     teardown: Option<Responder>,
@@ -77,7 +77,7 @@ pub struct Pipeline {
     undecodable: (Position, u32),
 }
 
-struct Session {
+struct StreamParts {
     /// The rules that its parts were last told of.
     rules: Option<Arc<Rules>>,
     /// The last entry from before it, whose position may be of another slot.
@@ -146,7 +146,7 @@ impl Pipeline {
     /// When there is next something to do, if nothing else happens.
     pub fn alarm(&self) -> Option<Instant> {
         let cx = &self.cx;
-        let of_session = |session: &Session| {
+        let of_session = |session: &StreamParts| {
             [
                 session.catalog.alarm(),
                 self.markers.alarm(cx),
@@ -197,7 +197,7 @@ impl Pipeline {
         self.waits.end_session();
         self.deploys.end_session();
         if let Stop::Source(Error::Undecodable(_)) = stop {
-            let (position, (earlier, attempts)) = (cx.writer.cursor.position, self.undecodable);
+            let (position, (earlier, attempts)) = (cx.writer.progress.position, self.undecodable);
             self.undecodable = (position, if position == earlier { attempts + 1 } else { 1 });
         }
         if matches!(stop, Stop::Gap(_)) || self.undecodable.1 >= DECODING_ATTEMPTS {
@@ -229,7 +229,7 @@ impl Pipeline {
                 let (catalog, stream, tidy) =
                     (CatalogWatch::new(cx.now()), Default::default(), Default::default());
                 (*session, self.outage) = (
-                    Some(Session { rules: None, began_after: cx.writer.seal(), catalog, stream, tidy }),
+                    Some(StreamParts { rules: None, began_after: cx.writer.seal(), catalog, stream, tidy }),
                     None,
                 );
             }
@@ -238,7 +238,7 @@ impl Pipeline {
                 cx.writer.warm(changes.keys());
                 session.stream.offer(changes);
             }
-            (Event::Round(round, step), _) => copies.take_step(cx, round, step)?,
+            (Event::Reconciliation(reconciliation, step), _) => copies.take_step(cx, reconciliation, step)?,
             (Event::Scanned(keys), Some(session)) => session.tidy.accept(cx, keys)?,
             (Event::Catalog(version, described), Some(session)) => {
                 let is_described = described.is_some();
@@ -322,13 +322,17 @@ impl Pipeline {
             }
             if cx.writer.is_reviewed {
                 session.stream.read(cx, copies, &mut session.catalog, markers)?;
-                if cx.state().transient_hold.as_ref().is_some_and(|it| it.until <= cx.writer.cursor.position)
+                if cx
+                    .state()
+                    .transient_hold
+                    .as_ref()
+                    .is_some_and(|it| it.until <= cx.writer.progress.position)
                 {
                     cx.writer.state_mut().transient_hold = None;
                 }
                 // What the stream has just done may call for a copy, or for more ids.
                 recorder.tend_eras(cx)?;
-                copies.start_rounds(cx, deploys.postponed_tables());
+                copies.start_reconciliations(cx, deploys.postponed_tables());
             }
             if copies.take_marker_request() {
                 markers.request();
@@ -342,12 +346,12 @@ impl Pipeline {
     }
 }
 
-impl Session {
+impl StreamParts {
     fn follow_rules(&mut self, cx: &mut Context, copies: &mut Copies) {
         if self.rules.as_ref().is_none_or(|rules| !Arc::ptr_eq(rules, &cx.rules)) {
             self.rules = Some(cx.rules.clone());
             cx.actions.push(Action::UseRules(cx.rules.clone()));
-            copies.abandon_rounds(cx);
+            copies.abandon_reconciliations(cx);
             self.tidy.abandon(cx);
         }
     }

@@ -155,7 +155,7 @@ impl Relations {
         let reading = match tracked {
             Some((_, table)) if table.description.is_none() && is_unread() => Reading::Ignore,
             Some((&id, table)) => {
-                let position = cx.writer.cursor.position;
+                let position = cx.writer.progress.position;
                 let fit = |described: &Table| {
                     // The sender does not declare a partitioned table again when it is renamed.
                     let name = if described.is_partitioned() { &described.name } else { &relation.name };
@@ -203,12 +203,12 @@ impl Relations {
 
 /// Of the transaction that is being read. A new stream declares the relations of the last one before any has begun.
 fn commit_of(cx: &Context) -> Position {
-    cx.writer.cursor.transaction.map_or(cx.writer.cursor.position, |it| it.commit_lsn)
+    cx.writer.progress.transaction.map_or(cx.writer.progress.position, |it| it.commit_lsn)
 }
 
 /// After the first transaction that commits at or above this position, and before this table is copied.
 fn restart_stream(cx: &mut Context, copies: &mut Copies, id: TableId, at: Position) {
     let restart_at = &mut cx.writer.state_mut().restart_stream_at;
     *restart_at = Some(at).max(*restart_at);
-    copies.abandon_round_with(cx, id);
+    copies.abandon_reconciliation_with(cx, id);
 }

@@ -9,7 +9,7 @@ use crate::outputs::Outputs;
 use crate::overlay::Probe;
 use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::reconcile::{Copies, Write};
-use crate::record::Record;
+use crate::record::RowRecord;
 use crate::state::Urgency;
 use crate::stop::Result;
 
@@ -94,7 +94,7 @@ fn changes_nothing(
     Ok(is_trusted
         && !copies.is_copying(layout.table)
         && !copies.is_incomplete(key)
-        && layout.is_unchanged(fields, Record::decode(&cx.writer.get(key)?)?.inputs))
+        && layout.is_unchanged(fields, RowRecord::decode(&cx.writer.get(key)?)?.inputs))
 }
 
 /// Both halves of a change of key go into one entry.
@@ -111,9 +111,9 @@ fn write_change(
         let key = probe.key;
         copies.touch(key, Write::Delete(old.tuple()));
         let bytes = writer.get(probe)?;
-        let stored = Record::decode(&bytes)?;
+        let stored = RowRecord::decode(&bytes)?;
         if stored.copies > 1 {
-            writer.replace(key, &stored, &Record { copies: stored.copies - 1, ..stored.clone() });
+            writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
         } else {
             writer.remove(rules, table, key, &stored);
         }
@@ -122,7 +122,7 @@ fn write_change(
         let key = probe.key;
         copies.touch(key, Write::Put);
         let bytes = writer.get(probe)?;
-        let stored = Record::decode(&bytes)?;
+        let stored = RowRecord::decode(&bytes)?;
         let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
         writer.write(rules, table, key, &stored, evaluated.row(outputs, copies));
     }

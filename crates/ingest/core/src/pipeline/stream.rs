@@ -12,8 +12,8 @@ use crate::clearance::Clearance;
 use crate::outputs::Outputs;
 use crate::prepare::{Changes, Layouts, PreparedChange, RowMessage};
 use crate::reconcile::Copies;
-use crate::record::Record;
-use crate::state::{Cursor, Tracked, Transaction};
+use crate::record::RowRecord;
+use crate::state::{Progress, Tracked, Transaction};
 use crate::stop::{Result, Stop};
 
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
@@ -113,7 +113,7 @@ impl StreamReader {
             self.relations.share_layouts(cx);
         }
         if self.unread.is_none() {
-            copies.arrive_at(cx, cx.writer.cursor.position)?;
+            copies.arrive_at(cx, cx.writer.progress.position)?;
         }
         Ok(())
     }
@@ -122,47 +122,47 @@ impl StreamReader {
     fn restart(&mut self, cx: &mut Context) {
         tracing::info!("the stream starts again, so that Postgres works out afresh how to send each table");
         cx.writer.state_mut().restart_stream_at = None;
-        let Cursor { position, last_commit, .. } = cx.writer.cursor;
+        let Progress { position, last_commit, .. } = cx.writer.progress;
         cx.actions.push(Action::RestartStream { position, last: last_commit });
         *self = Self::default();
     }
 
     /// For a message that changes no row.
     fn apply(&mut self, cx: &mut Context, copies: &mut Copies, message: &Message) -> Result<Outcome> {
-        let cursor = &mut cx.writer.cursor;
+        let progress = &mut cx.writer.progress;
         match message {
             &Message::Begin { xid, commit_lsn, .. } => {
                 let fresh = Transaction { commit_lsn, changes_done: 0, tables_done: Some(0) };
-                if cursor.transaction.get_or_insert(fresh).commit_lsn != commit_lsn {
+                if progress.transaction.get_or_insert(fresh).commit_lsn != commit_lsn {
                     return Err(transaction_lost());
                 }
-                (cursor.last_commit, self.xid, self.changes_seen) = (CommitId::of(message), xid, Some(0));
+                (progress.last_commit, self.xid, self.changes_seen) = (CommitId::of(message), xid, Some(0));
                 self.tables_seen = 0;
                 self.relations.begin(xid);
                 copies.begin_transaction(xid);
             }
             &Message::Commit { commit_lsn, end_lsn } => {
-                let done = cursor.transaction.map(|transaction| transaction.changes_done);
+                let done = progress.transaction.map(|transaction| transaction.changes_done);
                 if self.changes_seen.take() != done
-                    || cursor.transaction.is_some_and(|it| self.differs_from(it))
+                    || progress.transaction.is_some_and(|it| self.differs_from(it))
                 {
                     return Err(transaction_lost());
                 }
-                (cursor.transaction, cursor.position) = (None, end_lsn);
+                (progress.transaction, progress.position) = (None, end_lsn);
                 cx.writer.counters.transactions += u64::from(done > Some(0));
                 if cx.state().restart_stream_at.is_some_and(|at| at <= commit_lsn) {
                     return Ok(Outcome::Restart);
                 }
             }
             &Message::Idle { position } => {
-                if cursor.transaction.is_some_and(|unfinished| unfinished.commit_lsn < position) {
+                if progress.transaction.is_some_and(|unfinished| unfinished.commit_lsn < position) {
                     return Err(transaction_lost());
                 }
-                cursor.position = position;
+                progress.position = position;
             }
             Message::Unprintable { reason } => {
                 let Transaction { commit_lsn, changes_done, .. } =
-                    cursor.transaction.ok_or_else(|| Error::protocol(reason))?;
+                    progress.transaction.ok_or_else(|| Error::protocol(reason))?;
                 cx.actions.push(Action::FindChangedTables {
                     commit: commit_lsn,
                     xid: self.xid,
@@ -186,7 +186,7 @@ impl StreamReader {
         outputs: &Outputs,
         layouts: &Layouts,
     ) -> Result<Outcome> {
-        let (Some(seen), Some(transaction)) = (self.changes_seen, cx.writer.cursor.transaction) else {
+        let (Some(seen), Some(transaction)) = (self.changes_seen, cx.writer.progress.transaction) else {
             return Err(Error::protocol("a change is outside any transaction").into());
         };
         let tables_seen = hash_tables(self.tables_seen, message);
@@ -213,7 +213,7 @@ impl StreamReader {
                     }
                 }
             }
-            cx.writer.cursor.transaction =
+            cx.writer.progress.transaction =
                 Some(Transaction { changes_done: seen + 1, tables_done: Some(tables_seen), ..transaction });
             cx.writer.counters.changes += 1;
         }
@@ -250,7 +250,7 @@ impl StreamReader {
                 };
                 room = left;
                 let (key, stored) = entry?;
-                cx.writer.remove(&cx.rules, &layout.name.name, key, &Record::decode(&stored)?);
+                cx.writer.remove(&cx.rules, &layout.name.name, key, &RowRecord::decode(&stored)?);
                 cx.writer.pace();
             }
         }
@@ -265,7 +265,7 @@ impl StreamReader {
         copies: &mut Copies,
         changed: Option<Vec<ObjectId>>,
     ) -> Stop {
-        let (Some(reason), Some(transaction)) = (&self.unprintable, cx.writer.cursor.transaction) else {
+        let (Some(reason), Some(transaction)) = (&self.unprintable, cx.writer.progress.transaction) else {
             unreachable!("only a transaction that cannot be printed is skipped")
         };
         let is_changed = |table: &Tracked| {
@@ -279,8 +279,8 @@ impl StreamReader {
         for id in tables {
             copies.lose_track(cx, id, "a transaction that changed it has a value that Postgres cannot print");
         }
-        let cursor = &mut cx.writer.cursor;
-        (cursor.transaction, cursor.last_commit, cursor.position) =
+        let progress = &mut cx.writer.progress;
+        (progress.transaction, progress.last_commit, progress.position) =
             (None, None, Position(transaction.commit_lsn.0 + 1));
         Error::Transient(format!("the stream failed at a value that cannot be printed: {reason}")).into()
     }

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Action, Context};
 use crate::RowIndex;
 use crate::layout::Layout;
-use crate::record::{Kept, Record};
+use crate::record::{Kept, RowRecord};
 use crate::rules::Rules;
 use crate::stop::Result;
 
@@ -36,13 +36,17 @@ impl Scan {
         Self { table, rules: cx.rules.clone(), is_tracked: tracked.is_some(), columns: layout.map(read) }
     }
 
-    pub fn finds(&self, key: Key, record: &Record, index: &RowIndex) -> Result<bool> {
+    pub fn finds(&self, key: Key, record: &RowRecord, index: &RowIndex) -> Result<bool> {
         Ok(tidied(record, &self.rules, self.is_tracked) != *record
             || self.fewer_values(record, || Ok(index.get(key.kept())?))?.is_some())
     }
 
     /// The row's kept values that are still wanted, unless that is all of them.
-    fn fewer_values(&self, record: &Record, kept: impl FnOnce() -> Result<Value>) -> Result<Option<Vec<u8>>> {
+    fn fewer_values(
+        &self,
+        record: &RowRecord,
+        kept: impl FnOnce() -> Result<Value>,
+    ) -> Result<Option<Vec<u8>>> {
         let Some(columns) = self.columns.as_ref().filter(|_| record.kept.is_some()) else { return Ok(None) };
         let kept = kept()?;
         Ok(Some(Kept::only(&kept, |name| columns.contains(name))?).filter(|wanted| wanted.len() < kept.len()))
@@ -83,7 +87,7 @@ impl Tidy {
         let now = Scan::of(self.scanning.expect("only a scan finds keys"), cx);
         for key in keys {
             let bytes = cx.writer.get(key)?;
-            let stored = Record::decode(&bytes)?;
+            let stored = RowRecord::decode(&bytes)?;
             let mut record = tidied(&stored, &cx.rules, now.is_tracked);
             if let Some(values) = now.fewer_values(&record, || cx.writer.get(key.kept()))? {
                 record.kept = (!values.is_empty()).then(|| xxh3_64(&values));
@@ -96,9 +100,9 @@ impl Tidy {
     }
 }
 
-fn tidied<'a>(record: &Record<'a>, rules: &Rules, is_tracked: bool) -> Record<'a> {
+fn tidied<'a>(record: &RowRecord<'a>, rules: &Rules, is_tracked: bool) -> RowRecord<'a> {
     let outputs = record.outputs.iter().filter(|live| rules.target(live.place.definition).is_some());
-    Record {
+    RowRecord {
         copies: record.copies,
         kept: record.kept.filter(|_| is_tracked),
         inputs: if is_tracked { record.inputs } else { &[] },

@@ -1,4 +1,4 @@
-//! The rounds that are under way, and what they ask of the stream.
+//! The reconciliations that are under way, and what they ask of the stream.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use bucketsync_source::Position;
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
-use super::round::{Purpose, Round, RoundId, RoundTable, Stage};
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
 use super::step::TableStep;
 use super::touched::Write;
 use super::verify::Verification;
@@ -18,7 +18,7 @@ use crate::state::Urgency;
 use crate::stop::Stop;
 use crate::{CopyStatus, Refusal};
 
-/// 3.5 million keys, or over two minutes of 25,000 changes a second. Past it, a round lets go of the tables that it has
+/// 3.5 million keys, or over two minutes of 25,000 changes a second. Past it, a reconciliation lets go of the tables that it has
 /// not begun. If one table takes as much, the stream waits for its copy.
 pub(super) const MAX_TOUCHED_BYTES: usize = 70 << 20;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -30,9 +30,9 @@ const TABLES_SHOWN: usize = 100;
 
 #[derive(Default)]
 pub struct Copies {
-    /// A table is in at most one round that fetches incomplete rows, and in at most one other.
-    pub(super) rounds: BTreeMap<RoundId, Round>,
-    pub(super) last_round: RoundId,
+    /// A table is in at most one reconciliation that fetches incomplete rows, and in at most one other.
+    pub(super) reconciliations: BTreeMap<ReconciliationId, Reconciliation>,
+    pub(super) last_reconciliation: ReconciliationId,
     pub(super) incomplete: Incomplete,
     pub(super) backoffs: BTreeMap<TableId, Backoff>,
     /// The tables whose copies wait for a changeover, since when, and why.
@@ -49,7 +49,7 @@ pub struct Copies {
     /// The transaction that the stream began last.
     pub(super) xid: u32,
     /// What is left of a step for which the log had no room.
-    pub(super) unfinished: Option<(RoundId, TableId, TableStep)>,
+    pub(super) unfinished: Option<(ReconciliationId, TableId, TableStep)>,
     pub(super) wants_marker: bool,
     /// The restart of the stream that a marker has been asked for.
     pub(super) awaited_restart: Option<Position>,
@@ -82,7 +82,7 @@ impl Copies {
 
     /// At the end of a session.
     pub fn refuse_verifications(mut self, reason: &str) {
-        self.end_rounds();
+        self.end_reconciliations();
         self.verifications.into_iter().for_each(|verification| verification.refuse(reason));
     }
 
@@ -105,33 +105,36 @@ impl Copies {
 
     /// When there is next something to do, if nothing else happens.
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
-        let rounds = self.rounds.values();
-        let deadlines = rounds.clone().filter_map(|round| match round.stage {
+        let reconciliations = self.reconciliations.values();
+        let deadlines = reconciliations.clone().filter_map(|reconciliation| match reconciliation.stage {
             Stage::Snapshotting { until, .. } => Some(until),
             _ => None,
         });
-        let slow = rounds.map(|round| round.advanced_at + super::schedule::SLOW_TABLE);
+        let slow =
+            reconciliations.map(|reconciliation| reconciliation.advanced_at + super::schedule::SLOW_TABLE);
         let chances = self.backoffs.values().map(|backoff| backoff.not_before).chain(slow);
         deadlines.chain(self.paused_until).chain(chances.filter(|&time| time > now)).min()
     }
 
     pub fn holds_stream(&self) -> bool {
         self.paused_until.is_some()
-            || self.rounds.values().any(|it| matches!(it.stage, Stage::Snapshotting { .. }))
+            || self.reconciliations.values().any(|it| matches!(it.stage, Stage::Snapshotting { .. }))
     }
 
     pub fn defers_changes_to(&self, id: TableId) -> bool {
-        self.copy_of(id).is_some_and(|(round, table)| {
-            matches!(round.stage, Stage::Reading) && table.touched_bytes >= MAX_TOUCHED_BYTES
+        self.copy_of(id).is_some_and(|(reconciliation, table)| {
+            matches!(reconciliation.stage, Stage::Reading) && table.touched_bytes >= MAX_TOUCHED_BYTES
         })
     }
 
     /// Notes that the stream's transaction has written a row.
     pub fn touch(&mut self, key: Key, write: Write) {
-        for round in self.rounds.values_mut().filter(|round| !round.is_refetch()) {
-            let is_in_snapshot = round.holds(self.xid);
+        for reconciliation in
+            self.reconciliations.values_mut().filter(|reconciliation| !reconciliation.is_refetch())
+        {
+            let is_in_snapshot = reconciliation.holds(self.xid);
             if let Some(table) =
-                round.tables.get_mut(&key.table()).filter(|table| table.read_before.is_none())
+                reconciliation.tables.get_mut(&key.table()).filter(|table| table.read_before.is_none())
             {
                 table.touched_bytes += table.touched.note(key, write, is_in_snapshot);
             }
@@ -140,7 +143,7 @@ impl Copies {
 
     /// Whether a copy counts on being told of every row that is written, since a row moves even if no value changes.
     pub fn is_copying(&self, id: TableId) -> bool {
-        self.copy_of(id).is_some_and(|(round, _)| matches!(round.purpose, Purpose::Copy))
+        self.copy_of(id).is_some_and(|(reconciliation, _)| matches!(reconciliation.purpose, Purpose::Copy))
     }
 
     pub fn is_incomplete(&self, key: Key) -> bool {
@@ -159,7 +162,8 @@ impl Copies {
 
     /// Whether a table waits for [`Self::catalog_checked`].
     pub fn awaits_catalog(&self) -> bool {
-        let mut first_tables = self.rounds.values().filter_map(|round| round.tables.values().next());
+        let mut first_tables =
+            self.reconciliations.values().filter_map(|reconciliation| reconciliation.tables.values().next());
         first_tables.any(|table| table.read_before > Some(self.catalog_checked))
     }
 
@@ -170,25 +174,29 @@ impl Copies {
     }
 
     pub fn status(&self) -> Option<CopyStatus> {
-        let rounds = self.rounds.values().filter(|round| !round.is_refetch());
-        let tables = rounds.clone().flat_map(|round| round.tables.values());
+        let reconciliations =
+            self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch());
+        let tables = reconciliations.clone().flat_map(|reconciliation| reconciliation.tables.values());
         Some(CopyStatus {
-            reason: rounds.clone().next()?.reason.clone(),
+            reason: reconciliations.clone().next()?.reason.clone(),
             tables: tables.take(TABLES_SHOWN).map(|table| table.name.to_string()).collect(),
-            rows_copied: rounds.clone().map(|round| round.rows_copied).sum(),
-            rows_estimated: rounds.map(|round| round.rows_estimated).sum(),
+            rows_copied: reconciliations.clone().map(|reconciliation| reconciliation.rows_copied).sum(),
+            rows_estimated: reconciliations.map(|reconciliation| reconciliation.rows_estimated).sum(),
         })
     }
 
-    /// The round that copies or verifies a table.
-    pub(super) fn copy_of(&self, id: TableId) -> Option<(&Round, &RoundTable)> {
-        let mut rounds = self.rounds.values().filter(|round| !round.is_refetch());
-        rounds.find_map(|round| Some((round, round.tables.get(&id)?)))
+    /// The reconciliation that copies or verifies a table.
+    pub(super) fn copy_of(&self, id: TableId) -> Option<(&Reconciliation, &ReconciliationTable)> {
+        let mut reconciliations =
+            self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch());
+        reconciliations.find_map(|reconciliation| Some((reconciliation, reconciliation.tables.get(&id)?)))
     }
 
-    /// The round that fetches a table's incomplete rows.
-    pub(super) fn refetch_of(&self, id: TableId) -> Option<&Round> {
-        self.rounds.values().find(|round| round.is_refetch() && round.tables.contains_key(&id))
+    /// The reconciliation that fetches a table's incomplete rows.
+    pub(super) fn refetch_of(&self, id: TableId) -> Option<&Reconciliation> {
+        self.reconciliations
+            .values()
+            .find(|reconciliation| reconciliation.is_refetch() && reconciliation.tables.contains_key(&id))
     }
 
     /// Returns whether the failure is worth showing.

@@ -22,7 +22,7 @@ pub struct IncompleteRow {
     pub since: SinceSnapshot,
 }
 
-/// How a row stands to the snapshot of the round that is fetching its table's incomplete rows.
+/// How a row stands to the snapshot of the reconciliation that is fetching its table's incomplete rows.
 #[derive(Default)]
 pub enum SinceSnapshot {
     /// Or there is no such snapshot yet.

@@ -1,6 +1,6 @@
 //! Compares tables with a snapshot of the source, while the stream goes on.
 //!
-//! A *round* takes an ordinary snapshot, whose list of running transactions says which streamed commits it holds.
+//! A *reconciliation* takes an ordinary snapshot, whose list of running transactions says which streamed commits it holds.
 //! Once the stream has passed all of those, each table is read, and each row is compared with its record. Records
 //! whose rows were not seen are removed last.
 //!
@@ -8,26 +8,26 @@
 //! alone. So when a table is done it is right as of the stream's position, wherever that is by then.
 //!
 //! The one thing that the stream may lack is a large value that an update left out. Such a row is *incomplete* until
-//! a small round of its own has fetched it by key.
+//! a small reconciliation of its own has fetched it by key.
 //!
-//! Rounds live only in memory. What lasts is each table's [`Need`](crate::state::Need), which is cleared when the
-//! table is done. A round that is cut short is simply run again, and finds fewer differences.
+//! Reconciliations live only in memory. What lasts is each table's [`Need`](crate::state::Need), which is cleared when the
+//! table is done. A reconciliation that is cut short is simply run again, and finds fewer differences.
 //!
 //! | File | Job |
 //! | --- | --- |
-//! | `copies` | The rounds under way, and what they ask of the stream |
-//! | `schedule` | Starts rounds, and takes tables out of them |
-//! | `round`, `touched` | One round's state |
+//! | `copies` | The reconciliations under way, and what they ask of the stream |
+//! | `schedule` | Starts reconciliations, and takes tables out of them |
+//! | `reconciliation`, `touched` | One reconciliation's state |
 //! | `step`, `steps` | What its reader in the driver sends, and how that is applied |
 //! | `incomplete`, `refetch` | Rows that lack a value, and how they get it |
 //! | `renewal` | How a copy goes on under a later snapshot |
-//! | `verify` | A round that only reports |
+//! | `verify` | A reconciliation that only reports |
 
 mod copies;
 mod incomplete;
+mod reconciliation;
 mod refetch;
 mod renewal;
-mod round;
 mod schedule;
 mod step;
 mod steps;
@@ -35,6 +35,6 @@ mod touched;
 mod verify;
 
 pub use copies::Copies;
-pub use round::RoundId;
+pub use reconciliation::ReconciliationId;
 pub use step::{Job, Readable, Step, TableStep};
 pub use touched::Write;

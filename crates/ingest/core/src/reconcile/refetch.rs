@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Extent, Field, Tuple};
+use bucketsync_source::{Field, RowScope, Tuple};
 use foldhash::HashMap;
 use itertools::Itertools;
 
 use super::Copies;
 use super::incomplete::{IncompleteRow, SinceSnapshot};
-use super::round::{Purpose, RoundId, Stage};
+use super::reconciliation::{Purpose, ReconciliationId, Stage};
 use super::step::{Job, Readable};
 use super::touched::Write;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
 use crate::pipeline::Context;
-use crate::record::{Kept, Record};
+use crate::record::{Kept, RowRecord};
 use crate::state::{Need, Urgency};
 use crate::stop::Result;
 
@@ -46,7 +46,8 @@ impl Copies {
             // A row whose key cannot be printed is left out in any case.
             return Ok(true);
         };
-        let is_after_refetch = self.refetch_of(id).is_some_and(|round| !round.holds(self.xid));
+        let is_after_refetch =
+            self.refetch_of(id).is_some_and(|reconciliation| !reconciliation.holds(self.xid));
         if let Some(row) = known.as_mut().filter(|_| is_after_refetch) {
             row.note_change(earlier, layout.given(fields));
         }
@@ -70,7 +71,10 @@ impl Copies {
         }
 
         let Some(table) = cx.state().tables.get(&id) else { return Ok(true) };
-        let copy = self.copy_of(id).filter(|(round, _)| !round.holds(self.xid)).map(|(_, table)| table);
+        let copy = self
+            .copy_of(id)
+            .filter(|(reconciliation, _)| !reconciliation.holds(self.xid))
+            .map(|(_, table)| table);
         // The copy will leave this row to the stream, whose kept values it had not checked.
         if copy.is_some_and(|copy| copy.read_before.is_none() && !copy.touched.contains(earlier)) {
             urgency = urgency.max(table.need_urgency().filter(|&urgency| urgency > Urgency::Extend));
@@ -115,7 +119,7 @@ impl Copies {
         if let Some(Need { urgency, reason, .. }) = table.and_then(|table| table.incomplete.clone()) {
             cx.require(id, urgency, &reason);
             self.record_incomplete(cx, id, None);
-            self.abandon_round_with(cx, id);
+            self.abandon_reconciliation_with(cx, id);
         }
     }
 
@@ -128,7 +132,7 @@ impl Copies {
     }
 
     pub(super) fn start_refetch(&mut self, cx: &mut Context) {
-        if self.rounds.values().any(|round| round.is_refetch()) {
+        if self.reconciliations.values().any(|reconciliation| reconciliation.is_refetch()) {
             return;
         }
         let mut tables = Vec::new();
@@ -145,7 +149,7 @@ impl Copies {
             }
         }
         if !tables.is_empty() {
-            self.start_round(cx, Purpose::Refetch, tables);
+            self.start_reconciliation(cx, Purpose::Refetch, tables);
         }
     }
 
@@ -154,7 +158,7 @@ impl Copies {
         for job in jobs {
             let keys = self.incomplete.origins(job.table).map(|origin| origin.identity.to_vec());
             match &mut job.readable {
-                Some(readable) => readable.extent = Extent::Keys(keys.collect()),
+                Some(readable) => readable.extent = RowScope::Keys(keys.collect()),
                 None => unreachable!("no row is fetched from a table that has left"),
             }
         }
@@ -166,12 +170,12 @@ impl Copies {
     pub(super) fn accept_fetched(
         &mut self,
         cx: &mut Context,
-        id: RoundId,
+        id: ReconciliationId,
         table: TableId,
         tuples: Vec<Tuple>,
     ) -> Result {
         cx.writer.counters.rows_copied += tuples.len() as u64;
-        let fetched = &mut self.round_table(id, table).fetched;
+        let fetched = &mut self.reconciliation_table(id, table).fetched;
         fetched.extend(tuples);
         if fetched.iter().map(Tuple::byte_len).sum::<usize>() > MAX_FETCHED_BYTES {
             self.write_fetched(cx, id, table)?;
@@ -179,9 +183,14 @@ impl Copies {
         Ok(())
     }
 
-    pub(super) fn finish_refetch(&mut self, cx: &mut Context, id: RoundId, table: TableId) -> Result {
+    pub(super) fn finish_refetch(
+        &mut self,
+        cx: &mut Context,
+        id: ReconciliationId,
+        table: TableId,
+    ) -> Result {
         self.write_fetched(cx, id, table)?;
-        if !self.round_table(id, table).fetched.is_empty() {
+        if !self.reconciliation_table(id, table).fetched.is_empty() {
             return Ok(());
         }
         if self.incomplete.origins(table).next().is_some() {
@@ -205,9 +214,9 @@ impl Copies {
     }
 
     /// As many as the log has room for.
-    fn write_fetched(&mut self, cx: &mut Context, id: RoundId, table: TableId) -> Result {
-        let fetched = std::mem::take(&mut self.round_table(id, table).fetched);
-        let Some(Readable { layout, .. }) = self.round_table(id, table).readable.clone() else {
+    fn write_fetched(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) -> Result {
+        let fetched = std::mem::take(&mut self.reconciliation_table(id, table).fetched);
+        let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {
             return Ok(());
         };
         let keys_now: HashMap<_, _> = self.incomplete.origins(table).map(|it| (it.key, it.key_now)).collect();
@@ -223,7 +232,7 @@ impl Copies {
             has_guessed_wrong |= layout.has_guessed_wrong(&fields);
             self.write_whole(cx, &layout, key, &fields)
         })?;
-        self.round_table(id, table).fetched = unwritten;
+        self.reconciliation_table(id, table).fetched = unwritten;
         if has_guessed_wrong {
             cx.keep_every_value(table);
         }
@@ -232,13 +241,16 @@ impl Copies {
 
     fn write_whole(&mut self, cx: &mut Context, layout: &Layout, key: Key, fields: &Fields) -> Result {
         // It is as new as the stream, which is past the snapshot of any copy that is reading.
-        if self.copy_of(layout.table).is_some_and(|(round, _)| matches!(round.stage, Stage::Reading)) {
+        if self
+            .copy_of(layout.table)
+            .is_some_and(|(reconciliation, _)| matches!(reconciliation.stage, Stage::Reading))
+        {
             self.touch(key, Write::Put);
         }
         let mut outputs = Outputs::default();
         let evaluated = layout.evaluate(key, fields, &mut cx.scratch, &mut outputs);
         let bytes = cx.writer.get(key)?;
-        let (stored, row) = (Record::decode(&bytes)?, evaluated.row(&outputs, 1));
+        let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, 1));
         if cx.writer.write(&cx.rules, &layout.name.name, key, &stored, row) {
             self.record_incomplete(cx, layout.table, Some(Urgency::Repair));
         }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Copies;
 use super::copies::MAX_TOUCHED_BYTES;
-use super::round::{Purpose, RoundId, RoundTable};
+use super::reconciliation::{Purpose, ReconciliationId, ReconciliationTable};
 use super::touched::Touched;
 use crate::pipeline::Context;
 
@@ -29,41 +29,47 @@ impl Copies {
     pub(super) fn renew(
         &mut self,
         cx: &mut Context,
-        id: RoundId,
+        id: ReconciliationId,
         end: Position,
         arrival: oneshot::Sender<()>,
     ) {
-        let Some(round) = self.rounds.get_mut(&id) else { return };
-        round.renewal = Some((end, arrival));
-        let is_copy = matches!(round.purpose, Purpose::Copy);
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
+        reconciliation.renewal = Some((end, arrival));
+        let is_copy = matches!(reconciliation.purpose, Purpose::Copy);
         self.outlive(cx, id, |table| !is_copy || matches!(table.touched, Touched::Counts { .. }));
-        self.wants_marker |= self.rounds.contains_key(&id);
+        self.wants_marker |= self.reconciliations.contains_key(&id);
     }
 
     /// Every transaction below `position` has been applied.
     pub(super) fn pass_renewals(&mut self, position: Position) {
-        for round in self.rounds.values_mut() {
-            if let Some((_, arrival)) = round.renewal.take_if(|(end, _)| *end <= position) {
+        for reconciliation in self.reconciliations.values_mut() {
+            if let Some((_, arrival)) = reconciliation.renewal.take_if(|(end, _)| *end <= position) {
                 _ = arrival.send(());
             }
         }
     }
 
     /// The stream waits for the copy of a table that has too many touched rows, so that copy cannot wait for the stream.
-    pub(super) fn review_renewal(&mut self, cx: &mut Context, id: RoundId) {
-        if self.rounds.get(&id).is_some_and(|round| round.renewal.is_some()) {
+    pub(super) fn review_renewal(&mut self, cx: &mut Context, id: ReconciliationId) {
+        if self.reconciliations.get(&id).is_some_and(|reconciliation| reconciliation.renewal.is_some()) {
             self.outlive(cx, id, |table| table.touched_bytes >= MAX_TOUCHED_BYTES);
         }
     }
 
     /// Fails the unread tables that cannot do without the first snapshot.
-    fn outlive(&mut self, cx: &mut Context, id: RoundId, needs_it: impl Fn(&RoundTable) -> bool) {
-        let Some(round) = self.rounds.get_mut(&id) else { return };
-        let tables = round.unread().filter(|table| needs_it(&round.tables[table])).collect_vec();
+    fn outlive(
+        &mut self,
+        cx: &mut Context,
+        id: ReconciliationId,
+        needs_it: impl Fn(&ReconciliationTable) -> bool,
+    ) {
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
+        let tables =
+            reconciliation.unread().filter(|table| needs_it(&reconciliation.tables[table])).collect_vec();
         if tables.is_empty() {
             return;
         }
-        if let Some(verification) = round.verification() {
+        if let Some(verification) = reconciliation.verification() {
             verification.was_outlived = true;
         }
         let busy =

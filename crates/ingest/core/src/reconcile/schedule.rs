@@ -1,6 +1,6 @@
-//! When rounds start, and when a table is taken out of one.
+//! When reconciliations start, and when a table is taken out of one.
 //!
-//! A repair holds tablets back, so it waits neither for a deploy nor for another table's long copy: it gets a round of
+//! A repair holds tablets back, so it waits neither for a deploy nor for another table's long copy: it gets a reconciliation of
 //! its own. A table that cannot be read holds up no other.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Error, Extent};
+use bucketsync_source::{Error, RowScope};
 use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 
 use super::Copies;
 use super::copies::{MAX_TOUCHED_BYTES, Wait};
-use super::round::{Purpose, Round, RoundId, RoundTable, Stage};
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
 use super::step::{Readable, Step};
 use super::touched::Touched;
 use crate::layout::Layout;
@@ -24,7 +24,7 @@ use crate::state::{Need, Tracked, Urgency};
 use crate::stop::{Result, Stop};
 
 /// Not counting the one that fetches incomplete rows. Each takes at least two connections.
-const MAX_ROUNDS: usize = 3;
+const MAX_RECONCILIATIONS: usize = 3;
 /// Repairs stop waiting behind a table that takes longer.
 pub(super) const SLOW_TABLE: Duration = Duration::from_millis(250);
 /// A wait for open transactions is shown once it has lasted this long.
@@ -36,7 +36,7 @@ impl Copies {
         if let Some(id) = cx.state().left_out.outdated(exists) {
             cx.writer.state_mut().left_out.forget_definitions(id);
             cx.require(id, Urgency::Check, "a new sync config may have room for rows that were left out");
-            self.abandon_round_with(cx, id);
+            self.abandon_reconciliation_with(cx, id);
         }
         let (tables, now) = (&cx.state().tables, cx.now());
         self.paused_until.take_if(|until| *until <= now);
@@ -44,19 +44,19 @@ impl Copies {
 
         self.note_waits(cx);
         self.give_up_on_unknown_rows(cx);
-        if let Some((round, table, step)) = self.unfinished.take() {
-            self.take_step(cx, round, Step::Table(table, step))?;
+        if let Some((reconciliation, table, step)) = self.unfinished.take() {
+            self.take_step(cx, reconciliation, Step::Table(table, step))?;
         }
         self.finish_tables(cx)?;
-        for round in self.rounds.keys().copied().collect_vec() {
-            self.review_round(cx, round);
-            self.review_renewal(cx, round);
+        for reconciliation in self.reconciliations.keys().copied().collect_vec() {
+            self.review_reconciliation(cx, reconciliation);
+            self.review_renewal(cx, reconciliation);
         }
         Ok(())
     }
 
     /// The tables must have been reviewed under the present rules. The `postponed` ones may turn out to need no copy.
-    pub fn start_rounds(&mut self, cx: &mut Context, postponed: &BTreeSet<TableId>) {
+    pub fn start_reconciliations(&mut self, cx: &mut Context, postponed: &BTreeSet<TableId>) {
         self.start_refetch(cx);
         self.start_copy(cx, postponed);
     }
@@ -79,40 +79,42 @@ impl Copies {
         self.waits = waiting.map(wait).collect();
     }
 
-    fn review_round(&mut self, cx: &mut Context, id: RoundId) {
-        let has_room = self.copy_rounds() < MAX_ROUNDS;
+    fn review_reconciliation(&mut self, cx: &mut Context, id: ReconciliationId) {
+        let has_room = self.copy_reconciliations() < MAX_RECONCILIATIONS;
         let (tables, now) = (&cx.state().tables, cx.now());
-        let Some(round) = self.rounds.get_mut(&id) else { return };
-        if matches!(round.stage, Stage::Snapshotting { until, .. } if until <= now) {
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
+        if matches!(reconciliation.stage, Stage::Snapshotting { until, .. } if until <= now) {
             self.slow_snapshots += 1;
-            return self.fail_round(
+            return self.fail_reconciliation(
                 cx,
                 id,
                 &Error::Busy("Postgres was slow to take a snapshot".into()).into(),
             );
         }
-        if let Some(verification) = round.verification() {
+        if let Some(verification) = reconciliation.verification() {
             if verification.is_abandoned()
                 || cx.writer.tables_in_need().any(|(_, table)| table.need.is_some())
             {
-                self.end_round(id);
+                self.end_reconciliation(id);
             }
-        } else if !round.is_refetch() && round.advanced_at + SLOW_TABLE <= now {
-            let is_full =
-                round.tables.values().map(|table| table.touched_bytes).sum::<usize>() >= MAX_TOUCHED_BYTES;
+        } else if !reconciliation.is_refetch() && reconciliation.advanced_at + SLOW_TABLE <= now {
+            let is_full = reconciliation.tables.values().map(|table| table.touched_bytes).sum::<usize>()
+                >= MAX_TOUCHED_BYTES;
             let is_repair =
                 |id: &TableId| tables.get(id).is_some_and(|it| it.need_urgency() == Some(Urgency::Repair));
-            let is_reading = matches!(round.stage, Stage::Reading);
-            let leaving =
-                round.unread().skip(1).filter(|id| is_reading && (is_full || has_room && is_repair(id)));
+            let is_reading = matches!(reconciliation.stage, Stage::Reading);
+            let leaving = reconciliation
+                .unread()
+                .skip(1)
+                .filter(|id| is_reading && (is_full || has_room && is_repair(id)));
             for table in leaving.collect_vec() {
                 self.withdraw(id, table);
             }
         }
     }
 
-    fn copy_rounds(&self) -> usize {
-        self.rounds.values().filter(|round| !round.is_refetch()).count()
+    fn copy_reconciliations(&self) -> usize {
+        self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch()).count()
     }
 
     pub(super) fn may_try(&self, cx: &Context, id: TableId, table: &Tracked) -> bool {
@@ -122,9 +124,9 @@ impl Copies {
 
     /// The most urgent of the tables whose copy could start now.
     fn tables_to_copy(&self, cx: &Context, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
-        let least = match self.copy_rounds() {
+        let least = match self.copy_reconciliations() {
             0 => Urgency::Extend,
-            MAX_ROUNDS.. => return Vec::new(),
+            MAX_RECONCILIATIONS.. => return Vec::new(),
             _ => Urgency::Repair,
         };
         let tables = cx.writer.tables_as_urgent_as(least).filter(|&(id, table)| {
@@ -136,7 +138,7 @@ impl Copies {
 
     fn may_verify(&self, cx: &Context) -> bool {
         !self.verifications.is_empty()
-            && self.copy_rounds() == 0
+            && self.copy_reconciliations() == 0
             && self.verifications[0].is_due(cx.now())
             && cx.writer.tables_in_need().next().is_none()
     }
@@ -151,26 +153,26 @@ impl Copies {
         }
         let tables = self.tables_to_copy(cx, postponed);
         if !tables.is_empty() {
-            self.start_round(cx, Purpose::Copy, tables);
+            self.start_reconciliation(cx, Purpose::Copy, tables);
         } else if self.may_verify(cx)
             && let Some(verification) = self.verifications.pop_front()
         {
             let tables = cx.state().tables.keys().copied().collect();
-            self.start_round(cx, Purpose::Verify(verification.into()), tables);
+            self.start_reconciliation(cx, Purpose::Verify(verification.into()), tables);
         }
     }
 
-    pub(super) fn start_round(&mut self, cx: &mut Context, purpose: Purpose, ids: Vec<TableId>) {
+    pub(super) fn start_reconciliation(&mut self, cx: &mut Context, purpose: Purpose, ids: Vec<TableId>) {
         let when_awaited = self.when_awaited(&purpose, &ids);
         let (state, is_copy) = (cx.state(), matches!(purpose, Purpose::Copy));
-        let round_table = |id: TableId| {
+        let reconciliation_table = |id: TableId| {
             let table = &state.tables[&id];
             let readable = table.description.clone().map(|description| Readable {
                 layout: Arc::new(Layout::new(id, table, &description, &cx.rules, state.seed)),
-                extent: table.need.as_ref().map_or(Extent::Whole, Need::extent),
+                extent: table.need.as_ref().map_or(RowScope::Whole, Need::extent),
                 description: Arc::new(description),
             });
-            RoundTable {
+            ReconciliationTable {
                 name: table.name.clone(),
                 touched: Touched::new(is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_key())),
                 touched_bytes: 0,
@@ -181,9 +183,9 @@ impl Copies {
                 withdrawn: CancellationToken::new(),
             }
         };
-        let tables: BTreeMap<_, _> = ids.into_iter().map(|id| (id, round_table(id))).collect();
+        let tables: BTreeMap<_, _> = ids.into_iter().map(|id| (id, reconciliation_table(id))).collect();
         let need = tables.keys().find_map(|id| state.tables[id].need.as_ref());
-        let round = Round {
+        let reconciliation = Reconciliation {
             reason: need.map_or("the buckets are being verified", |need| &need.reason).to_owned(),
             purpose,
             stage: Stage::Connecting,
@@ -193,49 +195,63 @@ impl Copies {
             rows_copied: 0,
             rows_estimated: 0,
         };
-        self.last_round += 1;
-        let connections = cx.options.copy_connections.div_ceil(1 + self.rounds.len());
-        cx.actions.push(Action::StartRound { round: self.last_round, connections, when_awaited });
-        self.rounds.insert(self.last_round, round);
+        self.last_reconciliation += 1;
+        let connections = cx.options.copy_connections.div_ceil(1 + self.reconciliations.len());
+        cx.actions.push(Action::StartReconciliation {
+            reconciliation: self.last_reconciliation,
+            connections,
+            when_awaited,
+        });
+        self.reconciliations.insert(self.last_reconciliation, reconciliation);
     }
 
-    /// Whatever it had left to do is still on record, and a later round takes it up.
-    pub(super) fn end_round(&mut self, id: RoundId) {
-        let Some(round) = self.rounds.remove(&id) else { return };
-        match round.purpose {
+    /// Whatever it had left to do is still on record, and a later reconciliation takes it up.
+    pub(super) fn end_reconciliation(&mut self, id: ReconciliationId) {
+        let Some(reconciliation) = self.reconciliations.remove(&id) else { return };
+        match reconciliation.purpose {
             Purpose::Copy => {}
             Purpose::Verify(verification) => self.verifications.push_front(*verification),
             Purpose::Refetch => {
-                round.tables.keys().for_each(|&table| self.incomplete.end_snapshot(table));
+                reconciliation.tables.keys().for_each(|&table| self.incomplete.end_snapshot(table));
                 self.paused_until = None;
             }
         }
     }
 
-    /// Takes a table out of a round. A verification needs all of its tables.
-    pub(super) fn withdraw(&mut self, id: RoundId, table: TableId) {
-        let Some(round) = self.rounds.get_mut(&id) else { return };
-        round.tables.remove(&table);
-        if round.is_refetch() {
+    /// Takes a table out of a reconciliation. A verification needs all of its tables.
+    pub(super) fn withdraw(&mut self, id: ReconciliationId, table: TableId) {
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
+        reconciliation.tables.remove(&table);
+        if reconciliation.is_refetch() {
             self.incomplete.end_snapshot(table);
         }
-        if round.tables.is_empty() || round.verification().is_some() {
-            self.end_round(id);
+        if reconciliation.tables.is_empty() || reconciliation.verification().is_some() {
+            self.end_reconciliation(id);
         }
     }
 
-    pub(super) fn fail_round(&mut self, cx: &mut Context, id: RoundId, stop: &Stop) {
-        let tables = self.rounds.get(&id).into_iter().flat_map(|round| round.tables.keys().copied());
+    pub(super) fn fail_reconciliation(&mut self, cx: &mut Context, id: ReconciliationId, stop: &Stop) {
+        let tables = self
+            .reconciliations
+            .get(&id)
+            .into_iter()
+            .flat_map(|reconciliation| reconciliation.tables.keys().copied());
         self.fail_tables(cx, id, &tables.collect_vec(), stop);
-        self.end_round(id);
+        self.end_reconciliation(id);
     }
 
-    pub(super) fn fail_tables(&mut self, cx: &mut Context, id: RoundId, tables: &[TableId], stop: &Stop) {
-        let Some(round) = self.rounds.get_mut(&id) else { return };
+    pub(super) fn fail_tables(
+        &mut self,
+        cx: &mut Context,
+        id: ReconciliationId,
+        tables: &[TableId],
+        stop: &Stop,
+    ) {
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         let mut is_lasting = false;
-        if let Some(verification) = round.verification() {
+        if let Some(verification) = reconciliation.verification() {
             is_lasting = !verification.postpone(stop, cx.now());
-            self.end_round(id);
+            self.end_reconciliation(id);
         } else {
             for &table in tables {
                 let urgency = cx.state().tables.get(&table).and_then(Tracked::urgency);
@@ -248,20 +264,20 @@ impl Copies {
         }
     }
 
-    pub(super) fn end_rounds(&mut self) {
-        while let Some(&id) = self.rounds.keys().next() {
-            self.end_round(id);
+    pub(super) fn end_reconciliations(&mut self) {
+        while let Some(&id) = self.reconciliations.keys().next() {
+            self.end_reconciliation(id);
         }
     }
 
     /// The rules have changed.
-    pub fn abandon_rounds(&mut self, cx: &mut Context) {
-        self.end_rounds();
+    pub fn abandon_reconciliations(&mut self, cx: &mut Context) {
+        self.end_reconciliations();
         self.backoffs.values_mut().for_each(|backoff| backoff.not_before = cx.now());
     }
 
-    /// Any round's description of this table is out of date. Record its need first.
-    pub fn abandon_round_with(&mut self, cx: &mut Context, table: TableId) {
+    /// Any reconciliation's description of this table is out of date. Record its need first.
+    pub fn abandon_reconciliation_with(&mut self, cx: &mut Context, table: TableId) {
         self.withdraw_where(cx, table, |_| true);
     }
 
@@ -277,7 +293,9 @@ impl Copies {
     /// is harmless to a snapshot that holds it. Record the table's need first.
     pub fn outdate_snapshot_of(&mut self, cx: &mut Context, table: TableId) {
         let xid = self.xid;
-        self.withdraw_where(cx, table, |round| round.is_refetch() || !round.holds(xid));
+        self.withdraw_where(cx, table, |reconciliation| {
+            reconciliation.is_refetch() || !reconciliation.holds(xid)
+        });
     }
 
     /// The stream has brought a change to this table that we cannot follow.
@@ -286,16 +304,22 @@ impl Copies {
             cx.require(id, cx.rules.urgency_of_fault(table), reason);
         }
         // If every write does this, copies that follow each other would only load the source.
-        if self.copy_of(id).is_some_and(|(round, _)| !round.holds(self.xid)) {
+        if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.xid)) {
             let urgency = cx.state().tables.get(&id).and_then(Tracked::urgency);
             self.back_off(cx.now(), id, urgency, &Error::Transient(reason.into()).into());
         }
         self.outdate_snapshot_of(cx, id);
     }
 
-    fn withdraw_where(&mut self, cx: &mut Context, table: TableId, is_outdated: impl Fn(&Round) -> bool) {
-        let rounds = self.rounds.iter().filter(|(_, it)| it.tables.contains_key(&table) && is_outdated(it));
-        for id in rounds.map(|(&id, _)| id).collect_vec() {
+    fn withdraw_where(
+        &mut self,
+        cx: &mut Context,
+        table: TableId,
+        is_outdated: impl Fn(&Reconciliation) -> bool,
+    ) {
+        let reconciliations =
+            self.reconciliations.iter().filter(|(_, it)| it.tables.contains_key(&table) && is_outdated(it));
+        for id in reconciliations.map(|(&id, _)| id).collect_vec() {
             self.withdraw(id, table);
         }
         // Its incomplete rows may have other keys by now, and the copy that is due covers them.

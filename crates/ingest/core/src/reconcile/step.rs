@@ -1,9 +1,9 @@
-//! What a round's reader sends to the pipeline, and what it is told to read.
+//! What a reconciliation's reader sends to the pipeline, and what it is told to read.
 
 use std::sync::Arc;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Extent, Position, Table, Tuple, Visibility};
+use bucketsync_source::{Position, RowScope, Table, Tuple, Visibility};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -52,7 +52,7 @@ pub enum TableStep {
 pub struct Readable {
     pub description: Arc<Table>,
     pub layout: Arc<Layout>,
-    pub extent: Extent,
+    pub extent: RowScope,
 }
 
 pub struct Job {

@@ -1,13 +1,13 @@
-//! Applies what rounds have read to the writer, between the stream's changes.
+//! Applies what reconciliations have read to the writer, between the stream's changes.
 
 use std::time::Duration;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Error, Extent, Position};
+use bucketsync_source::{Error, Position, RowScope};
 use itertools::Itertools;
 
 use super::Copies;
-use super::round::{Purpose, Round, RoundId, RoundTable, Stage};
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
 use super::step::{Job, Readable, Step, TableStep};
 use super::touched::Touched;
 use crate::clearance::Clearance;
@@ -15,7 +15,7 @@ use crate::identity::Trace;
 use crate::outputs::Outputs;
 use crate::pipeline::Context;
 use crate::prepare::{PreparedRow, Rows};
-use crate::record::Record;
+use crate::record::RowRecord;
 use crate::state::{Tracked, Urgency};
 use crate::stop::{Result, Stop};
 
@@ -23,44 +23,50 @@ use crate::stop::{Result, Stop};
 const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Copies {
-    pub fn take_step(&mut self, cx: &mut Context, id: RoundId, step: Step) -> Result {
-        let Some(round) = self.rounds.get_mut(&id) else { return Ok(()) };
+    pub fn take_step(&mut self, cx: &mut Context, id: ReconciliationId, step: Step) -> Result {
+        let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return Ok(()) };
         match step {
             Step::Connected(go) => {
                 let until = cx.now() + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
-                round.stage = Stage::Snapshotting { until, unseen: cx.state().unseen.clone() };
+                reconciliation.stage = Stage::Snapshotting { until, unseen: cx.state().unseen.clone() };
                 _ = go.send(());
             }
             Step::Snapshot { visibility, end, arrival } => {
                 self.slow_snapshots = 0;
-                let Stage::Snapshotting { unseen, .. } = &round.stage else {
+                let Stage::Snapshotting { unseen, .. } = &reconciliation.stage else {
                     unreachable!("steps come in order")
                 };
                 if unseen.iter().all(|&xid| visibility.sees(xid)) {
-                    round.stage = Stage::Approaching { visibility, end, arrival };
+                    reconciliation.stage = Stage::Approaching { visibility, end, arrival };
                     self.wants_marker = true;
                 } else {
-                    self.fail_round(
+                    self.fail_reconciliation(
                         cx,
                         id,
                         &Error::Busy("a commit is not visible to snapshots yet".into()).into(),
                     );
                 }
             }
-            Step::Estimated { rows } => round.rows_estimated = rows,
+            Step::Estimated { rows } => reconciliation.rows_estimated = rows,
             Step::Renewed { end, arrival } => self.renew(cx, id, end, arrival),
-            Step::Table(table, _) if !round.tables.contains_key(&table) => {}
+            Step::Table(table, _) if !reconciliation.tables.contains_key(&table) => {}
             Step::Failed(stop @ Stop::Index(_))
             | Step::Table(_, TableStep::Failed(stop @ Stop::Index(_))) => {
                 return Err(stop);
             }
             Step::Table(table, step) => self.take_table_step(cx, id, table, step)?,
-            Step::Failed(stop) => self.fail_round(cx, id, &stop),
+            Step::Failed(stop) => self.fail_reconciliation(cx, id, &stop),
         }
         Ok(())
     }
 
-    fn take_table_step(&mut self, cx: &mut Context, id: RoundId, table: TableId, step: TableStep) -> Result {
+    fn take_table_step(
+        &mut self,
+        cx: &mut Context,
+        id: ReconciliationId,
+        table: TableId,
+        step: TableStep,
+    ) -> Result {
         match step {
             TableStep::Rows(rows) => self.compare_rows(cx, id, table, rows)?,
             TableStep::Fetched(tuples) => self.accept_fetched(cx, id, table, tuples)?,
@@ -68,38 +74,47 @@ impl Copies {
                 let rest = cx.paced(counts, |cx, (key, copies)| self.recount(cx, id, key, copies))?;
                 self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Recounts(rest)));
             }
-            TableStep::Recounted(keys) => _ = keys.send(self.round_table(id, table).touched.end_recount()),
+            TableStep::Recounted(keys) => {
+                _ = keys.send(self.reconciliation_table(id, table).touched.end_recount())
+            }
             TableStep::Counts(counts) => {
                 let rest = cx.paced(counts, |cx, (key, copies)| self.settle_count(cx, id, key, copies))?;
                 self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Counts(rest)));
             }
             TableStep::Read => {
-                self.round_table(id, table).read_before = Some(cx.catalog_reads + 1);
-                self.round(id).advanced_at = cx.now();
+                self.reconciliation_table(id, table).read_before = Some(cx.catalog_reads + 1);
+                self.reconciliation(id).advanced_at = cx.now();
             }
             TableStep::Failed(stop) => self.fail_tables(cx, id, &[table], &stop),
         }
         Ok(())
     }
 
-    fn round(&mut self, id: RoundId) -> &mut Round {
-        self.rounds.get_mut(&id).expect("a round outlasts its step")
+    fn reconciliation(&mut self, id: ReconciliationId) -> &mut Reconciliation {
+        self.reconciliations.get_mut(&id).expect("a reconciliation outlasts its step")
     }
 
-    pub(super) fn round_table(&mut self, id: RoundId, table: TableId) -> &mut RoundTable {
-        self.round(id).tables.get_mut(&table).expect("a table stays in its round for the length of a step")
+    pub(super) fn reconciliation_table(
+        &mut self,
+        id: ReconciliationId,
+        table: TableId,
+    ) -> &mut ReconciliationTable {
+        self.reconciliation(id)
+            .tables
+            .get_mut(&table)
+            .expect("a table stays in its reconciliation for the length of a step")
     }
 
     /// Says that every transaction below `position` has been applied, and that the next one may be above it. Returns
-    /// whether the stream may go on, which it may not until the row index holds all that a round's snapshot does.
+    /// whether the stream may go on, which it may not until the row index holds all that a reconciliation's snapshot does.
     pub fn arrive_at(&mut self, cx: &mut Context, position: Position) -> Result<bool> {
         self.pass_renewals(position);
-        let is_there =
-            |round: &Round| matches!(round.stage, Stage::Approaching { end, .. } if end <= position);
-        while cx.writer.cursor.transaction.is_none()
-            && let Some((&id, round)) = self.rounds.iter().find(|(_, round)| is_there(round))
+        let is_there = |reconciliation: &Reconciliation| matches!(reconciliation.stage, Stage::Approaching { end, .. } if end <= position);
+        while cx.writer.progress.transaction.is_none()
+            && let Some((&id, reconciliation)) =
+                self.reconciliations.iter().find(|(_, reconciliation)| is_there(reconciliation))
         {
-            if !round.is_refetch() && !cx.writer.drain() {
+            if !reconciliation.is_refetch() && !cx.writer.drain() {
                 return Ok(false);
             }
             self.begin_reading(cx, id)?;
@@ -107,14 +122,15 @@ impl Copies {
         Ok(true)
     }
 
-    fn begin_reading(&mut self, cx: &mut Context, id: RoundId) -> Result {
-        let round = self.round(id);
-        round.advanced_at = cx.now();
-        let Stage::Approaching { arrival, .. } = std::mem::replace(&mut round.stage, Stage::Reading) else {
-            unreachable!("only a round that is approaching arrives")
+    fn begin_reading(&mut self, cx: &mut Context, id: ReconciliationId) -> Result {
+        let reconciliation = self.reconciliation(id);
+        reconciliation.advanced_at = cx.now();
+        let Stage::Approaching { arrival, .. } = std::mem::replace(&mut reconciliation.stage, Stage::Reading)
+        else {
+            unreachable!("only a reconciliation that is approaching arrives")
         };
-        let is_refetch = round.is_refetch();
-        let jobs = round.tables.iter().map(|(&table, it)| Job {
+        let is_refetch = reconciliation.is_refetch();
+        let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
             readable: it.readable.clone(),
             is_counted: matches!(it.touched, Touched::Counts { .. }),
@@ -130,20 +146,25 @@ impl Copies {
 
     /// The totals are of the checkpoint that has just been published, so the few rows that are newer there than in the
     /// snapshot are counted from their records.
-    fn begin_verification(&mut self, cx: &mut Context, id: RoundId) -> Result {
+    fn begin_verification(&mut self, cx: &mut Context, id: ReconciliationId) -> Result {
         let (writer, rules) = (&cx.writer, &cx.rules);
-        let Some(Round { purpose: Purpose::Verify(verification), tables, .. }) = self.rounds.get_mut(&id)
+        let Some(Reconciliation { purpose: Purpose::Verify(verification), tables, .. }) =
+            self.reconciliations.get_mut(&id)
         else {
             return Ok(());
         };
         if writer.tables_in_need().next().is_some() {
-            self.end_round(id);
+            self.end_reconciliation(id);
         } else if writer.clearance() != Clearance::Publish {
-            self.fail_round(cx, id, &Error::Busy("no checkpoint can be published to verify".into()).into());
+            self.fail_reconciliation(
+                cx,
+                id,
+                &Error::Busy("no checkpoint can be published to verify".into()).into(),
+            );
         } else {
-            verification.start(writer.cursor.checkpoint, rules, &writer.state().lapsed_definitions(rules));
+            verification.start(writer.progress.checkpoint, rules, &writer.state().lapsed_definitions(rules));
             for key in tables.values().flat_map(|table| table.touched.keys()) {
-                verification.count_record(key, &Record::decode(&writer.get(key)?)?);
+                verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
             }
             self.finish_verification(cx, id);
         }
@@ -153,11 +174,11 @@ impl Copies {
     fn compare_rows(
         &mut self,
         cx: &mut Context,
-        id: RoundId,
+        id: ReconciliationId,
         table: TableId,
         Rows { rows, outputs }: Rows,
     ) -> Result {
-        let Some(Readable { layout, .. }) = self.round_table(id, table).readable.clone() else {
+        let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {
             return Ok(());
         };
         let count = rows.len();
@@ -170,7 +191,7 @@ impl Copies {
                 self.compare_row(cx, id, PreparedRow { probe: key.into(), evaluated }, &outputs)
             }
         })?;
-        self.round(id).rows_copied += (count - rows.len()) as u64;
+        self.reconciliation(id).rows_copied += (count - rows.len()) as u64;
         cx.writer.counters.rows_copied += (count - rows.len()) as u64;
         self.unfinished = (!rows.is_empty()).then_some((id, table, TableStep::Rows(Rows { rows, outputs })));
         Ok(())
@@ -179,11 +200,13 @@ impl Copies {
     fn compare_row(
         &mut self,
         cx: &mut Context,
-        id: RoundId,
+        id: ReconciliationId,
         PreparedRow { probe, evaluated }: PreparedRow,
         outputs: &Outputs,
     ) -> Result {
-        let Some(Round { purpose, tables, .. }) = self.rounds.get_mut(&id) else { return Ok(()) };
+        let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
+            return Ok(());
+        };
         let (writer, rules, key) = (&mut cx.writer, &cx.rules, probe.key);
         let table = &tables[&key.table()];
         let has_key = table.readable.as_ref().is_some_and(|it| it.layout.has_key());
@@ -196,7 +219,7 @@ impl Copies {
             return Ok(());
         }
         let bytes = writer.get(probe)?;
-        let stored = Record::decode(&bytes)?;
+        let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
             verification.compare(key.table(), &table.name, &stored, outputs.get(evaluated.outputs));
             if evaluated.omission.is_some() || stored.is_left_out {
@@ -214,8 +237,10 @@ impl Copies {
         Ok(())
     }
 
-    fn recount(&mut self, cx: &mut Context, id: RoundId, key: Key, copies: u32) -> Result {
-        let Some(Round { purpose, tables, .. }) = self.rounds.get_mut(&id) else { return Ok(()) };
+    fn recount(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, copies: u32) -> Result {
+        let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
+            return Ok(());
+        };
         let table = &tables[&key.table()];
         if table.touched.contains(key) {
             return Ok(());
@@ -223,22 +248,22 @@ impl Copies {
         let Purpose::Verify(verification) = purpose else { return self.set_count(cx, id, key, copies) };
         if copies == 0 {
             let bytes = cx.writer.get(key)?;
-            let stored = Record::decode(&bytes)?;
+            let stored = RowRecord::decode(&bytes)?;
             verification.compare(key.table(), &table.name, &stored, std::iter::empty());
         }
         Ok(())
     }
 
     /// Puts right a count that the stream has changed since the snapshot.
-    fn settle_count(&mut self, cx: &mut Context, id: RoundId, key: Key, in_snapshot: u32) -> Result {
-        let table = self.round_table(id, key.table());
+    fn settle_count(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, in_snapshot: u32) -> Result {
+        let table = self.reconciliation_table(id, key.table());
         let (Some(change), Some(Readable { layout, extent, .. })) =
             (table.touched.take_count_change(key), table.readable.clone())
         else {
             return Ok(());
         };
         // Identical rows share a partition, and the counts of those that were not read are right already.
-        if in_snapshot == 0 && extent != Extent::Whole {
+        if in_snapshot == 0 && extent != RowScope::Whole {
             return Ok(());
         }
         let copies = (i64::from(in_snapshot) + change.added).clamp(0, u32::MAX.into()) as u32;
@@ -248,19 +273,19 @@ impl Copies {
         let mut outputs = Outputs::default();
         let evaluated = layout.evaluate(key, &layout.fields(&row)?, &mut cx.scratch, &mut outputs);
         let bytes = cx.writer.get(key)?;
-        let (stored, row) = (Record::decode(&bytes)?, evaluated.row(&outputs, copies));
+        let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, copies));
         if cx.writer.write(&cx.rules, &layout.name.name, key, &stored, row) {
             self.hold_readers_of(cx, key.table());
         }
         Ok(())
     }
 
-    fn set_count(&mut self, cx: &mut Context, id: RoundId, key: Key, copies: u32) -> Result {
-        let (writer, table) = (&mut cx.writer, &self.rounds[&id].tables[&key.table()]);
+    fn set_count(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, copies: u32) -> Result {
+        let (writer, table) = (&mut cx.writer, &self.reconciliations[&id].tables[&key.table()]);
         let bytes = writer.get(key)?;
-        let stored = Record::decode(&bytes)?;
+        let stored = RowRecord::decode(&bytes)?;
         if copies > 0 {
-            writer.replace(key, &stored, &Record { copies, ..stored.clone() });
+            writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() });
         } else if writer.remove(&cx.rules, &table.name.name, key, &stored) {
             self.hold_readers_of(cx, key.table());
         }
@@ -277,24 +302,29 @@ impl Copies {
     /// Ends the tables that have been read, now that any DDL which could have spoilt their rows is known.
     pub(super) fn finish_tables(&mut self, cx: &mut Context) -> Result {
         let checked = self.catalog_checked;
-        let is_between_transactions = cx.writer.cursor.transaction.is_none();
-        let rounds = self.rounds.iter().filter(|(_, round)| is_between_transactions || !round.is_refetch());
-        let done = rounds.flat_map(|(&id, round)| {
-            let done = round
+        let is_between_transactions = cx.writer.progress.transaction.is_none();
+        let reconciliations = self
+            .reconciliations
+            .iter()
+            .filter(|(_, reconciliation)| is_between_transactions || !reconciliation.is_refetch());
+        let done = reconciliations.flat_map(|(&id, reconciliation)| {
+            let done = reconciliation
                 .tables
                 .iter()
                 .take_while(move |(_, it)| it.read_before.is_some_and(|read| read <= checked));
             done.map(move |(&table, _)| (id, table))
         });
         for (id, table) in done.collect_vec() {
-            let Some(round) = self.rounds.get_mut(&id).filter(|it| it.tables.contains_key(&table)) else {
+            let Some(reconciliation) =
+                self.reconciliations.get_mut(&id).filter(|it| it.tables.contains_key(&table))
+            else {
                 continue;
             };
-            match round.purpose {
+            match reconciliation.purpose {
                 Purpose::Copy => self.finish_copy(cx, id, table),
                 Purpose::Refetch => self.finish_refetch(cx, id, table)?,
                 Purpose::Verify(_) => {
-                    round.tables.remove(&table);
+                    reconciliation.tables.remove(&table);
                     self.finish_verification(cx, id);
                 }
             }
@@ -303,16 +333,16 @@ impl Copies {
     }
 
     /// A repair's ops stay hidden until the source can show that they were written. Call it after the last.
-    pub(super) fn awaits_trace(&mut self, cx: &mut Context, id: RoundId, table: TableId) -> bool {
+    pub(super) fn awaits_trace(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) -> bool {
         let is_repair = cx.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
-        is_repair && !Trace::covers(cx, &mut self.round_table(id, table).written_through)
+        is_repair && !Trace::covers(cx, &mut self.reconciliation_table(id, table).written_through)
     }
 
-    fn finish_copy(&mut self, cx: &mut Context, id: RoundId, table: TableId) {
+    fn finish_copy(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) {
         if self.awaits_trace(cx, id, table) {
             return;
         }
-        let done = self.round_table(id, table);
+        let done = self.reconciliation_table(id, table);
         tracing::info!(table = %done.name, "a table has been copied");
         let readable = done.readable.clone();
         self.withdraw(id, table);
@@ -322,13 +352,13 @@ impl Copies {
             return cx.forget_table(table);
         };
         // Its need may have grown beyond the partitions that were read.
-        let is_of_use = |it: &&mut Tracked| extent == Extent::Whole || !it.needs_whole_copy();
+        let is_of_use = |it: &&mut Tracked| extent == RowScope::Whole || !it.needs_whole_copy();
         let Some(tracked) = cx.writer.state_mut().tables.get_mut(&table).filter(is_of_use) else {
             return;
         };
         let urgency = tracked.need_urgency();
         tracked.copied(&match extent {
-            Extent::Heaps(heaps) => heaps.into_iter().collect(),
+            RowScope::Heaps(heaps) => heaps.into_iter().collect(),
             _ => description.heaps.iter().map(|heap| heap.oid).collect(),
         });
         // The rows that the copy left to the stream are part of it.
@@ -339,11 +369,13 @@ impl Copies {
     }
 
     /// Answers, if no table is left.
-    fn finish_verification(&mut self, cx: &mut Context, id: RoundId) {
-        if !self.round(id).tables.is_empty() {
+    fn finish_verification(&mut self, cx: &mut Context, id: ReconciliationId) {
+        if !self.reconciliation(id).tables.is_empty() {
             return;
         }
-        let Some(Round { purpose: Purpose::Verify(verification), .. }) = self.rounds.remove(&id) else {
+        let Some(Reconciliation { purpose: Purpose::Verify(verification), .. }) =
+            self.reconciliations.remove(&id)
+        else {
             return;
         };
         if let Some((again, tables)) = verification.finish(cx.state().problems()) {

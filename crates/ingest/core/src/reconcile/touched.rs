@@ -1,4 +1,4 @@
-//! The rows of one table that the stream has written since a round's snapshot.
+//! The rows of one table that the stream has written since a reconciliation's snapshot.
 
 use bucketsync_row_index::Key;
 use bucketsync_source::Tuple;

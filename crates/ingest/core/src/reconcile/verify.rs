@@ -1,4 +1,4 @@
-//! A round that only reports. A repair is an ordinary round of the tables that differed, and then a second
+//! A reconciliation that only reports. A repair is an ordinary reconciliation of the tables that differed, and then a second
 //! verification, so that `repaired` is something that we have seen.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::handle::Responder;
 use crate::outputs::{Comparison, Output, compare};
-use crate::record::{DefinitionId, Live, Record};
+use crate::record::{DefinitionId, Live, RowRecord};
 use crate::rules::Rules;
 use crate::stop::Stop;
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
@@ -91,7 +91,7 @@ impl Verification {
     }
 
     /// Adds a row to the totals, in place of the snapshot's version of it.
-    pub(super) fn count_record(&mut self, key: Key, record: &Record) {
+    pub(super) fn count_record(&mut self, key: Key, record: &RowRecord) {
         self.pass.newer.insert(key);
         for Live { place, put, .. } in &record.outputs {
             if let Some(total) = self.pass.totals.get_mut(&place.definition) {
@@ -124,7 +124,7 @@ impl Verification {
         &mut self,
         id: TableId,
         table: &TableName,
-        stored: &Record<'a>,
+        stored: &RowRecord<'a>,
         outputs: impl Iterator<Item = Output<'a>>,
     ) {
         let report = &mut self.pass.report;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_source::{Heap, Identity, ObjectId, Position, RowVersion, Table};
+use bucketsync_source::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
 use super::Evolution;
@@ -61,7 +61,7 @@ impl Comparison<'_> {
         let identity = |table: &Table| {
             let key =
                 table.identity.key().map(|key| key.iter().map(|&it| table.columns[it].number).collect_vec());
-            (table.identity == Identity::None, key, table.logs_whole_rows, table.primary_key)
+            (table.identity == ReplicaIdentity::None, key, table.logs_whole_rows, table.primary_key)
         };
         require(identity(self.now) == identity(self.then), "its key or its replica identity changed")
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_source::{Column, Identity, ObjectId, Position, Relation, Table};
+use bucketsync_source::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
 use serde::{Deserialize, Serialize};
 
 use super::renames::Rename;
@@ -97,7 +97,7 @@ impl Evolution {
         let is_logged = |&index: &usize| logged().any(|column| column.name == table.columns[index].name);
         let logs_identity = match table.identity.key() {
             Some(key) => key.iter().all(is_logged),
-            None => partition.full_identity || table.identity == Identity::None,
+            None => partition.full_identity || table.identity == ReplicaIdentity::None,
         };
         // With no identity, it can have only inserts.
         (!logs_identity && logged().next().is_some())

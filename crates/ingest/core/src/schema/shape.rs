@@ -1,6 +1,6 @@
 //! Whether tuples in the shape that the stream announces can be read as rows of the table that the catalog describes.
 
-use bucketsync_source::{Column, Identity, ObjectId, Position, Relation, RelationColumn, Table, Type};
+use bucketsync_source::{Column, ObjectId, Position, Relation, RelationColumn, ReplicaIdentity, Table, Type};
 use itertools::Itertools;
 
 use super::Evolution;
@@ -53,8 +53,8 @@ fn has_identity(relation: &Relation, table: &Table) -> bool {
     let flagged = relation.columns.iter().positions(|column| column.in_identity);
     relation.full_identity == table.logs_whole_rows
         && match &table.identity {
-            Identity::Key(key) => relation.full_identity || flagged.eq(key.iter().copied()),
-            Identity::Full { .. } | Identity::None => true,
+            ReplicaIdentity::Key(key) => relation.full_identity || flagged.eq(key.iter().copied()),
+            ReplicaIdentity::Full { .. } | ReplicaIdentity::None => true,
         }
 }
 
@@ -81,8 +81,8 @@ fn with_columns(table: &Table, columns: Vec<Column>) -> Option<Table> {
         key.iter().map(|&index| columns.iter().position(|column| *column == table.columns[index])).collect()
     };
     let identity = match &table.identity {
-        Identity::Key(key) => Identity::Key(renumber(key)?),
-        Identity::Full { key: Some(key) } => Identity::Full { key: Some(renumber(key)?) },
+        ReplicaIdentity::Key(key) => ReplicaIdentity::Key(renumber(key)?),
+        ReplicaIdentity::Full { key: Some(key) } => ReplicaIdentity::Full { key: Some(renumber(key)?) },
         keyless => keyless.clone(),
     };
     Some(Table { columns, identity, ..table.clone() })

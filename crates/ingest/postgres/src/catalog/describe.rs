@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 
-use super::rows::{AttributeRows, Catalog, Findings, PublicationRow};
+use super::rows::{AttributeRows, Findings, PgCatalog, PublicationRow};
 use super::types::Types;
 use super::writers::Writers;
 use crate::{Error, Lsn, Oid, Publication, Result, Source, Wanted};
@@ -50,7 +50,7 @@ impl CatalogReader {
                 return Ok(None);
             };
             self.attributes.extend(row.attributes.drain(..).map(|rows| (rows.relation, rows)));
-            let selection = Catalog::new(&row, &self.attributes).select(wanted);
+            let selection = PgCatalog::new(&row, &self.attributes).select(wanted);
             if selection.relations.is_subset(&detailed) {
                 break (row, selection);
             }
@@ -58,7 +58,7 @@ impl CatalogReader {
         };
         self.hierarchies.clone_from(&selection.hierarchies);
         self.attributes.retain(|oid, _| selection.relations.contains(oid));
-        let catalog = Catalog::new(&rows, &self.attributes);
+        let catalog = PgCatalog::new(&rows, &self.attributes);
         let (types, empty_heaps) = tokio::try_join!(
             Types::load(&self.source, catalog.type_oids(&selection)),
             self.empty_among(catalog.partitions_without_statistics(&selection))

@@ -9,8 +9,8 @@ use serde::Deserialize;
 use super::types::Types;
 use super::writers::Writers;
 use crate::{
-    Column, Exclusion, Heap, Identity, Lsn, Oid, Publication, RowVersion, StaleRoutes, Table, TableName,
-    Unpublished, Unstreamed, Wanted,
+    Column, Exclusion, Heap, Lsn, Oid, Publication, ReplicaIdentity, RowVersion, StaleRoutes, Table,
+    TableName, Unpublished, Unstreamed, Wanted,
 };
 
 #[derive(Deserialize)]
@@ -37,7 +37,7 @@ struct RelationRow {
     is_permanent: bool,
     is_partition: bool,
     filenode: Oid,
-    replica_identity: ReplicaIdentity,
+    replica_identity: IdentitySetting,
     last_column: i16,
     estimated_rows: u64,
     /// The transaction that wrote its row in `pg_class`.
@@ -67,7 +67,7 @@ enum Kind {
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
-enum ReplicaIdentity {
+enum IdentitySetting {
     #[serde(rename = "d", alias = "i")]
     Key,
     #[serde(rename = "f")]
@@ -117,7 +117,7 @@ struct KeyRow {
     primary_key: Option<Oid>,
 }
 
-pub(super) struct Catalog<'c> {
+pub(super) struct PgCatalog<'c> {
     publication: &'c PublicationRow,
     relations: BTreeMap<Oid, &'c RelationRow>,
     parents: HashMap<Oid, Vec<&'c LinkRow>>,
@@ -169,7 +169,7 @@ impl RelationRow {
     }
 }
 
-impl<'c> Catalog<'c> {
+impl<'c> PgCatalog<'c> {
     pub fn new(publication: &'c PublicationRow, attributes: &'c HashMap<Oid, AttributeRows>) -> Self {
         let relations: BTreeMap<_, _> = publication.relations.iter().map(|it| (it.oid, it)).collect();
         // Indexes have links too.
@@ -297,7 +297,7 @@ impl<'c> Catalog<'c> {
 
     /// The relation and each table that it is a partition of, with the version of the link that leads up to that.
     /// Through any of them it may be a member of the publication.
-    fn lineage<'a>(&'a self, relation: &'a RelationRow) -> impl Iterator<Item = (&'a RelationRow, &'a str)> {
+    fn ancestry<'a>(&'a self, relation: &'a RelationRow) -> impl Iterator<Item = (&'a RelationRow, &'a str)> {
         std::iter::successors(Some((relation, "")), |(below, _)| {
             let link = self.parents.get(&below.oid).filter(|_| below.is_partition)?.first()?;
             Some((self.relations[&link.parent], &link.version))
@@ -309,7 +309,7 @@ impl<'c> Catalog<'c> {
         let is_member = |it: &&RelationRow| {
             self.publication.has_all_tables || it.entry.is_some() || it.schema_entry.is_some()
         };
-        let topmost = self.lineage(relation).map(|(it, _)| it).filter(is_member).last()?;
+        let topmost = self.ancestry(relation).map(|(it, _)| it).filter(is_member).last()?;
         match self.publication.via_partition_root {
             true => Some(topmost),
             false => Some(relation).filter(|it| it.kind != Kind::Partitioned),
@@ -372,7 +372,7 @@ impl<'c> Catalog<'c> {
         let partitions = match &path[..] {
             // It is published by itself, so every link above it counts.
             [] => self
-                .lineage(leaf)
+                .ancestry(leaf)
                 .map(|(it, _)| it)
                 .filter(|it| it.is_partition)
                 .map(|it| it.oid)
@@ -400,7 +400,7 @@ impl<'c> Catalog<'c> {
             .iter()
             .filter(|_| !table.is_partition)
             .map(|ancestor| self.columns(ancestor.oid).map(|column| column.name.clone()).collect());
-        let membership = self.lineage(table).map(|(relation, link)| {
+        let membership = self.ancestry(table).map(|(relation, link)| {
             let entries =
                 relation.entry.map(|oid| oid.to_string()).into_iter().chain(relation.schema_entry.clone());
             std::iter::once(link.to_owned()).chain(entries).join(":")
@@ -417,7 +417,7 @@ impl<'c> Catalog<'c> {
             partition_of: ancestors.iter().map(|ancestor| ancestor.name.clone()).collect(),
             inherited_columns: inherited_columns.collect(),
             identity: self.identity(table, &leaves, &columns),
-            logs_whole_rows: table.replica_identity == ReplicaIdentity::Full,
+            logs_whole_rows: table.replica_identity == IdentitySetting::Full,
             primary_key: self.keys.get(&table.oid).and_then(|key| key.primary_key),
             columns,
             unstreamed,
@@ -471,29 +471,29 @@ impl<'c> Catalog<'c> {
     /// A change is labelled with the root's identity, but its old tuple holds what the leaf's identity put in the WAL.
     /// So only what every leaf provides can be relied on. A leaf with no identity does not count, since Postgres rejects
     /// its updates and deletes. A plain table is its own only leaf.
-    fn identity(&self, root: &RelationRow, leaves: &[Descendant], columns: &[Column]) -> Identity {
+    fn identity(&self, root: &RelationRow, leaves: &[Descendant], columns: &[Column]) -> ReplicaIdentity {
         let names = self.key(root.oid).unwrap_or_default();
         let key = columns.iter().positions(|column| names.contains(&column.name.as_str())).collect_vec();
         let key = (!names.is_empty() && key.len() == names.len()).then_some(key);
-        let is_full = |relation: &RelationRow| relation.replica_identity == ReplicaIdentity::Full;
+        let is_full = |relation: &RelationRow| relation.replica_identity == IdentitySetting::Full;
         let logs_key = |relation: &RelationRow| match (relation.replica_identity, self.key(relation.oid)) {
-            (ReplicaIdentity::Full, _) => true,
-            (ReplicaIdentity::Key, Some(logged)) => names.iter().all(|name| logged.contains(name)),
+            (IdentitySetting::Full, _) => true,
+            (IdentitySetting::Key, Some(logged)) => names.iter().all(|name| logged.contains(name)),
             _ => false,
         };
         let has_identity = |relation: &&RelationRow| match relation.replica_identity {
-            ReplicaIdentity::Full => true,
-            ReplicaIdentity::Key => self.keys.contains_key(&relation.oid),
-            ReplicaIdentity::Nothing => false,
+            IdentitySetting::Full => true,
+            IdentitySetting::Key => self.keys.contains_key(&relation.oid),
+            IdentitySetting::Nothing => false,
         };
         let leaves =
             leaves.iter().map(|(leaf, _)| *leaf).filter(|it| it.is_logged_heap()).filter(has_identity);
         let mut relations = leaves.clone().chain([root]);
         match key {
-            key if relations.clone().all(is_full) => Identity::Full { key },
-            Some(key) if relations.all(logs_key) => Identity::Key(key),
-            _ if leaves.map(is_full).all_equal_value() == Ok(true) => Identity::Full { key: None },
-            _ => Identity::None,
+            key if relations.clone().all(is_full) => ReplicaIdentity::Full { key },
+            Some(key) if relations.all(logs_key) => ReplicaIdentity::Key(key),
+            _ if leaves.map(is_full).all_equal_value() == Ok(true) => ReplicaIdentity::Full { key: None },
+            _ => ReplicaIdentity::None,
         }
     }
 }

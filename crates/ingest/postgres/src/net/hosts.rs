@@ -5,17 +5,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::socket::Endpoint;
 use super::{Connection, within};
-use crate::{ConnectOptions, Error, Host, Result};
+use crate::{ConnectOptions, Error, HostAddress, Result};
 
 const CANNOT_CONNECT_NOW: &str = "57P03";
 
 /// Where the primary last answered, shared by clones. It is tried first, so that a dead host delays one connection
 /// and not each, and so that a node's connections stay on one server.
 #[derive(Clone, Debug, Default)]
-pub struct LastReached(Arc<Mutex<Option<(Host, Endpoint)>>>);
+pub struct LastReached(Arc<Mutex<Option<(HostAddress, Endpoint)>>>);
 
 impl LastReached {
-    fn lock(&self) -> MutexGuard<'_, Option<(Host, Endpoint)>> {
+    fn lock(&self) -> MutexGuard<'_, Option<(HostAddress, Endpoint)>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }
@@ -68,7 +68,7 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
     standby.filter(|_| options.other_hosts.is_empty()).ok_or_else(|| Error::Connection(failures.join("; ")))
 }
 
-async fn resolve(Host { name, port, address }: &Host) -> Result<Vec<Endpoint>> {
+async fn resolve(HostAddress { name, port, address }: &HostAddress) -> Result<Vec<Endpoint>> {
     let tcp = |address| Endpoint::Tcp { host: name.clone(), address };
     Ok(match address {
         Some(address) => vec![tcp((*address, *port).into())],

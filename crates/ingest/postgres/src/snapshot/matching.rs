@@ -1,15 +1,15 @@
-//! SQL for [`Extent::Matching`], whose values come from tokens and so may be anything at all.
+//! SQL for [`RowScope::Matching`], whose values come from tokens and so may be anything at all.
 
 use itertools::Itertools;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use crate::{Column, Extent, Oid, Table, Type};
+use crate::{Column, Oid, RowScope, Table, Type};
 
 const UUID: Oid = 2950;
 
 /// A condition that can use the table's indexes and cannot fail, and an order. `None` if it would rule out no row.
-pub(super) fn condition(table: &Table, extent: &Extent) -> Option<String> {
-    let Extent::Matching(alternatives) = extent else { return None };
+pub(super) fn condition(table: &Table, extent: &RowScope) -> Option<String> {
+    let RowScope::Matching(alternatives) = extent else { return None };
     let all = |pairs: &Vec<(usize, String)>| {
         let terms =
             pairs.iter().filter_map(|(column, text)| equality(&table.columns[*column], text)).join(" AND ");

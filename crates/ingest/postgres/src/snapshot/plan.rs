@@ -15,7 +15,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::matching;
 use super::reader::Reader;
-use crate::{Error, Extent, Heap, Oid, Result, Selection, Source, Table, TableName};
+use crate::{Error, Heap, Oid, Result, RowScope, Selection, Source, Table, TableName};
 
 /// 8 MB of 8 kB pages: small enough to balance the connections, and large enough that planning does not show.
 const RANGE_PAGES: u64 = 1024;
@@ -52,17 +52,17 @@ impl Pieces {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Grant {
+enum Privilege {
     Nothing,
     Columns,
     Table,
 }
 
 /// A relation to select from, and the heaps that the query then reads.
-struct Route<'a> {
+struct ScanTarget<'a> {
     relation: &'a TableName,
     oid: Oid,
-    grant: Grant,
+    grant: Privilege,
     heaps: Vec<&'a Heap>,
     condition: String,
 }
@@ -84,7 +84,7 @@ pub(super) async fn pieces(
         routes.iter_mut().for_each(|route| route.condition = format!("({}) AND ({filter})", route.condition));
     }
     let mut pieces = Vec::new();
-    if let Extent::Keys(keys) = extent {
+    if let RowScope::Keys(keys) = extent {
         let key = table.identity.key().ok_or_else(|| Error::TableChanged(table.name.clone()))?;
         let order = key.iter().map(|&column| escape_identifier(&table.columns[column].name)).join(",");
         // Only to fail now if the table is locked.
@@ -105,7 +105,7 @@ pub(super) async fn pieces(
         let pages = page_counts(table, &routes, reader).await?;
         pieces.extend(routes.iter().flat_map(|route| route.scans(&pages)));
     }
-    let reads_all = routes.iter().all(|route| route.grant == Grant::Table);
+    let reads_all = routes.iter().all(|route| route.grant == Privilege::Table);
     let columns =
         columns.map(|(name, &is_needed)| (is_needed || reads_all).then(|| escape_identifier(name))).collect();
     Ok(Pieces { table: table.name.clone(), columns, pieces, taken: AtomicUsize::new(0) })
@@ -113,19 +113,19 @@ pub(super) async fn pieces(
 
 async fn routes<'a>(
     table: &'a Table,
-    extent: &Extent,
+    extent: &RowScope,
     columns: impl Iterator<Item = &'a String>,
     reader: &mut Reader,
-) -> Result<Vec<Route<'a>>> {
+) -> Result<Vec<ScanTarget<'a>>> {
     let is_read =
-        |heap: &&Heap| heap.logged && !matches!(extent, Extent::Heaps(oids) if !oids.contains(&heap.oid));
+        |heap: &&Heap| heap.logged && !matches!(extent, RowScope::Heaps(oids) if !oids.contains(&heap.oid));
     let heaps = table.heaps.iter().filter(is_read).collect_vec();
     let above = || std::iter::once(&table.name).chain(&table.partition_of);
     let names = heaps.iter().map(|heap| &heap.name).chain(above()).unique().collect_vec();
     let grants = grants(&names, columns, reader).await?;
     let route = |relation: &'a TableName, heaps| {
         let &(oid, grant) = grants.get(relation)?;
-        Some(Route { relation, oid, grant, heaps, condition: "true".into() })
+        Some(ScanTarget { relation, oid, grant, heaps, condition: "true".into() })
     };
     let changed = || Error::TableChanged(table.name.clone());
 
@@ -135,12 +135,12 @@ async fn routes<'a>(
         let candidates =
             std::iter::once(&heap.name).chain(above()).filter_map(|name| route(name, vec![heap]));
         let best = candidates.min_by_key(|route| {
-            (std::cmp::Reverse(route.grant), route.grant == Grant::Nothing && route.oid != table.oid)
+            (std::cmp::Reverse(route.grant), route.grant == Privilege::Nothing && route.oid != table.oid)
         });
         routes.push(best.ok_or_else(changed)?);
     }
     // Postgres cannot prune hash partitions by their bounds, so one pass over all of them is much cheaper.
-    let is_through_table = |route: &Route| route.oid == table.oid && !route.is_direct();
+    let is_through_table = |route: &ScanTarget| route.oid == table.oid && !route.is_direct();
     if heaps.len() == table.heaps.len() && routes.iter().any(is_through_table) {
         return Ok(vec![route(&table.name, heaps).ok_or_else(changed)?]);
     }
@@ -149,7 +149,7 @@ async fn routes<'a>(
         let sql = format!("SELECT coalesce(pg_get_partition_constraintdef({heap}), 'true')");
         let bounds: String = reader.query(&table.name, &sql).await?.first().ok_or_else(changed)?.get(0)?;
         route.condition =
-            if route.grant == Grant::Table { format!("tableoid = {heap} AND {bounds}") } else { bounds };
+            if route.grant == Privilege::Table { format!("tableoid = {heap} AND {bounds}") } else { bounds };
     }
     Ok(routes)
 }
@@ -159,7 +159,7 @@ async fn grants<'a>(
     names: &[&'a TableName],
     columns: impl Iterator<Item = &String>,
     reader: &mut Reader,
-) -> Result<HashMap<&'a TableName, (Oid, Grant)>> {
+) -> Result<HashMap<&'a TableName, (Oid, Privilege)>> {
     let list = names.iter().enumerate().map(|(nth, TableName { schema, name })| {
         format!("({nth}, {}::name, {}::name)", escape_literal(schema), escape_literal(name))
     });
@@ -177,9 +177,9 @@ async fn grants<'a>(
     let rows = reader.query(names[0], &sql).await?;
     let found = rows.iter().map(|row| {
         let grant = match row.optional(2)? {
-            Some(2) => Grant::Table,
-            Some(1) => Grant::Columns,
-            _ => Grant::Nothing,
+            Some(2) => Privilege::Table,
+            Some(1) => Privilege::Columns,
+            _ => Privilege::Nothing,
         };
         let name =
             names.get(row.get::<usize>(0)?).ok_or_else(|| Error::protocol("a query gave a stray row"))?;
@@ -189,7 +189,11 @@ async fn grants<'a>(
 }
 
 /// Measured after the snapshot was taken, so every row that it sees is on one of these pages.
-async fn page_counts(table: &Table, routes: &[Route<'_>], reader: &mut Reader) -> Result<HashMap<Oid, u64>> {
+async fn page_counts(
+    table: &Table,
+    routes: &[ScanTarget<'_>],
+    reader: &mut Reader,
+) -> Result<HashMap<Oid, u64>> {
     let heaps = routes.iter().flat_map(|route| &route.heaps);
     let sql = format!(
         "SELECT heap, pg_relation_size(heap) / current_setting('block_size')::int, pg_relation_filenode(heap)
@@ -204,7 +208,7 @@ async fn page_counts(table: &Table, routes: &[Route<'_>], reader: &mut Reader) -
     rows.iter().zip(heaps).map(count).collect()
 }
 
-impl Route<'_> {
+impl ScanTarget<'_> {
     fn is_direct(&self) -> bool {
         self.heaps.iter().any(|heap| heap.name == *self.relation)
     }
@@ -213,7 +217,7 @@ impl Route<'_> {
         const IN_ORDER: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off;";
         const BY_PAGES: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_seqscan = off;";
         let check = self.check();
-        if self.grant != Grant::Table {
+        if self.grant != Privilege::Table {
             return vec![self.piece("true", IN_ORDER, check)];
         }
         let pages = self.heaps.iter().map(|heap| pages[&heap.oid]);

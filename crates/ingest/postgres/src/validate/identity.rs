@@ -3,7 +3,7 @@
 
 use super::Report;
 use super::tables::RelationFacts;
-use crate::{Identity, Table, Unstreamed};
+use crate::{ReplicaIdentity, Table, Unstreamed};
 
 impl Report {
     pub(super) fn check_identity(&mut self, table: &Table, heaps: &[&RelationFacts], is_synced: bool) {
@@ -19,7 +19,7 @@ impl Report {
         let (with, without): (Vec<&&_>, Vec<_>) = heaps.iter().filter(|it| it.logged).partition(has_identity);
         if let Some(heap) = without
             .first()
-            .filter(|_| table.identity != Identity::None || table.is_partitioned() && !with.is_empty())
+            .filter(|_| table.identity != ReplicaIdentity::None || table.is_partitioned() && !with.is_empty())
         {
             self.warn(
                 Some(name),
@@ -31,7 +31,7 @@ impl Report {
             );
         }
         match table.identity {
-            Identity::None if table.is_partitioned() && !with.is_empty() && is_synced => self.error(
+            ReplicaIdentity::None if table.is_partitioned() && !with.is_empty() && is_synced => self.error(
                 Some(name),
                 format!(
                     "partition {} has a replica identity that {name} does not share, so its updates and deletes do not \
@@ -42,8 +42,8 @@ impl Report {
                     "{add_key} or give each partition REPLICA IDENTITY FULL, or set publish_via_partition_root = false"
                 ),
             ),
-            Identity::None if !with.is_empty() && table.is_partitioned() => {}
-            Identity::None => self.warn(
+            ReplicaIdentity::None if !with.is_empty() && table.is_partitioned() => {}
+            ReplicaIdentity::None => self.warn(
                 Some(name),
                 format!("{name} is published with no usable replica identity, so updates and deletes on it fail"),
                 format!(
@@ -52,7 +52,7 @@ impl Report {
                     name.quoted()
                 ),
             ),
-            Identity::Full { key: None } if is_synced => self.warn(
+            ReplicaIdentity::Full { key: None } if is_synced => self.warn(
                 Some(name),
                 format!("{name} has no primary key that is always unique, so each update is a delete and an insert"),
                 add_key,

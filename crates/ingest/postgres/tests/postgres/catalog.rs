@@ -86,17 +86,17 @@ async fn a_partitioned_table_says_where_its_rows_are_and_what_all_its_leaves_log
     assert_eq!(db.table("p").await.heaps[0].born_attached, None);
 
     db.sql("ALTER TABLE p REPLICA IDENTITY FULL; ALTER TABLE p1 REPLICA IDENTITY FULL");
-    assert_eq!(db.table("p").await.identity, Identity::Key(vec![0]));
+    assert_eq!(db.table("p").await.identity, ReplicaIdentity::Key(vec![0]));
     db.sql("ALTER TABLE p2 REPLICA IDENTITY FULL");
-    assert_eq!(db.table("p").await.identity, Identity::Full { key: Some(vec![0]) });
+    assert_eq!(db.table("p").await.identity, ReplicaIdentity::Full { key: Some(vec![0]) });
     // Postgres rejects the updates and deletes of such a partition, so only the others count.
     db.sql("ALTER TABLE p2 REPLICA IDENTITY NOTHING");
-    assert_eq!(db.table("p").await.identity, Identity::Full { key: Some(vec![0]) });
+    assert_eq!(db.table("p").await.identity, ReplicaIdentity::Full { key: Some(vec![0]) });
     db.sql(
         "ALTER TABLE p2 ADD CONSTRAINT other UNIQUE (v), ALTER v SET NOT NULL;
          ALTER TABLE p2 REPLICA IDENTITY USING INDEX other",
     );
-    assert_eq!(db.table("p").await.identity, Identity::None);
+    assert_eq!(db.table("p").await.identity, ReplicaIdentity::None);
 }
 
 #[tokio::test]
@@ -116,13 +116,13 @@ async fn identities_are_what_old_tuples_really_hold() {
     .await;
     let found: Vec<_> = db.tables().await.into_iter().map(|table| table.identity).collect();
     let wanted = [
-        Identity::Key(vec![0, 2]),
-        Identity::Key(vec![1]),
-        Identity::None,
-        Identity::None,
-        Identity::None,
-        Identity::Full { key: None },
-        Identity::Full { key: Some(vec![1]) },
+        ReplicaIdentity::Key(vec![0, 2]),
+        ReplicaIdentity::Key(vec![1]),
+        ReplicaIdentity::None,
+        ReplicaIdentity::None,
+        ReplicaIdentity::None,
+        ReplicaIdentity::Full { key: None },
+        ReplicaIdentity::Full { key: Some(vec![1]) },
     ];
     assert_eq!(found, wanted);
 }
@@ -186,7 +186,7 @@ async fn the_fixes_that_validation_gives_work() {
         Copier::connect(&options, &source).await.unwrap().snapshot(WhenAwaited::GiveUp).await.unwrap();
     for table in &db.tables().await {
         let needed = &vec![true; table.columns.len()];
-        rest(snapshot.read(&Selection { table, needed, extent: &Extent::Whole }, 1).await.unwrap())
+        rest(snapshot.read(&Selection { table, needed, extent: &RowScope::Whole }, 1).await.unwrap())
             .await
             .unwrap();
     }

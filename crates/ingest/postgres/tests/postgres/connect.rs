@@ -248,5 +248,5 @@ async fn of_several_hosts_the_primary_is_used_and_followed_through_a_failover() 
     assert!(error.is_transient() && error.to_string().contains("it is a standby"), "{error}");
     standby.promote().unwrap();
     write().await.unwrap();
-    assert_eq!(Replication::connect(&options, 1).await.unwrap().lineage().timeline, 2);
+    assert_eq!(Replication::connect(&options, 1).await.unwrap().wal_id().timeline, 2);
 }

@@ -93,7 +93,7 @@ async fn a_slot_that_outgrows_its_limit_is_lost() {
 async fn continuity_ends_where_a_promoted_standby_branched() {
     let db = Db::start(TABLE).await;
     let now = || db.sql("SELECT pg_current_wal_flush_lsn()").parse::<Lsn>().unwrap();
-    let (lineage, shared) = (db.replication().await.lineage(), now());
+    let (wal_id, shared) = (db.replication().await.wal_id(), now());
     let standby = db.postgres.standby().unwrap();
     standby.promote().unwrap();
     db.sql("INSERT INTO t VALUES (1)");
@@ -101,14 +101,14 @@ async fn continuity_ends_where_a_promoted_standby_branched() {
     standby.sql("INSERT INTO t SELECT generate_series(1, 10000)").unwrap();
 
     let mut promoted = Replication::connect(&options_for(&standby), 1).await.unwrap();
-    assert_eq!(promoted.continuity(lineage, shared).await.unwrap(), Continuity::Proven);
-    assert_ne!(promoted.continuity(lineage, now()).await.unwrap(), Continuity::Proven);
+    assert_eq!(promoted.continuity(wal_id, shared).await.unwrap(), Continuity::Proven);
+    assert_ne!(promoted.continuity(wal_id, now()).await.unwrap(), Continuity::Proven);
 
     let mut old = db.replication().await;
-    assert_eq!(old.continuity(lineage, now()).await.unwrap(), Continuity::Proven);
-    let stranger = Lineage { system_id: 1, ..lineage };
-    for (lineage, position) in [(lineage, Lsn(u64::MAX)), (promoted.lineage(), shared), (stranger, shared)] {
-        assert_ne!(old.continuity(lineage, position).await.unwrap(), Continuity::Proven);
+    assert_eq!(old.continuity(wal_id, now()).await.unwrap(), Continuity::Proven);
+    let stranger = WalId { system_id: 1, ..wal_id };
+    for (wal_id, position) in [(wal_id, Lsn(u64::MAX)), (promoted.wal_id(), shared), (stranger, shared)] {
+        assert_ne!(old.continuity(wal_id, position).await.unwrap(), Continuity::Proven);
     }
 }
 

@@ -50,7 +50,7 @@ async fn copy_and_stream_together_have_each_row_exactly_once() {
 async fn a_table_that_is_rewritten_before_or_during_its_copy_is_refused() {
     let db = Db::start(BIG).await;
     let (table, snapshot) = (db.table("t").await, db.snapshot(2).await);
-    let mut begun = snapshot.start(&table, &Extent::Whole).await.unwrap();
+    let mut begun = snapshot.start(&table, &RowScope::Whole).await.unwrap();
     begun.next().await.unwrap();
     let migration = db.postgres.client().await.unwrap();
     migration
@@ -58,7 +58,7 @@ async fn a_table_that_is_rewritten_before_or_during_its_copy_is_refused() {
         .await
         .unwrap();
     assert!(matches!(rest(begun).await, Err(Error::TableChanged(_))));
-    assert!(matches!(snapshot.read(&table, &Extent::Whole).await, Err(Error::TableChanged(_))));
+    assert!(matches!(snapshot.read(&table, &RowScope::Whole).await, Err(Error::TableChanged(_))));
 }
 
 #[tokio::test]
@@ -68,7 +68,7 @@ async fn a_stalled_copy_lets_go_of_its_lock_and_then_goes_on_where_it_was() {
             Db::start(&format!("{BIG}; CREATE USER sync REPLICATION; GRANT {grant} ON t TO sync")).await;
         db.options.user = "sync".into();
         let (table, snapshot) = (db.table("t").await, db.snapshot(2).await);
-        let (mut copy, mut rows) = (snapshot.start(&table, &Extent::Whole).await.unwrap(), Vec::new());
+        let (mut copy, mut rows) = (snapshot.start(&table, &RowScope::Whole).await.unwrap(), Vec::new());
         let migration = db.postgres.client().await.unwrap();
         for column in ["a", "b", "c"] {
             rows.extend(copy.next().await.unwrap().unwrap());
@@ -89,7 +89,7 @@ async fn a_stalled_copy_lets_go_of_its_lock_and_then_goes_on_where_it_was() {
 async fn a_snapshot_makes_way_for_an_index_that_is_built_concurrently() {
     let db = Db::start(BIG).await;
     let (table, snapshot) = (db.table("t").await, db.snapshot(1).await);
-    let copy = snapshot.start(&table, &Extent::Whole).await.unwrap();
+    let copy = snapshot.start(&table, &RowScope::Whole).await.unwrap();
     let migration = db.postgres.client().await.unwrap();
     migration.batch_execute("SET lock_timeout = '60s'").await.unwrap();
     migration.batch_execute("CREATE INDEX CONCURRENTLY ON t (id)").await.unwrap();
@@ -109,7 +109,7 @@ async fn partitions_are_read_through_a_grant_on_their_root() {
         db.options.user = "sync".into();
         let (table, snapshot) = (db.table(if via_root { "p" } else { "p2" }).await, db.snapshot(1).await);
         assert_eq!(copy(&snapshot, &table).await, ["1", "11"][usize::from(!via_root)..]);
-        let second = Extent::Heaps(vec![db.sql("SELECT 'p2'::regclass::oid").parse().unwrap()]);
+        let second = RowScope::Heaps(vec![db.sql("SELECT 'p2'::regclass::oid").parse().unwrap()]);
         assert_eq!(
             snapshot.read(&table, &second).await.unwrap().iter().map(show).collect::<Vec<_>>(),
             ["11"]
@@ -146,7 +146,7 @@ async fn fetch_sees_the_snapshot_while_a_copy_is_stalled_and_a_dropped_copy_spoi
     .await;
     let (snapshot, big, quoted) = (db.snapshot(2).await, db.table("t").await, db.table("q\"").await);
     db.sql(r#"UPDATE "q""" SET v = 6; INSERT INTO t VALUES (0, 'late')"#);
-    let mut stalled = snapshot.start(&big, &Extent::Whole).await.unwrap();
+    let mut stalled = snapshot.start(&big, &RowScope::Whole).await.unwrap();
     stalled.next().await.unwrap().unwrap();
     assert_eq!(show(&snapshot.fetch(&quoted, &[r"o'\", "1"]).await.unwrap().unwrap()), r"o'\|1|5");
     assert_eq!(snapshot.fetch(&big, &["0"]).await.unwrap(), None);
@@ -162,7 +162,7 @@ async fn a_cut_copy_never_looks_complete() {
     proxy.cut_after(Some(1 << 20));
     db.options.port = proxy.address().port();
     let snapshot = db.snapshot(2).await;
-    let mut copy = snapshot.start(&db.table("t").await, &Extent::Whole).await.unwrap();
+    let mut copy = snapshot.start(&db.table("t").await, &RowScope::Whole).await.unwrap();
     while let Ok(chunk) = copy.next().await {
         assert!(chunk.is_some());
     }
@@ -175,7 +175,7 @@ async fn row_security_is_an_error_and_not_an_empty_table() {
                   CREATE USER sync REPLICATION; GRANT SELECT ON t TO sync";
     let mut db = Db::start(schema).await;
     db.options.user = "sync".into();
-    let refusal = db.snapshot(1).await.read(&db.table("t").await, &Extent::Whole).await.unwrap_err();
+    let refusal = db.snapshot(1).await.read(&db.table("t").await, &RowScope::Whole).await.unwrap_err();
     assert!(matches!(&refusal, Error::Config(why) if why.contains("row-level security")), "{refusal}");
 }
 
@@ -183,7 +183,7 @@ async fn row_security_is_an_error_and_not_an_empty_table() {
 async fn a_renewed_snapshot_still_gives_every_row_that_was_not_written() {
     let db = Db::start(BIG).await;
     let (table, snapshot) = (db.table("t").await, db.snapshot_that(WhenAwaited::Renew, 1).await);
-    let mut copy = snapshot.start(&table, &Extent::Whole).await.unwrap();
+    let mut copy = snapshot.start(&table, &RowScope::Whole).await.unwrap();
     let mut rows = copy.next().await.unwrap().unwrap();
     db.sql("DELETE FROM t WHERE id % 9 = 0");
     let migration = db.postgres.client().await.unwrap();
@@ -209,5 +209,5 @@ async fn a_kept_snapshot_is_given_up_once_the_application_queues_behind_its_wait
     assert!(!build.is_finished());
     alter.batch_execute("BEGIN; LOCK other; COMMIT").await.unwrap();
     build.await.unwrap().unwrap();
-    assert!(matches!(snapshot.read(&table, &Extent::Whole).await, Err(Error::Busy(_))));
+    assert!(matches!(snapshot.read(&table, &RowScope::Whole).await, Err(Error::Busy(_))));
 }

@@ -99,18 +99,18 @@ impl Reading {
         self.position
     }
 
-    pub async fn start(&self, table: &Table, extent: &Extent) -> Result<TableCopy> {
+    pub async fn start(&self, table: &Table, extent: &RowScope) -> Result<TableCopy> {
         let needed = &vec![true; table.columns.len()];
         self.snapshot.read(&Selection { table, needed, extent }, self.connections).await
     }
 
-    pub async fn read(&self, table: &Table, extent: &Extent) -> Result<Vec<Tuple>> {
+    pub async fn read(&self, table: &Table, extent: &RowScope) -> Result<Vec<Tuple>> {
         rest(self.start(table, extent).await?).await
     }
 
     pub async fn fetch(&self, table: &Table, key: &[&str]) -> Result<Option<Tuple>> {
         let key = key.iter().map(|&value| value.to_owned()).collect();
-        Ok(self.read(table, &Extent::Keys(vec![key])).await?.pop())
+        Ok(self.read(table, &RowScope::Keys(vec![key])).await?.pop())
     }
 }
 
@@ -142,7 +142,7 @@ pub async fn failure(mut stream: Stream) -> Error {
 }
 
 pub async fn copy_tuples(snapshot: &Reading, table: &Table) -> Vec<Tuple> {
-    snapshot.read(table, &Extent::Whole).await.unwrap()
+    snapshot.read(table, &RowScope::Whole).await.unwrap()
 }
 
 /// The table's rows, shown and sorted.

@@ -5,7 +5,7 @@
 //! steps need. Each test ends up in exactly one filter, key or step, or else the query is refused.
 
 use super::branch::Branch;
-use super::query::{Owner, Owners, Scalar, SourceId, Sources, Term, Test, equal};
+use super::query::{Dependency, Owners, Scalar, SourceId, Sources, Term, Test, equal};
 use super::report::{Checked, Problem};
 use crate::expr::{Expr, Function};
 use crate::selection::{Field, Selection, Shape};
@@ -36,7 +36,7 @@ impl Part {
         let expansions = own.filter(|id| *id != table).collect();
         let mut part = Self { table, expansions, filters: Vec::new(), keys: Vec::new() };
         branch.tests.retain(|test| {
-            if sources.owners(&test.value).iter().all(|owner| *owner == Owner::Source(table)) {
+            if sources.owners(&test.value).iter().all(|owner| *owner == Dependency::Source(table)) {
                 part.filters.push(test.value.clone());
             } else if let Some(key) = as_key(test, table, sources, &is_known) {
                 part.keys.push(key);
@@ -55,7 +55,7 @@ impl Part {
     /// Takes the synced table out of `branch`. Its rows are filed before any request is known, so equalities are
     /// the only thing that can tie it to the rest.
     pub fn take_output(table: SourceId, branch: &mut Branch, sources: &Sources) -> Checked<Self> {
-        let is_apart = |owners: &Owners| !owners.contains(&Owner::Source(table));
+        let is_apart = |owners: &Owners| !owners.contains(&Dependency::Source(table));
         let part = Self::take(table, branch, sources, is_apart);
         let arrays = branch.sources.iter().filter_map(|id| Some((sources.array(*id)?, sources.span(*id))));
         let mut rest = branch.tests.iter().map(|test| (&test.value, test.span.clone())).chain(arrays);

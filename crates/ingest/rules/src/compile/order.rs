@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::branch::Branch;
 use super::cut::{Key, Part, as_key};
-use super::query::{Owner, Owners, Scalar, Source, SourceId, Sources, Term, Test, equal};
+use super::query::{Dependency, Owners, Scalar, Source, SourceId, Sources, Term, Test, equal};
 use crate::Revision;
 use crate::expr::Expr;
 use crate::plan::Document;
@@ -16,7 +16,7 @@ use crate::selection::Field;
 
 /// Where a value comes from. The least is the most likely to match few rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Reach {
+struct Selectivity {
     root: Root,
     /// How many lookups lie between the root and the value.
     lookups: usize,
@@ -34,21 +34,21 @@ enum Root {
     Everyone,
 }
 
-const EVERYONE: Reach = Reach { root: Root::Everyone, lookups: 0 };
-const WHOLE_TABLE: Reach = Reach { root: Root::Everyone, lookups: 1 };
+const EVERYONE: Selectivity = Selectivity { root: Root::Everyone, lookups: 0 };
+const WHOLE_TABLE: Selectivity = Selectivity { root: Root::Everyone, lookups: 1 };
 
 pub struct Order<'a> {
     sources: &'a Sources,
     revision: Revision,
     /// The sources that have been read.
-    reached: BTreeMap<SourceId, Reach>,
+    reached: BTreeMap<SourceId, Selectivity>,
     /// How many tests lie between each source and the bucket's parameters.
-    distances: BTreeMap<Owner, usize>,
+    distances: BTreeMap<Dependency, usize>,
 }
 
 impl<'a> Order<'a> {
     pub fn new(branch: &Branch, parameters: &[Scalar], sources: &'a Sources, revision: Revision) -> Self {
-        let of = |value| &sources.owners(value) - &Owners::from([Owner::Request]);
+        let of = |value| &sources.owners(value) - &Owners::from([Dependency::Request]);
         let links: Vec<_> = branch.tests.iter().map(|test| of(&test.value)).collect();
         let (mut distances, mut frontier) =
             (BTreeMap::new(), Owners::from_iter(parameters.iter().flat_map(of)));
@@ -62,7 +62,7 @@ impl<'a> Order<'a> {
 
     /// What is at hand so far.
     pub fn known(&self) -> Owners {
-        self.reached.keys().map(|id| Owner::Source(*id)).chain([Owner::Request]).collect()
+        self.reached.keys().map(|id| Dependency::Source(*id)).chain([Dependency::Request]).collect()
     }
 
     /// The source to read next, which from then on counts as read. Arrays come first, since their elements can then
@@ -82,9 +82,9 @@ impl<'a> Order<'a> {
                 (Revision::Original, _) => (if best.is_some() { EVERYONE } else { WHOLE_TABLE }, Reverse(0)),
                 (_, Root::User) => (reach, Reverse(0)),
                 // A constant narrows a table no more for one user than for another, so a join comes first.
-                _ if reach == WHOLE_TABLE => (Reach { lookups: usize::MAX, ..reach }, Reverse(0)),
+                _ if reach == WHOLE_TABLE => (Selectivity { lookups: usize::MAX, ..reach }, Reverse(0)),
                 // Of two that look alike the farther comes first, so that the nearer is keyed by both.
-                _ => (reach, Reverse(self.distances.get(&Owner::Source(id)).copied().unwrap_or(0))),
+                _ => (reach, Reverse(self.distances.get(&Dependency::Source(id)).copied().unwrap_or(0))),
             };
             Some((Some(rank), id, reach))
         });
@@ -93,14 +93,16 @@ impl<'a> Order<'a> {
         Some(id)
     }
 
-    fn reach(&self, value: &Scalar) -> Reach {
+    fn reach(&self, value: &Scalar) -> Selectivity {
         if value.is_subject() {
-            return Reach { root: Root::User, lookups: 0 };
+            return Selectivity { root: Root::User, lookups: 0 };
         }
         match value {
             Expr::Literal(_) => EVERYONE,
-            Expr::Leaf(Term::Document(Document::Claims)) => Reach { root: Root::Claim, lookups: 0 },
-            Expr::Leaf(Term::Document(_) | Term::Parameter(_)) => Reach { root: Root::Parameter, lookups: 0 },
+            Expr::Leaf(Term::Document(Document::Claims)) => Selectivity { root: Root::Claim, lookups: 0 },
+            Expr::Leaf(Term::Document(_) | Term::Parameter(_)) => {
+                Selectivity { root: Root::Parameter, lookups: 0 }
+            }
             Expr::Leaf(Term::Field(id, _) | Term::Element(id)) => {
                 self.reached.get(&self.sources.owner_of(*id)).copied().unwrap_or(EVERYONE)
             }
@@ -112,11 +114,11 @@ impl<'a> Order<'a> {
     }
 
     /// The reach of the rows that are looked up by this key.
-    fn reach_through(&self, key: &Key) -> Reach {
-        let Reach { root, lookups } = self.reach(&key.other.value);
+    fn reach_through(&self, key: &Key) -> Selectivity {
+        let Selectivity { root, lookups } = self.reach(&key.other.value);
         let is_id = matches!(&key.row, Expr::Leaf(Term::Field(_, Field::Column(name))) if name == "id");
         let names_a_row = is_id && root != Root::Everyone && lookups == 0;
-        Reach { root: if names_a_row { Root::User } else { root }, lookups: lookups + 1 }
+        Selectivity { root: if names_a_row { Root::User } else { root }, lookups: lookups + 1 }
     }
 }
 
@@ -133,7 +135,7 @@ pub fn bridge(output: &Part, branch: &mut Branch, sources: &Sources) -> Option<S
     let narrowest = output.keys.iter().map(root).min()?;
     let reads_a_table = |key: &Key| {
         let owners = sources.owners(&key.other.value);
-        owners.iter().any(|owner| matches!(owner, Owner::Source(id) if sources.table(*id).is_some()))
+        owners.iter().any(|owner| matches!(owner, Dependency::Source(id) if sources.table(*id).is_some()))
     };
     if !output.keys.iter().any(|key| reads_a_table(key) && root(key) > narrowest.max(Root::Claim)) {
         return None;

@@ -153,13 +153,13 @@ pub struct Table {
 
 /// What has to be at hand to evaluate something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Owner {
+pub enum Dependency {
     Request,
     /// A table, with any `json_each` over its row alone; or a `json_each` over anything else.
     Source(SourceId),
 }
 
-pub type Owners = BTreeSet<Owner>;
+pub type Owners = BTreeSet<Dependency>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Sources(pub Vec<Source>);
@@ -195,8 +195,8 @@ impl Sources {
         let mut owners = Owners::new();
         value.visit_leaves(&mut |term| {
             owners.insert(match term {
-                Term::Field(id, _) | Term::Element(id) => Owner::Source(self.owner_of(*id)),
-                Term::Document(_) | Term::Parameter(_) => Owner::Request,
+                Term::Field(id, _) | Term::Element(id) => Dependency::Source(self.owner_of(*id)),
+                Term::Document(_) | Term::Parameter(_) => Dependency::Request,
             });
         });
         owners
@@ -205,7 +205,7 @@ impl Sources {
     /// The table, if one of its rows is all that is needed.
     pub fn sole_table(&self, owners: &Owners) -> Option<SourceId> {
         match owners.first() {
-            Some(&Owner::Source(id)) if owners.len() == 1 && self.table(id).is_some() => Some(id),
+            Some(&Dependency::Source(id)) if owners.len() == 1 && self.table(id).is_some() => Some(id),
             _ => None,
         }
     }

@@ -5,7 +5,7 @@ use indexmap::IndexSet;
 use super::branch::Branch;
 use super::cut::Part;
 use super::order::Order;
-use super::query::{Owner, Owners, Scalar, SourceId, Sources, Term};
+use super::query::{Dependency, Owners, Scalar, SourceId, Sources, Term};
 use crate::Revision;
 use crate::expr::Expr;
 use crate::plan::{Document, Input, Route, Slot, Step};
@@ -47,14 +47,14 @@ pub fn route(
                 (Step::Lookup { definition: usize::MAX, key }, Some(part))
             }
         };
-        router.stops.push(Stop { source, step: router.steps.len(), part, results: IndexSet::new() });
+        router.stops.push(Producer { source, step: router.steps.len(), part, results: IndexSet::new() });
         router.steps.push(step);
     }
     assert!(branch.tests.is_empty() && branch.sources.is_empty(), "a route must cover its whole branch");
 
     let parameters = parameters.iter().map(|parameter| router.on_route(parameter, false)).collect();
     let Router { mut steps, stops, .. } = router;
-    for Stop { step, part, results, .. } in stops {
+    for Producer { step, part, results, .. } in stops {
         if let (Some(part), Step::Lookup { definition, .. }) = (part, &mut steps[step]) {
             let results = results.iter().map(|result| part.on_row(result)).collect();
             *definition = registry.lookup(part.selection(Shape::Tuple(results), sources));
@@ -67,11 +67,11 @@ struct Router<'a, R> {
     sources: &'a Sources,
     registry: &'a mut R,
     steps: Vec<Step>,
-    stops: Vec<Stop>,
+    stops: Vec<Producer>,
 }
 
 /// A step that produces values.
-struct Stop {
+struct Producer {
     source: SourceId,
     step: usize,
     /// For a lookup.
@@ -88,7 +88,7 @@ impl<R: Registry> Router<'_, R> {
                 |term| matches!(term, Term::Document(name) if (*name == Document::Subscription) == wanted),
             )
         };
-        if owners == Owners::from([Owner::Request]) && reads(true) != reads(false) {
+        if owners == Owners::from([Dependency::Request]) && reads(true) != reads(false) {
             let value = value.map_leaves(&mut |term| match term {
                 Term::Document(document) => Expr::Leaf(*document),
                 _ => unreachable!("{term:?} is not of a request"),

@@ -18,8 +18,8 @@ use self::jwks::Jwks;
 pub use self::jwks::KeyHealth;
 use self::key::{Algorithm, Key};
 use self::ranges::RejectedRanges;
-pub use self::token::{Identity, unix_now};
 use self::token::{Policy, Token};
+pub use self::token::{Principal, unix_now};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::{AuthOptions, InvalidOptions, Timeouts};
 
@@ -83,7 +83,7 @@ impl Authenticator {
         self.published.iter().for_each(|jwks| jwks.start_fetch_if_older(age));
     }
 
-    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Identity, Refusal> {
+    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Principal, Refusal> {
         let text = authorization.and_then(bearer_token).ok_or_else(|| {
             Reason::TokenMissing.because("Send `Authorization: Token <jwt>` or `Bearer <jwt>`")
         })?;
@@ -124,7 +124,7 @@ impl Authenticator {
     }
 
     /// Keys with the token's `kid` are final. If there are none, each key without a `kid` is tried.
-    fn verify(&self, token: &Token<'_>) -> Result<Identity, Refusal> {
+    fn verify(&self, token: &Token<'_>) -> Result<Principal, Refusal> {
         let (algorithm, kid) = (token.header.alg, &token.header.kid);
         let sets = if algorithm.hmac().is_some() { &[] } else { &self.published[..] };
         let published: Vec<_> = sets.iter().filter_map(|jwks| Some((jwks.keys()?, &jwks.policy))).collect();

@@ -40,7 +40,7 @@ pub struct Policy {
 }
 
 /// Who a verified token speaks for.
-pub struct Identity {
+pub struct Principal {
     pub user_id: String,
     pub claims: Map<String, Value>,
     /// No row is sent from then on. It has passed already if only the allowance for clock skew lets the token in.
@@ -68,7 +68,7 @@ impl<'a> Token<'a> {
     }
 
     /// Judges the claims of a token whose signature is good.
-    pub fn identity(&self, policy: &Policy) -> Result<Identity, Refusal> {
+    pub fn identity(&self, policy: &Policy) -> Result<Principal, Refusal> {
         let claims: Map<String, Value> = decode("payload", self.claims)?;
         let invalid =
             |name, kind| Reason::ClaimInvalid.because(format!("The token's `{name}` must be {kind}"));
@@ -114,7 +114,7 @@ impl<'a> Token<'a> {
             return Err(invalid("parameters", "an object"));
         }
         let expires = Instant::now() + Duration::from_secs_f64((expires - now).clamp(0.0, limit));
-        Ok(Identity { user_id, claims, expires })
+        Ok(Principal { user_id, claims, expires })
     }
 }
 

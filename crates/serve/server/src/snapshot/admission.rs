@@ -19,12 +19,12 @@ const MAX_PER_USER: usize = MAX_PER_NODE / 2;
 
 pub struct Admissions {
     builders: Arc<Semaphore>,
-    disk: Arc<Disk>,
+    disk: Arc<DiskUsage>,
     requests: Gauge,
     users: Mutex<HashMap<String, Weak<User>>>,
 }
 
-struct Disk {
+struct DiskUsage {
     most: u64,
     reserved: Gauge,
 }
@@ -36,10 +36,10 @@ struct User {
 }
 
 /// What one request holds until it has been sent.
-pub struct Place {
+pub struct SnapshotPermit {
     user: Arc<User>,
     builders: Arc<Semaphore>,
-    disk: Arc<Disk>,
+    disk: Arc<DiskUsage>,
     _requests: [Share; 2],
     /// The user's, for each part that this request has written.
     disk_shares: Vec<Share>,
@@ -51,7 +51,7 @@ fn busy() -> Refusal {
 
 impl Admissions {
     pub fn new(builders: usize, max_disk_bytes: u64) -> Self {
-        let disk = Arc::new(Disk { most: max_disk_bytes, reserved: Gauge::default() });
+        let disk = Arc::new(DiskUsage { most: max_disk_bytes, reserved: Gauge::default() });
         Self {
             builders: Arc::new(Semaphore::new(builders)),
             disk,
@@ -60,13 +60,13 @@ impl Admissions {
         }
     }
 
-    pub fn enter(&self, user_id: String) -> Result<Place, Refusal> {
+    pub fn enter(&self, user_id: String) -> Result<SnapshotPermit, Refusal> {
         let of_node = self.requests.add_one_below(MAX_PER_NODE).ok_or_else(busy)?;
         let user = self.user(user_id);
         let of_user = user.requests.add_one_below(MAX_PER_USER).ok_or_else(|| {
             Reason::OverQuota.because(format!("This user has {MAX_PER_USER} snapshots under way"))
         })?;
-        Ok(Place {
+        Ok(SnapshotPermit {
             user,
             builders: self.builders.clone(),
             disk: self.disk.clone(),
@@ -87,7 +87,7 @@ impl Admissions {
     }
 }
 
-impl Place {
+impl SnapshotPermit {
     /// The builder is free again when the permit is dropped.
     pub async fn wait_for_builder(&self, deadline: Instant) -> Result<OwnedSemaphorePermit, Refusal> {
         let turn = async {

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::sleep_until;
 
 use super::cache::Cache;
-use crate::opening::Admission;
+use crate::opening::StreamPermit;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
 
@@ -24,7 +24,7 @@ pub struct Tenure {
 }
 
 pub struct Lease {
-    pub admission: Admission,
+    pub admission: StreamPermit,
     pub token_expires: Instant,
     pub tenure: Tenure,
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use bucketsync_wire::{Block, Encoding, Format};
+use bucketsync_wire::{EncodedLines, Encoding, Format};
 
 /// Before compression. It is the window that zstd has in a response.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -19,7 +19,7 @@ pub struct PartFile {
 
 struct Piece {
     /// Without its bytes.
-    block: Block,
+    block: EncodedLines,
     /// Where those end in the file.
     end: u64,
     crc: u32,
@@ -32,8 +32,8 @@ pub struct PartWriter<F> {
 }
 
 /// The format would matter only for lines.
-pub fn block(plain: &[u8], encoding: Encoding) -> Block {
-    Block::of(plain, Format::default(), encoding)
+pub fn block(plain: &[u8], encoding: Encoding) -> EncodedLines {
+    EncodedLines::of(plain, Format::default(), encoding)
 }
 
 /// How a part is kept for responses in this encoding. Decoding zstd costs less than writing four times the bytes.
@@ -47,7 +47,7 @@ impl PartFile {
     }
 
     /// From a byte of the part, before compression, to the end of the piece that holds it.
-    pub fn read(&self, offset: u64, encoding: Encoding) -> io::Result<Block> {
+    pub fn read(&self, offset: u64, encoding: Encoding) -> io::Result<EncodedLines> {
         let (at, skipped) = (offset as usize / PIECE_BYTES, offset as usize % PIECE_BYTES);
         let (start, piece) =
             (at.checked_sub(1).map_or(0, |before| self.pieces[before].end), &self.pieces[at]);

@@ -4,25 +4,25 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bucketsync_snapshot::{Error, Part, Plan, Resume, SnapshotRequest};
+use bucketsync_snapshot::{Error, FilePlan, Part, Resume, SnapshotRequest};
 use bucketsync_stream::{Contents, Footprint};
 use bucketsync_wire::Encoding;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::Place;
+use super::admission::SnapshotPermit;
 use super::cache::Written;
 use super::id::SnapshotId;
 use super::lease::{Lease, Tenure};
 use super::part_file::{PartWriter, stored_encoding};
 use super::send::{SENDING, Snapshot};
 use super::{Snapshots, failed};
-use crate::auth::Identity;
+use crate::auth::Principal;
 use crate::budget::Charge;
 use crate::catch_up::Stage;
 use crate::metrics::Share;
-use crate::opening::Admission;
+use crate::opening::StreamPermit;
 use crate::priority::Priority;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
@@ -37,17 +37,17 @@ struct Request<'a> {
     snapshots: &'a Snapshots,
     tenure: Tenure,
     contents: Arc<Mutex<Contents>>,
-    plan: Arc<Plan>,
+    plan: Arc<FilePlan>,
     stored_encoding: Encoding,
     /// When it stops waiting for a builder.
     deadline: Instant,
     charge: Charge,
-    place: Place,
+    place: SnapshotPermit,
 }
 
 /// The writing of one part, on another thread.
 struct Job {
-    plan: Arc<Plan>,
+    plan: Arc<FilePlan>,
     part: Arc<Part>,
     contents: Arc<Mutex<Contents>>,
     directory: PathBuf,
@@ -60,8 +60,8 @@ struct Job {
 /// Dropping the future stops the work.
 pub async fn build(
     shared: &Shared,
-    admission: Admission,
-    Identity { user_id, claims, expires }: Identity,
+    admission: StreamPermit,
+    Principal { user_id, claims, expires }: Principal,
     (SnapshotRequest { stream, schema, packed, resume }, mut charge): (SnapshotRequest, Charge),
     encoding: Encoding,
 ) -> Result<Snapshot, Refusal> {
@@ -73,7 +73,7 @@ pub async fn build(
         shared.ask(shared.backend.read_barrier()).await?;
         let hub = shared.hub.clone();
         let open =
-            move || hub.contents(stream, claims).map(|it| (Arc::new(Plan::new(&it, schema, packed)), it));
+            move || hub.contents(stream, claims).map(|it| (Arc::new(FilePlan::new(&it, schema, packed)), it));
         let (plan, contents) =
             shared.run_for(charge.user().clone(), Instant::now(), Stage::Opening, open).await??;
         charge.set(contents.footprint())?;

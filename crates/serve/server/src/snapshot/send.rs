@@ -12,7 +12,7 @@ use bucketsync_wire::{Body, Encoding, Format};
 use futures::StreamExt;
 use tokio::time::timeout;
 
-use super::admission::Place;
+use super::admission::SnapshotPermit;
 use super::cache::Written;
 use super::failed;
 use super::id::SnapshotId;
@@ -39,7 +39,7 @@ pub struct Snapshot {
     pub(super) is_packed: bool,
     pub(super) encoding: Encoding,
     pub(super) charge: Charge,
-    pub(super) _place: Place,
+    pub(super) _place: SnapshotPermit,
     /// Last, so that an erasure waits for the parts to be dropped.
     pub(super) lease: Lease,
 }

@@ -13,7 +13,7 @@ const SLOT_BITS: u32 = 13;
 const MULTIPLIERS_TRIED: u64 = 1024;
 /// No UTF-8 has this byte, so no symbol reaches into it.
 const PADDING: [u8; 8] = [0xff; 8];
-/// Shorter text is not split between the two lanes, since a cut can cost a code.
+/// Shorter text is not split in halves, since a cut can cost a code.
 const SPLIT_FROM: usize = 32;
 
 pub struct Compressor {
@@ -28,17 +28,17 @@ pub struct Compressor {
 }
 
 /// Each code waits for the length of the one before it, so two halves of a text are worked on in turns.
-pub struct Lanes(Box<[Lane; 2]>);
+pub struct Scratch(Box<[HalfBuffers; 2]>);
 
 #[derive(Clone)]
-struct Lane {
+struct HalfBuffers {
     text: [u8; ZSTD_FROM + PADDING.len()],
     codes: [u8; 2 * ZSTD_FROM + 1],
 }
 
-impl Default for Lanes {
+impl Default for Scratch {
     fn default() -> Self {
-        Self(Box::new([(); 2].map(|()| Lane { text: [0; _], codes: [0; _] })))
+        Self(Box::new([(); 2].map(|()| HalfBuffers { text: [0; _], codes: [0; _] })))
     }
 }
 
@@ -75,15 +75,15 @@ impl Compressor {
     }
 
     /// The codes of a text shorter than [`ZSTD_FROM`], in two parts.
-    pub fn compress<'a>(&self, text: &[u8], lanes: &'a mut Lanes) -> [&'a [u8]; 2] {
+    pub fn compress<'a>(&self, text: &[u8], scratch: &'a mut Scratch) -> [&'a [u8]; 2] {
         // Symbols seldom reach across the end of a word.
         let middle = if text.len() < SPLIT_FROM { text.len() } else { text.len() / 2 - 4 };
         let space = text[middle..].iter().take(12).position(|byte| *byte == b' ');
         let halves = text.split_at(space.map_or(middle, |at| middle + at + 1));
-        let [first, second] = &mut *lanes.0;
-        for (lane, half) in [(&mut *first, halves.0), (&mut *second, halves.1)] {
-            lane.text[..half.len()].copy_from_slice(half);
-            lane.text[half.len()..][..PADDING.len()].copy_from_slice(&PADDING);
+        let [first, second] = &mut *scratch.0;
+        for (buffers, half) in [(&mut *first, halves.0), (&mut *second, halves.1)] {
+            buffers.text[..half.len()].copy_from_slice(half);
+            buffers.text[half.len()..][..PADDING.len()].copy_from_slice(&PADDING);
         }
         let (mut in_first, mut in_second) = ((0, 0), (0, 0));
         while in_first.0 < halves.0.len() && in_second.0 < halves.1.len() {
@@ -100,16 +100,16 @@ impl Compressor {
 
     /// Codes the longest symbol that the text goes on with. Takes and returns the bytes read and written so far.
     #[inline(always)]
-    fn step(&self, lane: &mut Lane, (read, written): (usize, usize)) -> (usize, usize) {
+    fn step(&self, buffers: &mut HalfBuffers, (read, written): (usize, usize)) -> (usize, usize) {
         // The remainders change nothing, and spare the checks of bounds.
-        let word = u64::from_le_bytes(*lane.text[read % ZSTD_FROM..].first_chunk().expect("it is padded"));
+        let word = u64::from_le_bytes(*buffers.text[read % ZSTD_FROM..].first_chunk().expect("it is padded"));
         let mut code = self.singles[usize::from(word as u8)];
         for start in [word & 0xffff, word & 0xff_ffff] {
             let longer = self.slots[self.slot(start)];
             let (symbol, mask) = self.symbols[usize::from(longer)];
             code = select_unpredictable(word & mask == symbol, longer, code);
         }
-        lane.codes[written % (2 * ZSTD_FROM)..][..2].copy_from_slice(&[code, word as u8]);
+        buffers.codes[written % (2 * ZSTD_FROM)..][..2].copy_from_slice(&[code, word as u8]);
         (read + usize::from(self.lens[usize::from(code)]), written + 1 + usize::from(code == ESCAPE))
     }
 }

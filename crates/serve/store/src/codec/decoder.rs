@@ -6,8 +6,8 @@ use bucketsync_model::codec::{Malformed, Reader};
 
 use super::symbols::Symbols;
 use super::value::{
-    Context, DECIMAL, ESCAPE, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID, SYMBOLS,
-    TEXT, UUID, UUID_LEN, VERBATIM, ZSTD,
+    BucketContext, DECIMAL, ESCAPE, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID,
+    SYMBOLS, TEXT, UUID, UUID_LEN, VERBATIM, ZSTD,
 };
 
 /// The room that a [`Decoder`] needs beyond its text, since it copies symbols at a fixed size.
@@ -18,7 +18,7 @@ const TOO_LONG: Malformed = Malformed("a row is longer than its entry");
 /// Writes one row. Its methods are inlined, so that its place stays in a register.
 pub struct Decoder<'a, F> {
     pub packed: Reader<'a>,
-    pub context: Context,
+    pub context: BucketContext,
     pub symbols: &'a Symbols,
     /// Is told each symbol's code.
     pub note_code: F,

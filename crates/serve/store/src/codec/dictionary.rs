@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use super::decoder::{Decoder, SLACK, varint_len};
 use super::shape::Shape;
 use super::symbols::{Codes, Symbols};
-use super::value::Context;
+use super::value::BucketContext;
 
 /// By number. `None` where the number is free.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Dictionary {
         &self,
         packed: &[u8],
         len: usize,
-        context: Context,
+        context: BucketContext,
         out: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
         self.unpack_noting(packed, len, context, out, |_| {})
@@ -56,7 +56,7 @@ impl Dictionary {
         let Some(number) = Reader(packed).varint32()?.checked_sub(1) else { return Ok(()) };
         let codes = usage.0.entry(number).or_default();
         scratch.clear();
-        self.unpack_noting(packed, len, Context::ANY, scratch, |code| codes.insert(code))
+        self.unpack_noting(packed, len, BucketContext::ANY, scratch, |code| codes.insert(code))
     }
 
     #[inline(always)]
@@ -64,7 +64,7 @@ impl Dictionary {
         &self,
         packed: &[u8],
         len: usize,
-        context: Context,
+        context: BucketContext,
         out: &mut Vec<u8>,
         note_code: impl FnMut(u8),
     ) -> Result<(), Malformed> {

@@ -2,19 +2,19 @@
 
 use bucketsync_model::codec::{put_bytes, put_varint};
 
-use super::compressor::{Compressor, Lanes};
+use super::compressor::{Compressor, Scratch};
 use super::symbols::Sample;
 use super::value::{
-    Context, DECIMAL, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID, SYMBOLS, TEXT,
-    UUID, VERBATIM, ZSTD, ZSTD_FROM, parse_uuid,
+    BucketContext, DECIMAL, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID, SYMBOLS,
+    TEXT, UUID, VERBATIM, ZSTD, ZSTD_FROM, parse_uuid,
 };
 
 const MAX_DIGITS: usize = 19;
 
 pub struct Encoder<'a> {
-    pub context: Context,
+    pub context: BucketContext,
     pub row_id: Option<&'a [u8]>,
-    pub compressor: Option<(&'a Compressor, &'a mut Lanes)>,
+    pub compressor: Option<(&'a Compressor, &'a mut Scratch)>,
     /// Collects short text, while its shape has too few symbols.
     pub sample: Option<&'a mut Sample>,
 }
@@ -57,8 +57,8 @@ impl Encoder<'_> {
             if let Some(sample) = &mut self.sample {
                 sample.add(text);
             }
-            if let Some((compressor, lanes)) = &mut self.compressor {
-                let [first, second] = compressor.compress(text, lanes);
+            if let Some((compressor, scratch)) = &mut self.compressor {
+                let [first, second] = compressor.compress(text, scratch);
                 if first.len() + second.len() < text.len() {
                     put_length(SYMBOLS, first.len() + second.len(), out);
                     out.extend_from_slice(first);

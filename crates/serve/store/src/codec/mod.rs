@@ -20,7 +20,7 @@ mod value;
 
 pub(crate) use dictionary::{Dictionary, Usage};
 pub(crate) use packer::Packer;
-pub(crate) use value::{Context, pack_parameters, unpack_parameters};
+pub(crate) use value::{BucketContext, pack_parameters, unpack_parameters};
 
 #[cfg(test)]
 mod tests;

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bucketsync_model::codec::{Reader, put_bytes, put_varint};
 use foldhash::HashMap;
 
-use super::compressor::{Compressor, Lanes};
+use super::compressor::{Compressor, Scratch};
 use super::dictionary::{Dictionary, Entry};
 use super::encoder::Encoder;
 use super::shape::Shape;
 use super::symbols::Sample;
-use super::value::Context;
+use super::value::BucketContext;
 
 /// Rows of any further shape are stored as they are.
 const MAX_SHAPES: usize = 1 << 16;
@@ -38,7 +38,7 @@ pub struct Packer {
     sampled_bytes: usize,
     /// Each with its shape's number, and at that number modulo [`MAX_COMPRESSORS`].
     compressors: Vec<Option<(usize, Box<Compressor>)>>,
-    lanes: Lanes,
+    scratch: Scratch,
     check: Vec<u8>,
 }
 
@@ -83,7 +83,7 @@ impl Packer {
 
     /// Appends a row, given as the log has it. Each is unpacked again and compared, so no row depends on the packing
     /// being right.
-    pub fn pack(&mut self, row: &[u8], context: Context, out: &mut Vec<u8>) {
+    pub fn pack(&mut self, row: &[u8], context: BucketContext, out: &mut Vec<u8>) {
         let start = out.len();
         let is_packed = self.try_pack(row, context, out).is_some() && {
             self.check.clear();
@@ -101,13 +101,13 @@ impl Packer {
         }
     }
 
-    fn try_pack(&mut self, row: &[u8], context: Context, out: &mut Vec<u8>) -> Option<()> {
+    fn try_pack(&mut self, row: &[u8], context: BucketContext, out: &mut Vec<u8>) -> Option<()> {
         let mut reader = Reader(row);
         let mut field = || reader.bytes().ok();
         let (object_type, id, subkey, data) = (field()?, field()?, field()?, field()?);
         let mut values = smallvec::SmallVec::<[&[u8]; 32]>::new();
 
-        let Self { dictionary, tables, compressors, lanes, .. } = self;
+        let Self { dictionary, tables, compressors, scratch, .. } = self;
         let candidates = match tables.get_mut(object_type) {
             Some(candidates) => candidates,
             None => tables.entry(object_type.into()).or_default(),
@@ -140,7 +140,7 @@ impl Packer {
         let cached = &mut compressors[place];
         let compressor = (!symbols.0.is_empty()).then(|| {
             cached.take_if(|(other, _)| other != number);
-            (&*cached.get_or_insert_with(|| (*number, Compressor::new(symbols))).1, lanes)
+            (&*cached.get_or_insert_with(|| (*number, Compressor::new(symbols))).1, scratch)
         });
 
         put_varint(out, *number as u64 + 1);

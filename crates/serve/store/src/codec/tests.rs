@@ -15,11 +15,11 @@ fn encoded(data: &str) -> Vec<u8> {
 /// Returns the packed row, once a dictionary that has been saved and loaded gives it back.
 fn round_trip(packer: &mut Packer, data: &str) -> Vec<u8> {
     let (row, mut packed, mut saved, mut unpacked) = (encoded(data), Vec::new(), Vec::new(), Vec::new());
-    packer.pack(&row, Context::of(BUCKET), &mut packed);
+    packer.pack(&row, BucketContext::of(BUCKET), &mut packed);
     packer.dictionary().encode(&mut saved);
     Dictionary::decode(&saved)
         .unwrap()
-        .unpack(&packed, row.len(), Context::of(BUCKET), &mut unpacked)
+        .unpack(&packed, row.len(), BucketContext::of(BUCKET), &mut unpacked)
         .unwrap();
     assert_eq!(unpacked, row);
     packed
@@ -62,7 +62,7 @@ proptest! {
         let (mut packer, data) = (Packer::default(), r#"{"a":-1.05,"b":"text","c":null}"#);
         let (mut packed, mut out, len) = (round_trip(&mut packer, data), Vec::new(), encoded(data).len());
         *at.get_mut(&mut packed) = byte;
-        if packer.dictionary().unpack(&packed, len, Context::default(), &mut out).is_ok() {
+        if packer.dictionary().unpack(&packed, len, BucketContext::default(), &mut out).is_ok() {
             prop_assert_eq!(out.len(), len);
         }
     }
@@ -110,7 +110,7 @@ proptest! {
         let (mut packer, words) = (Packer::default(), ["valve", "faded", "abc", "bad", "é", "cafe", "de"]);
         for nth in 0..1000 {
             let words = [1, 7, 49, 343].map(|step| words[nth / step % words.len()]);
-            packer.pack(&encoded(&format!(r#"["{} {nth}"]"#, words.join(" "))), Context::default(), &mut Vec::new());
+            packer.pack(&encoded(&format!(r#"["{} {nth}"]"#, words.join(" "))), BucketContext::default(), &mut Vec::new());
         }
         prop_assert!(!packer.dictionary().0[0].as_ref().unwrap().symbols.0.is_empty());
         let packed = round_trip(&mut packer, &format!(r#"["{text}"]"#));
@@ -139,7 +139,7 @@ fn any_mix_of_absent_columns_is_packed_with_a_few_shapes() {
             packer = Packer::resume(Dictionary::decode(&saved(packer.dictionary())).unwrap());
         }
         let (row, start) = (encoded(&with_added_columns(nth.wrapping_mul(0x9e37_79b9) >> 12)), packed.len());
-        packer.pack(&row, Context::of(BUCKET), &mut packed);
+        packer.pack(&row, BucketContext::of(BUCKET), &mut packed);
         assert!(is_packed(&packed[start..]), "row {nth}");
         plain_bytes += row.len();
     }
@@ -154,7 +154,7 @@ fn a_table_of_endless_shapes_leaves_room_for_the_others() {
         let mut row = Vec::new();
         let data = format!("{{{}}}", vec![r#""a":1"#; columns].join(","));
         Row { object_type: "wide", object_id: ID, subkey: "k", data: &data }.encode(&mut row);
-        packer.pack(&row, Context::default(), &mut Vec::new());
+        packer.pack(&row, BucketContext::default(), &mut Vec::new());
     }
     assert_eq!(packer.dictionary().0.len(), 64);
     assert!(is_packed(&round_trip(&mut packer, r#"{"a":1}"#)));
@@ -182,6 +182,6 @@ fn pruning_keeps_what_rows_use_and_frees_the_rest_for_new_text() {
     round_trip(&mut packer, r#"{"another_column":1}"#);
     assert_eq!(packer.dictionary().0.len(), 2, "the free number is used again");
     let mut unpacked = Vec::new();
-    packer.dictionary().unpack(&kept, len, Context::of(BUCKET), &mut unpacked).unwrap();
+    packer.dictionary().unpack(&kept, len, BucketContext::of(BUCKET), &mut unpacked).unwrap();
     assert_eq!(unpacked, encoded(&public(7)));
 }

@@ -34,11 +34,11 @@ pub const ESCAPE: u8 = fsst::ESCAPE_CODE;
 
 /// What all rows of one bucket can refer to.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Context {
+pub struct BucketContext {
     pub(super) parameter: Option<Uuid>,
 }
 
-impl Context {
+impl BucketContext {
     /// Unpacks a row of any bucket, though not to its true text.
     pub(super) const ANY: Self = Self { parameter: Some(Uuid::nil()) };
 

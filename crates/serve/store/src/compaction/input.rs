@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Marker, Part, Point, append_directory, append_markers};
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::error::{At, Error, Result};
 
 /// The ops of some pages.
@@ -83,14 +83,14 @@ pub(super) enum Need {
 
 /// One bucket's pages.
 pub(super) struct Input<'a> {
-    records: &'a [Record],
+    records: &'a [BucketRecord],
     /// The pages of the inline records.
     inline: &'a Parsed,
     urgency: Urgency,
 }
 
 impl<'a> Input<'a> {
-    pub fn new(records: &'a [Record], inline: &'a mut Parsed, urgency: Urgency) -> Result<Self> {
+    pub fn new(records: &'a [BucketRecord], inline: &'a mut Parsed, urgency: Urgency) -> Result<Self> {
         inline.clear();
         let mut end = Point::default();
         for record in records {

@@ -210,7 +210,7 @@ impl Compactor {
         } else {
             self.finish_sweep(parts, began_ms)?;
             self.sweep = None;
-            self.regrouper.survey_soon();
+            self.regrouper.regroup_soon();
         }
         Ok(true)
     }

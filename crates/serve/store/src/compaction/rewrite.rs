@@ -17,7 +17,7 @@ use super::proof::{Disproof, Proof};
 use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Marker, Point, Weight};
 use crate::disk::page_builder::PageBuilder;
-use crate::disk::record::{Header, Horizons, Record};
+use crate::disk::record::{BucketRecord, Header, Horizons};
 use crate::disk::run_writer::RunWriter;
 use crate::error::{At, Error, Result};
 use crate::follow::{Follower, Pins};
@@ -111,7 +111,7 @@ impl<'a> Rewriter<'a> {
     pub fn rewrite(
         &mut self,
         key: Key,
-        records: &[Record],
+        records: &[BucketRecord],
         is_whole: bool,
         writer: &mut RunWriter,
     ) -> Result<(), Stop> {
@@ -168,7 +168,7 @@ impl<'a> Rewriter<'a> {
         self.proof.begin(&horizons, fold);
         self.proof.erased_before = erased_before;
         self.builder.begin(Point::default());
-        let mut copy = Copier {
+        let mut copy = CopyPass {
             builder: &mut self.builder,
             writer,
             proof: is_proved.then_some(&mut self.proof),
@@ -253,7 +253,7 @@ fn choose_fold(
 }
 
 /// The second pass.
-struct Copier<'a> {
+struct CopyPass<'a> {
     builder: &'a mut PageBuilder,
     writer: &'a mut RunWriter,
     proof: Option<&'a mut Proof>,
@@ -273,7 +273,7 @@ struct Copier<'a> {
     ops_in_page: usize,
 }
 
-impl Copier<'_> {
+impl CopyPass<'_> {
     fn page(&mut self, page: &ParsedPage) -> Result<(), Stop> {
         if let Some(proof) = &mut self.proof {
             proof.old_page(page);

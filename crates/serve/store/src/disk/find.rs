@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::block::{Block, Extent, Piece};
 use super::files::Urgency;
 use super::head_index::Indexed;
-use super::record::Record;
+use super::record::BucketRecord;
 use super::run::{BlockRef, Run};
 use super::run_writer::MOST_BLOCK_BYTES;
 use crate::error::{At, Result};
@@ -124,7 +124,12 @@ impl Run {
     }
 
     /// `upcoming` is the probes that follow this one, in order.
-    pub fn find(&self, probe: &Probe, upcoming: &[Probe], open: &mut OpenBlock) -> Result<Option<Record>> {
+    pub fn find(
+        &self,
+        probe: &Probe,
+        upcoming: &[Probe],
+        open: &mut OpenBlock,
+    ) -> Result<Option<BucketRecord>> {
         if !self.may_hold(probe) {
             return Ok(None);
         }
@@ -140,7 +145,7 @@ impl Run {
         opened
             .block
             .find(probe.key, probe.name)
-            .map(|encoded| Record::decode(encoded, &self.file))
+            .map(|encoded| BucketRecord::decode(encoded, &self.file))
             .transpose()
     }
 

@@ -174,7 +174,7 @@ pub fn name_of(record: &[u8]) -> Result<&[u8], Malformed> {
 }
 
 #[derive(Clone, Debug)]
-pub struct Record {
+pub struct BucketRecord {
     pub file: Arc<DataFile>,
     pub header: Header,
     pub encoded: Bytes,
@@ -182,7 +182,7 @@ pub struct Record {
     flags: u8,
 }
 
-impl Record {
+impl BucketRecord {
     pub fn decode(encoded: Bytes, file: &Arc<DataFile>) -> Result<Self> {
         let mut reader = Reader(&encoded);
         let (header, flags) = Header::decode(&mut reader).at(file.path())?;
@@ -198,7 +198,7 @@ impl Record {
         name_of(&self.encoded).expect("it has been decoded")
     }
 
-    /// Whether [`Record::encoded`] is all of it.
+    /// Whether [`BucketRecord::encoded`] is all of it.
     pub fn is_inline(&self) -> bool {
         self.flags & HAS_TABLE == 0
     }

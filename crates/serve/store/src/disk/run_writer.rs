@@ -8,7 +8,7 @@ use super::block::BlockBuilder;
 use super::files::{Draft, Files, Urgency};
 use super::page::Weight;
 use super::page_builder::{Built, PageBuilder};
-use super::record::{Header, Pages, Record, put_table_row};
+use super::record::{BucketRecord, Header, Pages, put_table_row};
 use super::run::{BlockRef, Footer, Run};
 use crate::error::Result;
 use crate::key::{Key, Seed};
@@ -111,7 +111,7 @@ impl RunWriter {
     }
 
     /// Adds an inline record as it is.
-    pub fn copy(&mut self, key: Key, record: &Record) -> Result<()> {
+    pub fn copy(&mut self, key: Key, record: &BucketRecord) -> Result<()> {
         assert!(record.is_inline(), "its pages would be left behind");
         self.add(key, record.name(), &record.header, &record.encoded)
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::block::Block;
 use super::files::Urgency;
-use super::record::{Record, name_of};
+use super::record::{BucketRecord, name_of};
 use super::run::Run;
 use crate::error::{At, Error, Result};
 use crate::key::Key;
@@ -37,7 +37,7 @@ impl Scan {
     }
 
     /// Fills `records` with the next bucket's, oldest first, but for those that a whole one hides. Returns their key.
-    pub fn next(&mut self, records: &mut Vec<Record>) -> Result<Option<Key>> {
+    pub fn next(&mut self, records: &mut Vec<BucketRecord>) -> Result<Option<Key>> {
         records.clear();
         let Some(key) = self.least_key() else { return Ok(None) };
         let mut first: Option<(usize, &[u8])> = None;
@@ -52,7 +52,7 @@ impl Scan {
             if other != key || records.last().is_some_and(|last| name_of(encoded) != Ok(last.name())) {
                 continue;
             }
-            let record = Record::decode(cursor.block.share(encoded), &cursor.run.file)?;
+            let record = BucketRecord::decode(cursor.block.share(encoded), &cursor.run.file)?;
             if record.header.is_whole {
                 records.clear();
             }
@@ -69,7 +69,7 @@ impl Scan {
 
     /// As [`Scan::next`], but skips the buckets that have none of the `keys`, which are in order. Those that are before
     /// the key that it returns are taken off.
-    pub fn next_among(&mut self, keys: &mut &[Key], records: &mut Vec<Record>) -> Result<Option<Key>> {
+    pub fn next_among(&mut self, keys: &mut &[Key], records: &mut Vec<BucketRecord>) -> Result<Option<Key>> {
         while let Some(&wanted) = keys.first() {
             for at in (0..self.cursors.len()).rev() {
                 if !self.cursors[at].seek(wanted)? {

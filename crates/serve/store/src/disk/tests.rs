@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::files::{Files, Urgency};
 use super::find::{OpenBlock, Probe};
 use super::page::{Page, Part, Point};
-use super::record::{Header, Horizons, Pages, Record};
+use super::record::{BucketRecord, Header, Horizons, Pages};
 use super::root::FORMAT;
 use super::run::Run;
 use super::run_writer::{Level, RunWriter};
@@ -156,10 +156,10 @@ fn a_damaged_record_is_refused_or_reads_within_its_bounds() {
         Pages::Inline(&build(Point::default(), &sample_page()).finish()),
         &mut bytes,
     );
-    assert_eq!(Record::decode(bytes.clone().into(), &file).unwrap().header, sample_header());
+    assert_eq!(BucketRecord::decode(bytes.clone().into(), &file).unwrap().header, sample_header());
 
     proptest!(ProptestConfig::with_cases(20_000), |(splices in splices())| {
-        let read = Record::decode(apply(&splices, &bytes).into(), &file).and_then(|record| {
+        let read = BucketRecord::decode(apply(&splices, &bytes).into(), &file).and_then(|record| {
             let mut pages = record.pages(Point::default(), OpId::ZERO);
             pages.try_for_each(|page| read_whole(page?.load(Part::Markers, Urgency::Flush)))
         });

@@ -1,12 +1,12 @@
-//! Amends the table between surveys, from what has lately been read or granted together. It reads only the buckets that
+//! Amends the table between regroupings, from what has lately been read or granted together. It reads only the buckets that
 //! are to move, a lane at a step.
 
 use super::readings::{Readings, count_places};
-use super::survey::MOST_MOVED_BYTES;
+use super::regrouping::MOST_MOVED_BYTES;
 use super::{Table, homes};
 use crate::compaction::Parts;
 use crate::disk::files::Urgency;
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::disk::scan::Scan;
 use crate::error::Result;
 use crate::key::{Affinity, Group, Key};
@@ -69,7 +69,7 @@ impl Adoption {
         let mut scan = Scan::new(&version.lanes[lane].runs, keys[0], Urgency::Background)?;
         let (mut bytes, mut wanted, mut records) = (vec![0; keys.len()], &keys[..], Vec::new());
         while scan.next_among(&mut wanted, &mut records)?.is_some() {
-            bytes[keys.len() - wanted.len()] += records.iter().map(Record::stored_bytes).sum::<u64>();
+            bytes[keys.len() - wanted.len()] += records.iter().map(BucketRecord::stored_bytes).sum::<u64>();
         }
         for ((key, group), bytes) in chosen.into_iter().zip(bytes) {
             if (1..=MOST_MOVED_BYTES).contains(&bytes) || bytes == 0 && self.room_for_absent > 0 {

@@ -12,7 +12,7 @@ use super::homes::tally;
 use super::table::{LOW_BITS, Table};
 use crate::key::{Affinity, Group, LANES};
 
-/// A group should fit one block, with room to grow until the next survey.
+/// A group should fit one block, with room to grow until the next regrouping.
 const GROUP_BYTES: u64 = 192 << 10;
 /// A bucket with more readers says little of which belong together, and stays in the caches by itself.
 pub(super) const MOST_READERS: u64 = 64;
@@ -50,13 +50,13 @@ impl Node {
 
 /// Counts each affinity's bytes and readers.
 #[derive(Default)]
-pub struct Census {
+pub struct AffinityCounts {
     nodes: Vec<Node>,
     /// How many of them are distinct and in order.
     tidy: usize,
 }
 
-impl Census {
+impl AffinityCounts {
     /// `None` for a bucket that must stay where it is.
     pub fn bucket(&mut self, affinity: Affinity, block_bytes: Option<u64>) {
         self.push(Node::new(affinity, block_bytes.map_or(PINNED, |bytes| bytes.div_ceil(SIZE_UNIT)), 0));
@@ -119,7 +119,7 @@ struct OpenGroup {
 }
 
 impl Grouping {
-    pub fn new(mut census: Census, previous: Option<Arc<Table>>) -> Self {
+    pub fn new(mut census: AffinityCounts, previous: Option<Arc<Table>>) -> Self {
         census.tidy_up();
         let mut nodes = census.nodes;
         nodes.retain(|node| node.size() > 0);
@@ -256,7 +256,7 @@ mod tests {
 
     /// How many groups each technician reads, and whether the region is in one.
     fn groups_read(orders: u64) -> (BTreeSet<usize>, bool) {
-        let (mut census, mut technicians) = (Census::default(), Vec::from_iter(0..200));
+        let (mut census, mut technicians) = (AffinityCounts::default(), Vec::from_iter(0..200));
         technicians.sort_by_key(|technician| affinity("user", *technician));
         for &technician in &technicians {
             census.bucket(affinity("user", technician), Some(1000));

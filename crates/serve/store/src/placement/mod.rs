@@ -2,9 +2,9 @@
 //!
 //! The lookups say who reads what: a lookup bucket's rows are the parameters of the buckets that it grants.
 //!
-//! - [`survey`] reads them, and [`grouping`] makes groups of the buckets that share readers.
+//! - [`regrouping`] reads them, and [`grouping`] makes groups of the buckets that share readers.
 //! - A [`Table`] has the result. A bucket's key, and so its place in every run, follows from it.
-//! - Between surveys, an [`adoption`] amends the table from [`readings`]: what sessions have read together, however it was
+//! - Between regroupings, an [`adoption`] amends the table from [`readings`]: what sessions have read together, however it was
 //!   granted, and what lookups have just granted. [`homes`] decides how.
 //! - [`moves`] rewrites the buckets whose key a new table changes.
 //!
@@ -15,7 +15,7 @@ mod grouping;
 mod homes;
 mod moves;
 mod readings;
-mod survey;
+mod regrouping;
 mod table;
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 pub(crate) use self::readings::{Readings, SessionReading, visit_granted};
-use self::survey::Survey;
+use self::regrouping::Regrouping;
 pub(crate) use self::table::Table;
 use crate::compaction::Parts;
 use crate::disk::files::DataFile;
@@ -72,14 +72,14 @@ impl Placement {
 /// Keeps the placement up to date, in steps that leave time for merges.
 #[derive(Default)]
 pub(crate) struct Regrouper {
-    survey: Option<Survey>,
+    regrouping: Option<Regrouping>,
     adoption: Option<Adoption>,
     is_wanted: bool,
 }
 
 impl Regrouper {
-    /// Has it survey as soon as there is a group or a lookup to review.
-    pub fn survey_soon(&mut self) {
+    /// Has it regroup as soon as there is a group or a lookup to review.
+    pub fn regroup_soon(&mut self) {
         self.is_wanted = true;
     }
 
@@ -89,15 +89,15 @@ impl Regrouper {
         if version.placement.next.is_some() {
             return moves::step(parts).map(|()| true);
         }
-        if self.survey.is_none()
+        if self.regrouping.is_none()
             && self.adoption.is_none()
             && version.bytes() >= parts.options.group_from_bytes
         {
             self.begin(parts, &version, is_hurried);
         }
-        // A step that fails gives up its survey or adoption.
-        match (self.survey.take(), self.adoption.take()) {
-            (Some(survey), _) => self.survey = survey.step(parts, &version)?,
+        // A step that fails gives up its regrouping or adoption.
+        match (self.regrouping.take(), self.adoption.take()) {
+            (Some(regrouping), _) => self.regrouping = regrouping.step(parts, &version)?,
             (_, Some(adoption)) => self.adoption = adoption.step(parts, &version)?,
             (None, None) => return Ok(false),
         }
@@ -105,8 +105,8 @@ impl Regrouper {
     }
 
     fn begin(&mut self, parts: Parts, version: &Version, is_hurried: bool) {
-        if self.is_survey_due(version) {
-            (self.survey, self.is_wanted) = (Some(Survey::begin(version)), false);
+        if self.is_regrouping_due(version) {
+            (self.regrouping, self.is_wanted) = (Some(Regrouping::begin(version)), false);
             return;
         }
         let placed = version.placement.current.as_ref().map_or(0, |table| table.len());
@@ -131,12 +131,12 @@ impl Regrouper {
     }
 
     fn is_busy(&self, parts: Parts) -> bool {
-        self.survey.is_some() || self.adoption.is_some() || parts.tree.version().placement.next.is_some()
+        self.regrouping.is_some() || self.adoption.is_some() || parts.tree.version().placement.next.is_some()
     }
 
-    /// A survey reads the whole store twice or more. So it waits until a tenth of the lookup rows have changed, and until as
+    /// A regrouping reads the whole store twice or more. So it waits until a tenth of the lookup rows have changed, and until as
     /// many ops have passed as half of all rows.
-    fn is_survey_due(&self, version: &Version) -> bool {
+    fn is_regrouping_due(&self, version: &Version) -> bool {
         let (schedule, timeline, prefixes) = (version.schedule, &version.timeline, &version.prefixes);
         let rows: u64 = prefixes.iter().map(|prefix| prefix.live_rows).sum();
         let lookup_rows: u64 =
@@ -144,7 +144,7 @@ impl Regrouper {
         let has_drifted = schedule.lookup_ops >= lookup_rows / 10 && schedule.ops >= rows / 2;
         let is_copying = timeline.catalog.is_none() || timeline.last_id().0 - timeline.published.0 > rows / 4;
         let has_changes = schedule.lookup_ops > 0;
-        // Only a survey takes the buckets that have been emptied out of the table.
+        // Only a regrouping takes the buckets that have been emptied out of the table.
         let is_wanted = self.is_wanted && (has_changes || version.placement.current.is_some());
         (has_changes && has_drifted || is_wanted) && !is_copying
     }

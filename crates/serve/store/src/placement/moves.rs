@@ -13,7 +13,7 @@ use crate::compaction::Parts;
 use crate::compaction::policy::{Effort, Policy};
 use crate::compaction::rewrite::Rewriter;
 use crate::disk::files::Urgency;
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::disk::run::Run;
 use crate::disk::run_writer::LaneWriter;
 use crate::disk::scan::Scan;
@@ -25,14 +25,14 @@ const MOST_KEYS: usize = 1 << 15;
 
 /// The buckets of one step, by their new key and their name.
 #[derive(Default)]
-struct Batch {
-    buckets: BTreeMap<(Key, Vec<u8>), Vec<Record>>,
+struct MovingBuckets {
+    buckets: BTreeMap<(Key, Vec<u8>), Vec<BucketRecord>>,
     /// By the lane that they leave.
     stored_bytes: [u64; LANES],
 }
 
 pub fn step(parts: Parts) -> Result<()> {
-    let (began, mut batch) = (parts.tree.version(), Batch::default());
+    let (began, mut batch) = (parts.tree.version(), MovingBuckets::default());
     let (next, from) = began.placement.next.clone().expect("a move is under way");
     let changed = next.keys_changed_from(began.placement.current.as_deref()).filter(|key| *key >= from);
     let mut keys: Vec<_> = changed.collect();
@@ -90,7 +90,7 @@ fn by_lane(keys: &[Key]) -> impl Iterator<Item = &[Key]> {
     keys.chunk_by(|a, b| a.lane() == b.lane())
 }
 
-impl Batch {
+impl MovingBuckets {
     /// Adds the records that have these keys, until it holds `most_bytes`. Returns the key at which it then stopped.
     fn collect(
         &mut self,
@@ -106,12 +106,14 @@ impl Batch {
             if last_key.replace(key) != Some(key) && is_full() {
                 return Ok(Some(key));
             }
-            self.stored_bytes[key.lane()] += records.iter().map(Record::stored_bytes).sum::<u64>();
+            self.stored_bytes[key.lane()] += records.iter().map(BucketRecord::stored_bytes).sum::<u64>();
             let place = (next.key(key.affinity()), records[0].name().to_vec());
             let gathered = self.buckets.entry(place).or_default();
             assert!(gathered.is_empty() || !records[0].header.is_whole, "a flush writes no whole record");
             // A record shares its buffer with all that was read beside it, which may be a hundred times as much.
-            let own = |record: Record| Record::decode(Bytes::copy_from_slice(&record.encoded), &record.file);
+            let own = |record: BucketRecord| {
+                BucketRecord::decode(Bytes::copy_from_slice(&record.encoded), &record.file)
+            };
             records.drain(..).try_for_each(|record| own(record).map(|record| gathered.push(record)))?;
         }
         Ok(None)

@@ -8,11 +8,11 @@ use std::ops::Range;
 use bucketsync_model::{Checksum, Era, OpId};
 
 use super::kills::Dead;
-use super::log::{Log, adjoin};
-use super::position::Holds;
+use super::log::{BucketLog, adjoin};
+use super::position::Possession;
 use super::query::checksum_at;
-use super::{Line, Position, Prefetched};
-use crate::codec::Context;
+use super::{DataLine, Prefetched, TabletPosition};
+use crate::codec::BucketContext;
 use crate::disk::page::{Entry, Page, Point};
 use crate::disk::record::Horizons;
 use crate::error::{Error, Result};
@@ -21,7 +21,7 @@ use crate::{BucketKey, Head, Safeguard, Store};
 
 #[derive(Debug)]
 pub enum Step {
-    Line(Line),
+    Line(DataLine),
     /// Ops were passed over, and none of them needs sending. Call again.
     Skipped,
     /// Rows of this checkpoint are gone. Aim at a newer one, from [`Cursor::position`].
@@ -33,7 +33,7 @@ pub enum Step {
 pub struct Cursor {
     checkpoint: OpId,
     head: Head,
-    position: Position,
+    position: TabletPosition,
     /// Where this cursor began. All that it sent after that is live at the checkpoint.
     began: OpId,
     /// How far it has looked. Nothing between the position and this needs sending.
@@ -43,7 +43,7 @@ pub struct Cursor {
     /// A flushed memtable is less compacted than the runs, so `dead` would not do for it once they have been read.
     has_read_runs: bool,
     /// A CLEAR is due, and this is the position that it gives up.
-    reset_from: Option<Position>,
+    reset_from: Option<TabletPosition>,
     /// Until the first line: the positions that hold the same ops as the one at which it began.
     alike: Range<OpId>,
     is_about_to_scan: bool,
@@ -51,7 +51,7 @@ pub struct Cursor {
 
 impl Cursor {
     /// `head` is the bucket's head at `checkpoint`.
-    pub fn new(position: Position, head: Head, checkpoint: OpId) -> Self {
+    pub fn new(position: TabletPosition, head: Head, checkpoint: OpId) -> Self {
         let mut cursor = Self {
             checkpoint,
             head,
@@ -61,19 +61,19 @@ impl Cursor {
             dead: None,
             has_read_runs: false,
             reset_from: None,
-            alike: OpId::ZERO..OpId((position == Position::EMPTY).into()),
+            alike: OpId::ZERO..OpId((position == TabletPosition::EMPTY).into()),
             is_about_to_scan: false,
         };
         match position.holds {
-            Holds::Sum(sum) => cursor.scanned.sum = sum,
-            Holds::Claim => {}
-            Holds::Foreign => cursor.reset(),
+            Possession::Sum(sum) => cursor.scanned.sum = sum,
+            Possession::Claim => {}
+            Possession::Foreign => cursor.reset(),
         }
         cursor
     }
 
     /// Where the tablet stands once it has received every line so far.
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> TabletPosition {
         self.reset_from.unwrap_or(self.position)
     }
 
@@ -93,7 +93,7 @@ impl Cursor {
         store: &Store,
         key: &BucketKey,
         prefetched: &Prefetched,
-        accept: impl FnOnce(&Line) -> bool,
+        accept: impl FnOnce(&DataLine) -> bool,
     ) -> Result<Option<Step>> {
         let before = (self.position, self.scanned, self.reset_from, self.alike.clone());
         let step = store.note(self.try_step(store, &store.tree.layers(), key, prefetched))?;
@@ -118,16 +118,17 @@ impl Cursor {
         let may_scan = std::mem::take(&mut self.is_about_to_scan);
         if self.position.has(&self.head) {
             return Ok(match self.reset_from.take() {
-                Some(old) => Step::Line(Line { after: old.id, resets: true, ..Line::default() }),
+                Some(old) => Step::Line(DataLine { after: old.id, resets: true, ..DataLine::default() }),
                 None => Step::Done,
             });
         }
         let (after, through) = (self.scanned.id, self.head.last_op);
-        let is_sum_known = self.position.holds != Holds::Claim;
-        let recent =
-            (is_sum_known && !self.has_read_runs).then(|| Log::recent(layers, key, self.scanned)).flatten();
+        let is_sum_known = self.position.holds != Possession::Claim;
+        let recent = (is_sum_known && !self.has_read_runs)
+            .then(|| BucketLog::recent(layers, key, self.scanned))
+            .flatten();
         self.has_read_runs |= recent.is_none();
-        let log = recent.map_or_else(|| Log::whole(layers, key, prefetched), Ok)?;
+        let log = recent.map_or_else(|| BucketLog::whole(layers, key, prefetched), Ok)?;
         let Some(stretch) = log.stretch(after, through, store.options.page_bytes)? else {
             return Ok(Step::Overtaken);
         };
@@ -162,7 +163,7 @@ impl Cursor {
         }
         let mut line = self.pick(store, key, read, unread)?;
         line.packing =
-            self.has_read_runs.then(|| (layers.version.dictionary.clone(), Context::of(key.name())));
+            self.has_read_runs.then(|| (layers.version.dictionary.clone(), BucketContext::of(key.name())));
         self.close(store, key, line)
     }
 
@@ -173,7 +174,8 @@ impl Cursor {
 
     fn reset(&mut self) {
         let old = self.position();
-        *self = Self { reset_from: Some(old), ..Self::new(Position::EMPTY, self.head, self.checkpoint) };
+        *self =
+            Self { reset_from: Some(old), ..Self::new(TabletPosition::EMPTY, self.head, self.checkpoint) };
     }
 
     /// Works out the sum of a tablet that has only told us its position. Returns whether that is possible.
@@ -184,7 +186,7 @@ impl Cursor {
         if !is_certain && store.options.keeps(Safeguard::KnownSum) {
             return Ok(false);
         }
-        self.position.holds = Holds::Sum(point.sum);
+        self.position.holds = Possession::Sum(point.sum);
         self.scanned.sum = point.sum;
         if !self.position.is_tagged() {
             // Below the fold, an op that is not in the page may have been forgotten.
@@ -204,9 +206,9 @@ impl Cursor {
         key: &BucketKey,
         mut pages: Vec<Page>,
         mut unread: impl Iterator<Item = Result<Page>>,
-    ) -> Result<Line> {
+    ) -> Result<DataLine> {
         let picks = Vec::with_capacity(pages.iter().map(|page| page.entries.len()).sum::<usize>().min(256));
-        let mut line = Line { name_hash: key.hash, picks, ..Line::default() };
+        let mut line = DataLine { name_hash: key.hash, picks, ..DataLine::default() };
         let scanned_before = self.scanned.id;
         for number in 0.. {
             if number == pages.len() {
@@ -260,7 +262,7 @@ impl Cursor {
     }
 
     /// Ends the line at an id whose checksum every node knows: the head, or an op that the line sends.
-    fn close(&mut self, store: &Store, key: &BucketKey, mut line: Line) -> Result<Step> {
+    fn close(&mut self, store: &Store, key: &BucketKey, mut line: DataLine) -> Result<Step> {
         line.has_more = self.scanned.id < self.head.last_op;
         let last_sent = line.entries().next_back().map(Entry::point);
         let (end, tag) = match last_sent {
@@ -273,7 +275,7 @@ impl Cursor {
             return Err(Error::Damaged(format!("the ops of {} do not add up to its checksum", key.name())));
         }
 
-        let Holds::Sum(held) = self.position.holds else {
+        let Possession::Sum(held) = self.position.holds else {
             unreachable!("a claim is resolved before any line")
         };
         let left_out = line.entries().fold(end.sum - held, |sum, entry| sum - entry.checksum);
@@ -291,7 +293,7 @@ impl Cursor {
         if !line.has_more && !line.resets {
             line.suits = alike;
         }
-        self.position = Position::sent(end, tag);
+        self.position = TabletPosition::sent(end, tag);
         Ok(Step::Line(line))
     }
 

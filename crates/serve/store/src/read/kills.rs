@@ -9,10 +9,10 @@ use quick_cache::sync::Cache;
 use roaring::RoaringTreemap;
 use smallvec::SmallVec;
 
-use super::log::Log;
+use super::log::BucketLog;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Page, Part, Point};
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::error::Result;
 
 /// The stored PUTs above one id that are superseded at another. Compaction only removes rows, so it stays true.
@@ -37,7 +37,7 @@ impl Dead {
     }
 
     /// For a stretch too long to hold in memory. It takes between a bit and a few bytes for each.
-    pub fn scan(log: &Log, after: OpId, through: OpId) -> Result<Self> {
+    pub fn scan(log: &BucketLog, after: OpId, through: OpId) -> Result<Self> {
         let (mut many, mut own) = (Vec::new(), RoaringTreemap::new());
         for (start, record) in log.records().filter(|(_, record)| record.header.may_kill) {
             if record.is_inline() || record.header.end().id > through {
@@ -60,7 +60,7 @@ impl Dead {
 }
 
 fn add_victims(
-    record: &Record,
+    record: &BucketRecord,
     start: Point,
     after: OpId,
     through: OpId,
@@ -106,7 +106,7 @@ impl KillCache {
         ))
     }
 
-    fn of(&self, record: &Record, start: Point) -> Result<Arc<RoaringTreemap>> {
+    fn of(&self, record: &BucketRecord, start: Point) -> Result<Arc<RoaringTreemap>> {
         self.0.get_or_insert_with(&(record.file.serial, record.header.end().id), || {
             let mut victims = RoaringTreemap::new();
             add_victims(record, start, OpId::ZERO, OpId::MAX, &mut victims).map(|()| victims.into())

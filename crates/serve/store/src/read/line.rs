@@ -9,12 +9,12 @@ use bucketsync_model::{Checksum, OpId, Row, WireId, WireOp};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::Store;
-use crate::codec::{Context, Dictionary};
+use crate::codec::{BucketContext, Dictionary};
 use crate::disk::page::{Entry, Page, StoredRow};
 use crate::error::{Error, Result};
 
 #[derive(Debug, Default)]
-pub struct Line {
+pub struct DataLine {
     /// The tablet's position before the line.
     pub after: WireId,
     pub has_more: bool,
@@ -28,7 +28,7 @@ pub struct Line {
     pub(super) name_hash: u64,
     pub(super) pages: Vec<Page>,
     /// How to unpack the rows that came from runs, and those rows back to back once they are.
-    pub(super) packing: Option<(Arc<Dictionary>, Context)>,
+    pub(super) packing: Option<(Arc<Dictionary>, BucketContext)>,
     pub(super) unpacked: OnceCell<Unpacked>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
@@ -40,7 +40,7 @@ pub struct Line {
     pub(super) ends_with_move: bool,
 }
 
-impl Line {
+impl DataLine {
     pub fn op_count(&self) -> usize {
         usize::from(self.resets) + self.picks.len() + usize::from(self.closing_move().is_some())
     }

@@ -12,7 +12,7 @@ use super::Prefetched;
 use crate::BucketKey;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Page, PageRef, Part, Point};
-use crate::disk::record::{Horizons, Record};
+use crate::disk::record::{BucketRecord, Horizons};
 use crate::error::{Error, Result};
 use crate::memtable::{Memtable, TailOp};
 use crate::tree::{Layer, Layers};
@@ -22,9 +22,9 @@ const STEP_PAGES: usize = 16;
 /// Up to this size, reading a page's rows with its directory costs less than a second read may.
 const READ_ROWS_AHEAD: usize = 64 << 10;
 
-pub(crate) struct Log<'a> {
+pub(crate) struct BucketLog<'a> {
     pub key: &'a BucketKey,
-    records: Cow<'a, [Record]>,
+    records: Cow<'a, [BucketRecord]>,
     /// The ops in these follow `tail_start`.
     memtables: &'a [Arc<Layer>],
     tail_start: Point,
@@ -53,7 +53,7 @@ impl Stretch {
     }
 }
 
-impl<'a> Log<'a> {
+impl<'a> BucketLog<'a> {
     /// All of it. This may read the disk.
     pub fn whole(layers: &'a Layers, key: &'a BucketKey, prefetched: &'a Prefetched) -> Result<Self> {
         let records = prefetched.records(&layers.version, key)?;
@@ -84,7 +84,7 @@ impl<'a> Log<'a> {
     }
 
     /// Oldest first, each with the point that it follows.
-    pub fn records(&self) -> impl Iterator<Item = (Point, &Record)> {
+    pub fn records(&self) -> impl Iterator<Item = (Point, &BucketRecord)> {
         let mut end = Point::default();
         self.records.iter().map(move |record| {
             let start = end;

@@ -13,8 +13,8 @@ mod query;
 
 pub use cursor::{Cursor, Step};
 pub(crate) use kills::KillCache;
-pub use line::Line;
-pub use position::Position;
+pub use line::DataLine;
+pub use position::TabletPosition;
 pub use prefetch::Prefetched;
 pub use query::PastChecksum;
 

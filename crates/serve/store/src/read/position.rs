@@ -4,17 +4,17 @@ use bucketsync_model::{Checksum, Era, OpId, WireId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::disk::page::Point;
-use crate::{BucketKey, Head, Snapshot};
+use crate::{BucketKey, CheckpointGuard, Head};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Position {
+pub struct TabletPosition {
     /// The last id that it was sent. Short of the head, it is tagged with the era before which it needs no REMOVE.
     pub(super) id: WireId,
-    pub(super) holds: Holds,
+    pub(super) holds: Possession,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Holds {
+pub(super) enum Possession {
     /// It has added up to this, as far as we sent it ourselves.
     Sum(Checksum),
     /// It holds the bucket through `id`, from an earlier connection.
@@ -23,9 +23,9 @@ pub(super) enum Holds {
     Foreign,
 }
 
-impl Position {
+impl TabletPosition {
     /// A tablet that holds nothing of the bucket.
-    pub const EMPTY: Self = Self { id: WireId(0), holds: Holds::Sum(Checksum(0)) };
+    pub const EMPTY: Self = Self { id: WireId(0), holds: Possession::Sum(Checksum(0)) };
 
     /// A tablet that holds all of the bucket at this head.
     pub fn at(head: &Head) -> Self {
@@ -33,26 +33,26 @@ impl Position {
     }
 
     /// The `after` of a request, which may be any number.
-    pub fn claimed(after: WireId, snapshot: &Snapshot) -> Self {
+    pub fn claimed(after: WireId, snapshot: &CheckpointGuard) -> Self {
         match after {
             WireId(0) => Self::EMPTY,
-            id if snapshot.0.timeline.can_resume(id) => Self { id, holds: Holds::Claim },
-            id => Self { id, holds: Holds::Foreign },
+            id if snapshot.0.timeline.can_resume(id) => Self { id, holds: Possession::Claim },
+            id => Self { id, holds: Possession::Foreign },
         }
     }
 
     /// Whether that `after` was sent before a cold start that may have lost checkpoints.
-    pub fn predates_loss(after: WireId, snapshot: &Snapshot) -> bool {
+    pub fn predates_loss(after: WireId, snapshot: &CheckpointGuard) -> bool {
         Some(after.op()) < snapshot.0.timeline.lost_before
     }
 
     pub(super) fn sent(point: Point, tag: Era) -> Self {
-        Self { id: point.id.tagged(tag), holds: Holds::Sum(point.sum) }
+        Self { id: point.id.tagged(tag), holds: Possession::Sum(point.sum) }
     }
 
     /// Whether the tablet lacks nothing of a bucket with this head.
     pub fn has(&self, head: &Head) -> bool {
-        self.holds != Holds::Foreign && self.id.op() >= head.last_op
+        self.holds != Possession::Foreign && self.id.op() >= head.last_op
     }
 
     /// The tablet needs no REMOVE at or before this id.
@@ -61,10 +61,10 @@ impl Position {
     }
 
     /// For a tablet that is new or returning: a name for its way to `head`, and the id that it starts from.
-    /// A line that took one tablet that way will do for another, if it [suits](super::Line::suits) that id.
+    /// A line that took one tablet that way will do for another, if it [suits](super::DataLine::suits) that id.
     pub fn journey(&self, key: &BucketKey, head: &Head) -> Option<(u128, OpId)> {
         let is_fresh = *self == Self::EMPTY;
-        (is_fresh || self.holds == Holds::Claim && !self.is_tagged()).then(|| {
+        (is_fresh || self.holds == Possession::Claim && !self.is_tagged()).then(|| {
             let words = [is_fresh.into(), head.last_op.0, head.checksum.0.into(), head.digest.0];
             (xxh3_128_with_seed(words.map(u64::to_le_bytes).as_flattened(), key.hash), self.id.op())
         })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::BucketKey;
 use crate::disk::find::OpenBlocks;
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::error::Result;
 use crate::head::{Head, Heads};
 use crate::key::Key;
@@ -28,17 +28,17 @@ struct Found {
     /// In order of hash.
     buckets: Vec<Bucket>,
     names: String,
-    records: Vec<Record>,
+    records: Vec<BucketRecord>,
 }
 
 /// Its ranges are parts of [`Found`]'s lists.
 struct Bucket {
     hash: u64,
     name: Range<usize>,
-    held: Held,
+    held: Kept,
 }
 
-enum Held {
+enum Kept {
     Records(Range<usize>),
     /// Its records are read only if it has changed.
     Head(Head),
@@ -72,7 +72,7 @@ impl Prefetched {
             if head.is_none() {
                 version.find(probe, &probes[at + 1..], &mut blocks, &mut records)?;
             }
-            let held = head.map_or(Held::Records(first..records.len()), Held::Head);
+            let held = head.map_or(Kept::Records(first..records.len()), Kept::Head);
             buckets.push(Bucket { hash: key.hash, name, held });
             if opened >= MAX_BYTES && blocks.bytes_opened() > opened {
                 break;
@@ -86,9 +86,9 @@ impl Prefetched {
     }
 
     /// As [`Version::records`].
-    pub(crate) fn records(&self, version: &Arc<Version>, key: &BucketKey) -> Result<Cow<'_, [Record]>> {
+    pub(crate) fn records(&self, version: &Arc<Version>, key: &BucketKey) -> Result<Cow<'_, [BucketRecord]>> {
         match self.held(version, key) {
-            Some((found, Held::Records(range))) => Ok(found.records[range.clone()].into()),
+            Some((found, Kept::Records(range))) => Ok(found.records[range.clone()].into()),
             _ => Ok(version.records(key.name())?.into()),
         }
     }
@@ -96,12 +96,12 @@ impl Prefetched {
     /// Those of the bucket's records.
     pub(crate) fn heads(&self, version: &Arc<Version>, key: &BucketKey) -> Result<Heads> {
         match self.held(version, key) {
-            Some((_, &Held::Head(head))) => Ok(Heads { newest: head, settled: head }),
+            Some((_, &Kept::Head(head))) => Ok(Heads { newest: head, settled: head }),
             _ => Ok(heads_of(&*self.records(version, key)?, version.sealed())),
         }
     }
 
-    fn held(&self, version: &Arc<Version>, key: &BucketKey) -> Option<(&Found, &Held)> {
+    fn held(&self, version: &Arc<Version>, key: &BucketKey) -> Option<(&Found, &Kept)> {
         let found = self.0.as_deref().filter(|found| Arc::ptr_eq(&found.version, version))?;
         let bucket = &found.buckets[found.buckets.binary_search_by_key(&key.hash, |each| each.hash).ok()?];
         (found.names[bucket.name.clone()] == *key.name()).then_some((found, &bucket.held))

@@ -6,8 +6,8 @@ use bucketsync_model::{Checksum, OpId, Row, WireOp};
 use foldhash::HashMap;
 use serde::Serialize;
 
-use super::log::Log;
-use super::{Cursor, Position, Prefetched, Step};
+use super::log::BucketLog;
+use super::{Cursor, Prefetched, Step, TabletPosition};
 use crate::disk::page::{Page, Point};
 use crate::disk::record::Horizons;
 use crate::error::{Error, Result};
@@ -66,7 +66,7 @@ impl View {
         head: Head,
         mut visit: impl FnMut(OpId, Row) -> bool,
     ) -> Result<()> {
-        let (mut cursor, mut goes_on) = (Cursor::new(Position::EMPTY, head, self.checkpoint), true);
+        let (mut cursor, mut goes_on) = (Cursor::new(TabletPosition::EMPTY, head, self.checkpoint), true);
         while goes_on {
             match cursor.step_in(store, &self.layers, key)? {
                 Step::Line(line) => line.ops(store, |op| {
@@ -94,7 +94,7 @@ impl View {
         mut visit: impl FnMut(OpId, Row, bool),
     ) -> bool {
         let mut reached = Point { id: from.last_op, sum: from.checksum };
-        let Some(log) = Log::recent(&self.layers, key, reached) else { return false };
+        let Some(log) = BucketLog::recent(&self.layers, key, reached) else { return false };
         while reached.id < to.last_op {
             // In pieces, since applying waits for the memtable.
             let mut ops = Vec::new();
@@ -136,7 +136,7 @@ impl View {
     /// `past` is a checkpoint that this history has published.
     pub(crate) fn checksum_at(&self, key: &BucketKey, past: OpId) -> Result<PastChecksum> {
         let (head, nothing) = (self.layers.heads(key, self.checkpoint)?.settled, Prefetched::default());
-        let log = Log::whole(&self.layers, key, &nothing)?;
+        let log = BucketLog::whole(&self.layers, key, &nothing)?;
         let stretch = if past < head.last_op { log.stretch(past, head.last_op, 0)? } else { None };
         let Some(page) = stretch.and_then(|stretch| stretch.pages().next()).transpose()? else {
             return Ok(PastChecksum::Known(head.checksum));

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use self::manifest::{Bucket, Extent};
 use self::page::{Item, Segments};
 use crate::Options;
-use crate::codec::{Context, Packer};
+use crate::codec::{BucketContext, Packer};
 use crate::disk::files::Files;
 use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
@@ -75,7 +75,7 @@ pub(crate) fn from_format_2(
     buckets.split_inclusive(fills_batch).try_for_each(|batch| upgrade.write(batch, files))?;
 
     let Upgrade { mut version, prefixes, packer, .. } = upgrade;
-    // Nothing has been grouped, so a survey is due.
+    // Nothing has been grouped, so a regrouping is due.
     let rows = prefixes.iter().map(|prefix| prefix.live_rows).sum();
     let has_lookups = prefixes.iter().any(|prefix| prefix.is_lookup);
     (version.schedule.ops, version.schedule.lookup_ops) = (rows, if has_lookups { rows } else { 0 });
@@ -112,7 +112,7 @@ impl Upgrade {
         let mut lanes = LaneWriter::new(files, version.seed);
         for (key, name, bucket, held) in batch {
             let (writer, context, prefix) =
-                (lanes.writer_for(key)?, Context::of(&bucket.name), prefixes.entry(&bucket.name));
+                (lanes.writer_for(key)?, BucketContext::of(&bucket.name), prefixes.entry(&bucket.name));
             let (mut held, mut end) = (held.into_iter(), Point::default());
             prefix.add(&bucket.heads.newest, None);
             builder.begin(end);

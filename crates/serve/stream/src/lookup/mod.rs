@@ -10,7 +10,7 @@ mod shared;
 
 use std::borrow::Cow;
 
-use bucketsync_store::{Changes, Snapshot, View};
+use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 
 use self::own::OwnLookup;
 use self::results::Difference;
@@ -48,7 +48,7 @@ impl Lookup {
     }
 
     /// Moves to the snapshot's checkpoint.
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         match self {
             Self::Own(own) => own.refresh(snapshot, changes),
             Self::Shared(reader) => reader.refresh(snapshot),
@@ -56,7 +56,7 @@ impl Lookup {
     }
 
     /// Whether it has changed after the session's checkpoint.
-    pub fn has_moved(&self, snapshot: &Snapshot, changes: Changes) -> bool {
+    pub fn has_moved(&self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         match self {
             Self::Own(own) => own.watched.has_moved(snapshot, changes),
             Self::Shared(reader) => reader.has_newer_results(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_store::{Changes, Snapshot, View};
+use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 
 use super::Difference;
 use crate::following::{Following, Watched};
@@ -23,7 +23,7 @@ impl OwnLookup {
         Self { watched, kept: None, is_unread: true }
     }
 
-    pub fn refresh(&mut self, snapshot: &Snapshot, changes: Changes) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         self.is_unread |= self.watched.refresh(snapshot, changes);
     }
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::task::{Context, Wake, Waker};
 
 use bucketsync_model::OpId;
-use bucketsync_store::{BucketKey, Followed, Follower, Head, Snapshot, Store, View};
+use bucketsync_store::{BucketKey, CheckpointGuard, Followed, Follower, Head, Store, View};
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use slab::Slab;
@@ -262,7 +262,7 @@ impl Reader {
         self.lookup.changed_at.load(SeqCst) > self.seen.0
     }
 
-    pub fn refresh(&mut self, snapshot: &Snapshot) {
+    pub fn refresh(&mut self, snapshot: &CheckpointGuard) {
         self.head = snapshot.head(self.lookup.followed());
         if (self.seen.0..=self.lookup.through.load(SeqCst)).contains(&self.head.last_op.0)
             && !self.has_newer_results()

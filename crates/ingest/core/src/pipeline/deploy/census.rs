@@ -12,7 +12,7 @@ use itertools::{EitherOrBoth, Itertools};
 
 use crate::RowIndex;
 use crate::configs::Takeover;
-use crate::record::{DefinitionId, Live, Place, Record};
+use crate::record::{DefinitionId, Live, OutputKey, RowRecord};
 use crate::rules::Rules;
 use crate::stop::Result;
 
@@ -55,7 +55,7 @@ impl Watch {
         Self(takeovers.map(|takeover| (takeover, BTreeSet::new())).collect())
     }
 
-    pub fn note(&mut self, table: TableId, record: &Record) {
+    pub fn note(&mut self, table: TableId, record: &RowRecord) {
         for (takeover, differing) in &mut self.0 {
             if compare(record, *takeover).any(|fate| fate != Fate::Kept) {
                 differing.insert(table);
@@ -86,7 +86,7 @@ impl Question {
         for &table in &self.edited {
             let (mut rows, mut differs) = (0, false);
             for entry in index.records(table) {
-                for fate in compare(&Record::decode(&entry?.1)?, self.takeover) {
+                for fate in compare(&RowRecord::decode(&entry?.1)?, self.takeover) {
                     kept += u64::from(fate == Fate::Kept);
                     lost += u64::from(fate == Fate::Lost);
                     differs |= fate != Fate::Kept;
@@ -104,7 +104,7 @@ impl Question {
         let mut others = self.unedited.iter().flat_map(|&table| index.records(table));
         while !self.is_rollback && !keeps_enough(kept, lost) {
             let Some((_, bytes)) = others.next().transpose()? else { return Ok(None) };
-            kept += outputs(&Record::decode(&bytes)?, self.takeover.predecessor).count() as u64;
+            kept += outputs(&RowRecord::decode(&bytes)?, self.takeover.predecessor).count() as u64;
         }
         Ok(Some(differing))
     }
@@ -119,8 +119,9 @@ enum Fate {
     Gained,
 }
 
-fn compare(record: &Record, Takeover { heir, predecessor }: Takeover) -> impl Iterator<Item = Fate> {
-    let by_place = move |old: &&Live, new: &&Live| Place { definition: heir, ..old.place }.cmp(&new.place);
+fn compare(record: &RowRecord, Takeover { heir, predecessor }: Takeover) -> impl Iterator<Item = Fate> {
+    let by_place =
+        move |old: &&Live, new: &&Live| OutputKey { definition: heir, ..old.place }.cmp(&new.place);
     outputs(record, predecessor).merge_join_by(outputs(record, heir), by_place).map(|pair| match pair {
         EitherOrBoth::Both(old, new) if old.put.digest == new.put.digest => Fate::Kept,
         EitherOrBoth::Both(..) | EitherOrBoth::Left(_) => Fate::Lost,
@@ -128,6 +129,9 @@ fn compare(record: &Record, Takeover { heir, predecessor }: Takeover) -> impl It
     })
 }
 
-fn outputs<'r, 'a>(record: &'r Record<'a>, definition: DefinitionId) -> impl Iterator<Item = &'r Live<'a>> {
+fn outputs<'r, 'a>(
+    record: &'r RowRecord<'a>,
+    definition: DefinitionId,
+) -> impl Iterator<Item = &'r Live<'a>> {
     record.outputs.iter().filter(move |live| live.place.definition == definition)
 }

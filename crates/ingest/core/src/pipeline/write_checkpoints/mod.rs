@@ -14,11 +14,11 @@ use bucketsync_model::{
 use bucketsync_row_index::{Key, TableId};
 
 pub use self::quota::Quotas;
-use self::quota::{Cost, Place};
+use self::quota::{Cost, WaitingPermit};
 use crate::handle::Responder;
 use crate::outputs::Outputs;
 use crate::pipeline::Context;
-use crate::record::Record;
+use crate::record::RowRecord;
 use crate::rules::WRITE_CHECKPOINTS;
 use crate::stop::Result;
 use crate::writer::NewRow;
@@ -34,7 +34,7 @@ pub struct Pending {
     bucket: String,
     request: WriteRequest,
     responder: Responder,
-    place: Place,
+    place: WaitingPermit,
 }
 
 impl Pending {
@@ -155,7 +155,7 @@ fn take_slot(cx: &mut Context, user_id: &str, bucket: &str) -> Result {
     let slot = Entry::Slot { user_id, slot: count % u64::from(cx.options.clients_per_user) };
     if let Some(oldest) = entry(cx, slot)?.map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))) {
         let stored = cx.writer.get(oldest)?;
-        cx.writer.remove(&cx.rules, "", oldest, &Record::decode(&stored)?);
+        cx.writer.remove(&cx.rules, "", oldest, &RowRecord::decode(&stored)?);
     }
     let (newest, none) = (key_of(cx, Entry::Client(bucket)), Outputs::default());
     set_entry(cx, slot, &newest.bits().to_le_bytes(), &none, 0)?;
@@ -190,6 +190,6 @@ fn set_entry(cx: &mut Context, entry: Entry, kept: &[u8], outputs: &Outputs, out
         omission: None,
         lapsed: &[],
     };
-    cx.writer.write(&cx.rules, "", key, &Record::decode(&stored)?, row);
+    cx.writer.write(&cx.rules, "", key, &RowRecord::decode(&stored)?, row);
     Ok(())
 }

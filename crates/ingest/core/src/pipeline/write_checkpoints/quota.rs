@@ -29,7 +29,7 @@ pub enum Cost {
 }
 
 /// Counts as one of its user's waiting requests, until it is dropped.
-pub struct Place {
+pub struct WaitingPermit {
     _counted: Arc<()>,
 }
 
@@ -54,7 +54,7 @@ pub struct Quotas {
 }
 
 impl Quotas {
-    pub fn admit(&mut self, user_id: &str, cost: Cost, now: Instant) -> Result<Place, Refusal> {
+    pub fn admit(&mut self, user_id: &str, cost: Cost, now: Instant) -> Result<WaitingPermit, Refusal> {
         if self.users.len() >= self.sweep_at {
             self.users.retain(|_, usage| usage.requests.max(usage.new_clients) > now || usage.waiting() > 0);
             self.sweep_at = 2 * self.users.len() + 1024;
@@ -80,7 +80,7 @@ impl Quotas {
             usage.new_clients = charge(usage.new_clients, NEW_CLIENT_INTERVAL, burst, "new client ids")?;
         }
         usage.requests = requests;
-        Ok(Place { _counted: usage.waiting.clone() })
+        Ok(WaitingPermit { _counted: usage.waiting.clone() })
     }
 }
 

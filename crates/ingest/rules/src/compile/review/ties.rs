@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use super::super::branch::Branch;
 use super::super::dialect::Dialect;
 use super::super::lower::Language;
-use super::super::query::{Owner, Query, Scalar, Term};
+use super::super::query::{Dependency, Query, Scalar, Term};
 use super::super::report::Report;
 use super::differences::{CHECK, Difference};
 use super::types::{BLOB, INTEGER, NULL, NUMBER, Typed, Typing};
@@ -88,7 +88,7 @@ fn searched_arrays(test: &Scalar) -> Vec<&Scalar> {
 fn tie(query: &Query, side: &Typed, other: &Typed, repeated: Option<&Typed>) -> Option<Difference> {
     let is_of_a_row = |typed: &Typed| query.sources.sole_table(&query.sources.owners(typed.expr)).is_some();
     let is_element = |typed: &Typed| matches!(typed.expr, Expr::Leaf(Term::Element(_)));
-    let is_of_the_request = query.sources.owners(side.expr).contains(&Owner::Request);
+    let is_of_the_request = query.sources.owners(side.expr).contains(&Dependency::Request);
     if side.of.may_be(BLOB) {
         return Some(("it cannot join on a blob, and syncs nothing", "put both sides in `hex(…)`"));
     }

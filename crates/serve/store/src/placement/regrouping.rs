@@ -4,13 +4,13 @@
 use bucketsync_model::{OpId, Row};
 
 use super::Table;
-use super::grouping::{Census, Grouping};
+use super::grouping::{AffinityCounts, Grouping};
 use super::readings::visit_granted;
-use crate::codec::Context;
+use crate::codec::BucketContext;
 use crate::compaction::Parts;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Part, Point};
-use crate::disk::record::Record;
+use crate::disk::record::BucketRecord;
 use crate::error::{At, Result};
 use crate::key::{Affinity, Key, LANES};
 use crate::version::{Schedule, Version, heads_of};
@@ -20,7 +20,7 @@ pub(super) const MOST_MOVED_BYTES: u64 = 1 << 20;
 /// Whoever is granted more reads across many groups anyway, and would only break them up.
 const MOST_GRANTS: u32 = 2048;
 
-pub struct Survey {
+pub struct Regrouping {
     /// The ops that it accounts for.
     schedule: Schedule,
     phase: Phase,
@@ -28,13 +28,13 @@ pub struct Survey {
 }
 
 enum Phase {
-    Counting(Census),
+    Counting(AffinityCounts),
     Grouping(Grouping),
 }
 
-impl Survey {
+impl Regrouping {
     pub fn begin(version: &Version) -> Self {
-        Self { schedule: version.schedule, phase: Phase::Counting(Census::default()), next_lane: 0 }
+        Self { schedule: version.schedule, phase: Phase::Counting(AffinityCounts::default()), next_lane: 0 }
     }
 
     /// Returns what is left to do.
@@ -68,10 +68,10 @@ impl Survey {
     }
 }
 
-fn count(version: &Version, lane: usize, census: &mut Census) -> Result<()> {
+fn count(version: &Version, lane: usize, census: &mut AffinityCounts) -> Result<()> {
     version.scan(lane, |key, records| {
         let head = heads_of(records, OpId::MAX).newest;
-        let is_large = records.iter().map(Record::stored_bytes).sum::<u64>() > MOST_MOVED_BYTES;
+        let is_large = records.iter().map(BucketRecord::stored_bytes).sum::<u64>() > MOST_MOVED_BYTES;
         if head.live_rows > 0 || is_large {
             // The records will be merged, so the newer ones mostly take the place of what the oldest holds.
             let largest = records.iter().map(|record| record.encoded.len() as u64).max();
@@ -97,9 +97,13 @@ fn group(version: &Version, lane: usize, grouping: &mut Grouping) -> Result<()> 
 }
 
 /// If the bucket is a lookup, visits what its live rows may grant, and whether that is the only reading of the row.
-fn visit_grants(version: &Version, records: &[Record], mut visit: impl FnMut(Affinity, bool)) -> Result<()> {
+fn visit_grants(
+    version: &Version,
+    records: &[BucketRecord],
+    mut visit: impl FnMut(Affinity, bool),
+) -> Result<()> {
     let is_lookup = version.prefixes.of_packed(records[0].name()).is_some_and(|prefix| prefix.is_lookup);
-    let is_small = || records.iter().map(Record::stored_bytes).sum::<u64>() <= MOST_MOVED_BYTES;
+    let is_small = || records.iter().map(BucketRecord::stored_bytes).sum::<u64>() <= MOST_MOVED_BYTES;
     if !is_lookup
         || !(1..=MOST_GRANTS).contains(&heads_of(records, OpId::MAX).newest.live_rows)
         || !is_small()
@@ -113,7 +117,7 @@ fn visit_grants(version: &Version, records: &[Record], mut visit: impl FnMut(Aff
     dead.sort_unstable();
 
     let (context, path, mut row) =
-        (Context::of(&version.name_of(&records[0])?), records[0].file.path(), Vec::new());
+        (BucketContext::of(&version.name_of(&records[0])?), records[0].file.path(), Vec::new());
     for page in &pages {
         for (index, entry) in page.entries.iter().enumerate() {
             if entry.is_remove() || dead.binary_search(&entry.id).is_ok() {

@@ -1,9 +1,9 @@
-//! A round's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
+//! A reconciliation's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
 
 use std::sync::Arc;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Connection, Copier, Extent, Position, Selection, Snapshot, Tuple, WhenAwaited};
+use bucketsync_source::{Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
@@ -14,20 +14,20 @@ use super::seen::{RUN_KEYS, Seen, Sorted};
 use crate::Deposed;
 use crate::layout::Layout;
 use crate::prepare::Preparer;
-use crate::reconcile::{Job, Readable, RoundId, Step, TableStep};
-use crate::record::Record;
+use crate::reconcile::{Job, Readable, ReconciliationId, Step, TableStep};
+use crate::record::RowRecord;
 use crate::stop::{Result, Stop};
 
 const KEYS_PER_STEP: usize = 2048;
 
 pub struct Task {
-    pub round: RoundId,
+    pub reconciliation: ReconciliationId,
     pub host: Arc<dyn Host>,
     pub workers: usize,
     pub connections: usize,
     pub when_awaited: WhenAwaited,
     pub preparer: Preparer,
-    pub steps: mpsc::Sender<(RoundId, Step)>,
+    pub steps: mpsc::Sender<(ReconciliationId, Step)>,
 }
 
 struct Reading<'a> {
@@ -37,7 +37,7 @@ struct Reading<'a> {
 }
 
 impl Task {
-    /// Returns its connections, if they are fit for another round.
+    /// Returns its connections, if they are fit for another reconciliation.
     pub async fn run(
         self,
         connection: Arc<dyn Connection>,
@@ -66,7 +66,7 @@ impl Task {
         let (visibility, end) = (snapshot.visibility().clone(), snapshot.end());
         let jobs = self.ask(|arrival| Step::Snapshot { visibility, end, arrival }).await?;
 
-        let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == Extent::Whole);
+        let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
         if !whole.is_empty() {
             self.send(Step::Estimated { rows: snapshot.estimated_rows(&whole).await? }).await?;
@@ -86,8 +86,8 @@ impl Task {
 
     async fn read(&self, reading: &mut Reading<'_>, job: &Job) -> Result {
         let (id, index) = (job.table, self.preparer.index.clone());
-        let extent = job.readable.as_ref().map_or(&Extent::Whole, |readable| &readable.extent);
-        let is_whole = *extent == Extent::Whole;
+        let extent = job.readable.as_ref().map_or(&RowScope::Whole, |readable| &readable.extent);
+        let is_whole = *extent == RowScope::Whole;
         let has_records =
             !is_whole || blocking(&*self.host, move || Ok(index.records(id).next().is_some())).await?;
         // A first copy has nothing to remove, and nor has a copy of some partitions.
@@ -96,7 +96,7 @@ impl Task {
         if let Some(Readable { description, layout, extent }) = &job.readable {
             let selection = Selection { table: description, needed: &layout.needed_columns(), extent };
             let mut copy = reading.snapshot.read(&selection, self.connections).await?;
-            if let Extent::Keys(_) = extent {
+            if let RowScope::Keys(_) = extent {
                 while let Some(tuples) = copy.try_next().await? {
                     self.pass_renewal(reading).await?;
                     self.send(Step::Table(id, TableStep::Fetched(tuples))).await?;
@@ -155,7 +155,7 @@ impl Task {
     async fn recount(&self, table: TableId, seen: &Sorted, removes_unseen: bool, is_renewed: bool) -> Result {
         let records = self.preparer.index.records(table).map(|entry| -> Result<_> {
             let (key, bytes) = entry?;
-            Ok((key, Record::decode(&bytes)?.copies))
+            Ok((key, RowRecord::decode(&bytes)?.copies))
         });
         let seen = counts(seen)?.map_ok(move |(key, count)| (key, if is_renewed { 1 } else { count }));
         let recounts = records.merge_join_by(seen, |record, seen| key_of(record).cmp(&key_of(seen)));
@@ -208,7 +208,7 @@ impl Task {
     }
 
     async fn send(&self, step: Step) -> Result {
-        Ok(self.steps.send((self.round, step)).await.map_err(|_| Deposed)?)
+        Ok(self.steps.send((self.reconciliation, step)).await.map_err(|_| Deposed)?)
     }
 }
 

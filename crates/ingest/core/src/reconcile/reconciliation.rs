@@ -13,7 +13,7 @@ use super::step::{Job, Readable};
 use super::touched::Touched;
 use super::verify::Verification;
 
-pub type RoundId = u64;
+pub type ReconciliationId = u64;
 
 pub enum Purpose {
     /// To meet its tables' needs.
@@ -39,11 +39,11 @@ pub enum Stage {
     Reading,
 }
 
-pub struct Round {
+pub struct Reconciliation {
     pub purpose: Purpose,
     pub stage: Stage,
     /// Those that are not done yet. They are read in this order.
-    pub tables: BTreeMap<TableId, RoundTable>,
+    pub tables: BTreeMap<TableId, ReconciliationTable>,
     /// The end of a later snapshot, whose rows wait until the stream has passed it.
     pub renewal: Option<(Position, oneshot::Sender<()>)>,
     /// When the task moved on to the table that it is reading.
@@ -54,7 +54,7 @@ pub struct Round {
 }
 
 /// Dropping it makes the task go on to the next table.
-pub struct RoundTable {
+pub struct ReconciliationTable {
     pub name: TableName,
     /// `None` for a table that has left the source.
     pub readable: Option<Readable>,
@@ -69,13 +69,13 @@ pub struct RoundTable {
     pub withdrawn: CancellationToken,
 }
 
-impl Drop for RoundTable {
+impl Drop for ReconciliationTable {
     fn drop(&mut self) {
         self.withdrawn.cancel();
     }
 }
 
-impl Round {
+impl Reconciliation {
     /// Whether the snapshot holds a transaction that the stream is applying.
     pub fn holds(&self, xid: u32) -> bool {
         match &self.stage {
