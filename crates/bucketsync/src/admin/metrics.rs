@@ -46,11 +46,13 @@ impl Collector for Scrape {
                     .encode_counter::<NoLabelSet, _, u64>(&value, None)?,
             }
         }
-        let Stats { refused, ended, first_checkpoint, read_barrier, .. } = &self.server;
+        let Stats { refused, ended, first_checkpoint, read_barrier, update_delay, .. } = &self.server;
         by_reason(&mut out, "bucketsync_requests_refused", "Client requests that were refused.", refused)?;
         by_reason(&mut out, "bucketsync_streams_ended", "Sync streams that ended.", ended)?;
         let help = "From a stream's request until its first complete checkpoint was sent.";
         histogram(&mut out, "bucketsync_catch_up_seconds", help, first_checkpoint)?;
+        let help = "From a change's publication on this node until its live update was sent.";
+        histogram(&mut out, "bucketsync_update_delay_seconds", help, update_delay)?;
         histogram(
             &mut out,
             "bucketsync_read_barrier_seconds",

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 
 use crate::Histogram;
 
-const BOUNDS: [f64; 16] =
-    [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 300.0];
+const BOUNDS: [f64; 18] =
+    [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 1.5, 2.0, 2.5, 5.0, 10.0, 30.0, 60.0, 300.0];
 
 #[derive(Default)]
 pub struct Metrics {
@@ -37,6 +37,7 @@ pub struct Metrics {
     pub ended: Tally,
     pub first_checkpoint: Latencies,
     pub read_barrier: Latencies,
+    pub update_delay: Latencies,
 }
 
 /// The sum of the [`Share`]s that exist now.

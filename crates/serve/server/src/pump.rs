@@ -180,6 +180,7 @@ impl Pump {
     /// Brings the tablet up to date, and waits until it no longer is.
     async fn round(&mut self, shared: &Shared, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
         let (mut waited_for, plain_before) = (None, self.source().body.plain_total());
+        let changed_at = self.update_bytes.map(|_| self.source().session().follower().changed_at());
         loop {
             self.check_clock(shared)?;
             let (before, (progress, reservation)) = match self.first_step.take() {
@@ -200,6 +201,7 @@ impl Pump {
                 Progress::Idle => break,
             }
         }
+        changed_at.inspect(|at| shared.metrics.update_delay.record(at.elapsed()));
         let SessionOutput { charged, body } = &**self.source.as_ref().expect("no step is running");
         let lines = self.update_bytes.map_or(0, |_| (body.plain_total() - plain_before) as usize);
         self.update_bytes = Some(lines + charged.charge.footprint().own / BUCKETS_AS_LINES);

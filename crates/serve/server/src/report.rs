@@ -46,6 +46,8 @@ pub struct Stats {
     pub first_checkpoint: Histogram,
     /// The part of that which is spent waiting for the read barrier.
     pub read_barrier: Histogram,
+    /// From when a change was published on this node until the live update that holds it is written to the socket.
+    pub update_delay: Histogram,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

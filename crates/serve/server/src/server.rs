@@ -193,6 +193,7 @@ impl Server {
             live_gap_seconds: decisions.live_gap.as_secs_f64(),
             first_checkpoint: metrics.first_checkpoint.snapshot(),
             read_barrier: metrics.read_barrier.snapshot(),
+            update_delay: metrics.update_delay.snapshot(),
         }
     }
 

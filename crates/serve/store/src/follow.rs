@@ -3,10 +3,11 @@
 
 use std::borrow::Cow;
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Op, OpId};
@@ -21,6 +22,9 @@ use crate::key::hash_name;
 use crate::{BucketKey, CheckpointGuard};
 
 const SHARDS: usize = 256;
+
+/// What [`Follower::changed_at`] is counted from, so that it fits in an atomic.
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Which of a follower's buckets may have changed: one bit for each 64th of all names. It never grows,
 /// however long a tablet stalls.
@@ -53,6 +57,7 @@ impl ChangedBuckets {
 #[derive(Debug)]
 pub struct Follower {
     changes: AtomicU64,
+    changed_at_micros: AtomicU64,
     waker: AtomicWaker,
     crowd: AtomicUsize,
     /// Keep the rows of its buckets that are live at this checkpoint.
@@ -66,6 +71,7 @@ impl Follower {
         let unpinned = || AtomicU64::new(OpId::MAX.0);
         Arc::new(Self {
             changes: 0.into(),
+            changed_at_micros: 0.into(),
             waker: AtomicWaker::new(),
             crowd: 1.into(),
             target: unpinned(),
@@ -86,6 +92,11 @@ impl Follower {
         ChangedBuckets(self.changes.load(SeqCst))
     }
 
+    /// When the oldest of its [changes](Follower::changes) was published.
+    pub fn changed_at(&self) -> Instant {
+        *EPOCH + Duration::from_micros(self.changed_at_micros.load(Relaxed))
+    }
+
     /// How many followed the bucket whose change last woke it.
     pub fn crowd(&self) -> usize {
         self.crowd.load(Relaxed)
@@ -93,12 +104,12 @@ impl Follower {
 
     /// For its own task: counts the bucket as changed.
     pub fn recheck(&self, key: &BucketKey) {
-        self.mark(ChangedBuckets::bit(key.hash));
+        self.mark(ChangedBuckets::bit(key.hash), EPOCH.elapsed());
     }
 
     /// Counts the bucket as changed, and wakes the follower.
     pub fn notify(&self, key: &BucketKey) {
-        if self.mark(ChangedBuckets::bit(key.hash)) {
+        if self.mark(ChangedBuckets::bit(key.hash), EPOCH.elapsed()) {
             self.wake();
         }
     }
@@ -129,7 +140,10 @@ impl Follower {
     }
 
     /// Returns whether it needs waking.
-    fn mark(&self, bits: u64) -> bool {
+    fn mark(&self, bits: u64, now: Duration) -> bool {
+        if self.changes().is_empty() {
+            self.changed_at_micros.store(now.as_micros() as u64, Relaxed);
+        }
         self.changes.fetch_or(bits, SeqCst) == 0
     }
 }
@@ -260,9 +274,9 @@ impl TopicState {
         self.trim();
     }
 
-    fn mark(&self, bits: u64, woken: &mut Vec<Arc<Follower>>) {
+    fn mark(&self, bits: u64, now: Duration, woken: &mut Vec<Arc<Follower>>) {
         let crowd = self.follower_count();
-        for follower in self.followers().filter(|each| each.mark(bits)) {
+        for follower in self.followers().filter(|each| each.mark(bits, now)) {
             follower.crowd.store(crowd, Relaxed);
             woken.push(follower.clone());
         }
@@ -435,18 +449,19 @@ impl Followers {
     /// Marks the followers of what a checkpoint has changed. Returns those to wake once the state lock is released.
     pub fn announce(&self) -> Vec<Arc<Follower>> {
         let (changed, mut woken) = (std::mem::take(&mut *self.unannounced.lock()), Vec::new());
+        let now = EPOCH.elapsed();
         for (topic, hash) in changed {
             let mut state = topic.state.lock();
             state.settle();
-            state.mark(ChangedBuckets::bit(hash), &mut woken);
+            state.mark(ChangedBuckets::bit(hash), now, &mut woken);
         }
         woken
     }
 
     /// As [`Followers::announce`], for something that concerns every follower.
     pub fn mark_all(&self) -> Vec<Arc<Follower>> {
-        let mut woken = Vec::new();
-        self.all().for_each(|topic| topic.state.lock().mark(u64::MAX, &mut woken));
+        let (mut woken, now) = (Vec::new(), EPOCH.elapsed());
+        self.all().for_each(|topic| topic.state.lock().mark(u64::MAX, now, &mut woken));
         woken
     }
 
@@ -508,6 +523,17 @@ mod tests {
             assert_eq!(follow(&newcomer).followers(), followers.mark_all().len());
             assert!(all.iter().enumerate().all(|(at, each)| each.changes().is_empty() == leaves(at)));
         }
+    }
+
+    #[test]
+    fn a_follower_knows_when_its_oldest_untaken_change_came() {
+        let follower = Follower::new();
+        follower.mark(1, Duration::from_secs(1));
+        follower.mark(2, Duration::from_secs(2));
+        assert_eq!(follower.changed_at() - *EPOCH, Duration::from_secs(1));
+        follower.changes.store(0, SeqCst);
+        follower.mark(1, Duration::from_secs(3));
+        assert_eq!(follower.changed_at() - *EPOCH, Duration::from_secs(3));
     }
 
     #[test]

@@ -84,6 +84,9 @@ impl Figures {
         let tally = &section.tally;
         self.millis("commit_to_tablet_", &tally.from_commit, &[P50, P99, MAX]);
         self.millis("due_to_tablet_", &tally.from_due, &[P99]);
+        self.millis("commit_to_synced_tablet_", &tally.from_commit_once_synced, &[P99]);
+        self.millis("simulator_delay_", &tally.simulator_delay, &[P99]);
+        self.millis("outage_", &tally.outages, &[P99, MAX]);
         self.count("refusals", tally.refusals);
         self.count("renewals", tally.renewals);
         self.count("failures", tally.failures);
@@ -187,6 +190,9 @@ impl Report {
             Phase::Wave => {
                 figures.group = "wave".into();
                 figures.wave(section);
+                let mut with_hold = tally.clone();
+                self.sections.get(&Phase::Steady).inspect(|hold| with_hold.merge(&hold.tally));
+                figures.add("back_to_normal_s", with_hold.time_to_normal().map(|time| time.as_secs_f64()));
                 figures.cpu(section);
             }
             Phase::Steady | Phase::Burst => {

@@ -67,9 +67,9 @@ pub struct Device {
     fence: Fence,
     /// The stamps of each published row, by slot.
     stamps: HashMap<u64, Stamps>,
-    /// Set once the open connection has verified a checkpoint, from when changes are live rather than history.
+    /// When the open connection first verified a checkpoint. From then on, changes are live rather than history.
     #[serde(skip)]
-    live: bool,
+    live_since_us: Option<u64>,
     /// Live changes that no checkpoint has completed yet.
     #[serde(skip)]
     in_flight: Vec<Stamps>,
@@ -84,7 +84,7 @@ impl Device {
             fence_received: 0,
             fence: Fence::default(),
             stamps: HashMap::new(),
-            live: false,
+            live_since_us: None,
             in_flight: Vec::new(),
         }
     }
@@ -118,7 +118,7 @@ impl Device {
     }
 
     pub(super) fn connect(&mut self) -> Vec<u8> {
-        self.live = false;
+        self.live_since_us = None;
         self.in_flight = Vec::new();
         self.tablet.connect()
     }
@@ -161,20 +161,23 @@ impl Device {
         if let Ok(Step::Verified { .. }) = step {
             let now = clock::now();
             for stamps in std::mem::take(&mut self.in_flight) {
-                tally.from_commit.record(now.saturating_sub(stamps.written_us));
+                tally.record_change(stamps.written_us, now);
+                if self.live_since_us <= Some(stamps.written_us) {
+                    tally.from_commit_once_synced.record(now.saturating_sub(stamps.written_us));
+                }
                 tally.from_due.record(now.saturating_sub(stamps.due_us));
             }
             if self.fence_received > self.fence.stamp {
                 self.fence = Fence { stamp: self.fence_received, verified_us: now };
             }
-            self.live = true;
+            self.live_since_us.get_or_insert(now);
         }
         step
     }
 
     /// Looks for the fence and for live changes, and returns how many of those there were.
     fn read_stamps(&mut self, data: &Data<'_>) -> serde_json::Result<u64> {
-        let (live, mut live_ops) = (self.live && data.incremental, 0);
+        let (live, mut live_ops) = (self.live_since_us.is_some() && data.incremental, 0);
         for op in &data.ops {
             let row = op.row();
             match op.op {

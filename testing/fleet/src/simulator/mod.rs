@@ -17,7 +17,7 @@ use bucketsync_testkit::TokenSigner;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, interval, sleep};
 
 use self::balancer::Balancer;
 pub use self::device::{Class, Device};
@@ -89,6 +89,15 @@ impl Shared {
     fn tally(&self, tablet: usize) -> MutexGuard<'_, Tally> {
         self.tallies[tablet % TALLIES].lock()
     }
+
+    /// Never returns. Ticks that it missed come at once, so a long stall counts for as long as it lasted.
+    async fn time_own_delay(self: Arc<Self>) {
+        let mut ticks = interval(5 * POLL);
+        loop {
+            let delay = ticks.tick().await.elapsed();
+            self.tally(0).simulator_delay.record(delay.as_micros() as u64);
+        }
+    }
 }
 
 /// Dropping a fleet cuts its connections.
@@ -118,6 +127,7 @@ impl Fleet {
             .enumerate()
             .map(|(index, device)| session::run(shared.clone(), device.clone(), index));
         let mut tasks: JoinSet<()> = tasks.collect();
+        tasks.spawn(shared.clone().time_own_delay());
         if let Some(path) = service.probe.clone() {
             let shared = shared.clone();
             tasks.spawn(async move { shared.balancer.probe(&shared.service.endpoints, &path).await });

@@ -46,6 +46,8 @@ struct Session {
     index: usize,
     number: u64,
     approach: Option<Approach>,
+    /// When it lost the last stream on which it had verified a checkpoint, unless it has another by now.
+    cut_off_at: Option<Instant>,
 }
 
 pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: usize) {
@@ -59,7 +61,7 @@ pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: 
     };
     clock::sleep_until(due_us).await;
     let approach = Some(Approach { due_us, download: Download::default(), excused: Duration::ZERO });
-    Session { shared: shared.clone(), device, index, number, approach }.live().await;
+    Session { shared: shared.clone(), device, index, number, approach, cut_off_at: None }.live().await;
 }
 
 impl Session {
@@ -79,6 +81,7 @@ impl Session {
                 }
                 End::Failed(failure) => {
                     self.record(server, failure);
+                    self.cut_off_at = self.cut_off_at.or(self.approach.is_none().then(Instant::now));
                     sleep(habits.retry).await;
                 }
             }
@@ -148,6 +151,9 @@ impl Session {
 
     /// Notes a verified checkpoint, and returns whether it ends a visit.
     fn arrive(&mut self, needed: u64) -> bool {
+        if let Some(cut_off_at) = self.cut_off_at.take() {
+            self.shared.tally(self.index).outages.record(cut_off_at.elapsed().as_micros() as u64);
+        }
         let Some(approach) = &mut self.approach else { return false };
         let device = self.device.lock();
         approach.download.needed += needed;
@@ -159,6 +165,7 @@ impl Session {
         tally.arrivals[class].record(waited.as_micros() as u64);
         tally.arrivals_excused.record(waited.saturating_sub(approach.excused).as_micros() as u64);
         if let Arrival::Wave { start, .. } = self.shared.arrival {
+            tally.last_arrival_us = clock::now();
             tally.finished_after.record(clock::since(clock::micros(start)).as_micros() as u64);
         }
         if device.tablet().mode() == Mode::Full {

@@ -1,11 +1,17 @@
 //! What tablets saw. Tallies add up, across threads and across machines.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bucketsync_client::Counters;
 use serde::{Deserialize, Serialize};
 
 use crate::Latencies;
 
 const EXAMPLES: usize = 10;
+/// Waits are normal while 99 commits in 100 reach their tablets within this time.
+const NORMAL_WAIT: Duration = Duration::from_millis(500);
+const SECOND_US: u64 = 1_000_000;
 
 /// Answers that a correct server never gives.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,7 +59,16 @@ impl std::ops::AddAssign for Download {
     }
 }
 
+/// The live changes that tablets verified in one second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    changes: u64,
+    /// Those that took over [`NORMAL_WAIT`].
+    late: u64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Tally {
     pub counters: Counters,
     pub wire_bytes: u64,
@@ -70,8 +85,11 @@ pub struct Tally {
     /// The same for all classes, less the retry wait of each tablet whose server vanished under it, once.
     pub arrivals_excused: Latencies,
     /// From the start of a wave until each tablet's first verified checkpoint.
-    #[serde(default)]
     pub finished_after: Latencies,
+    /// When the last tablet verified its first checkpoint.
+    pub last_arrival_us: u64,
+    /// From the failure of a tablet's stream until it had verified a checkpoint on another.
+    pub outages: Latencies,
     pub downloads: [Download; 3],
     /// PUTs and REMOVEs that reached tablets as they happened.
     pub live_ops: u64,
@@ -79,6 +97,12 @@ pub struct Tally {
     pub from_commit: Latencies,
     /// The same, from when the transaction was due.
     pub from_due: Latencies,
+    /// The part of `from_commit` that was committed after its connection's first checkpoint had been verified.
+    pub from_commit_once_synced: Latencies,
+    /// By the Unix time.
+    pub seconds: BTreeMap<u64, Second>,
+    /// How long the simulator's own tasks waited to run. Every other wait here includes it.
+    pub simulator_delay: Latencies,
     pub judged_tablets: u64,
     pub judged_rows: u64,
     pub wrong: Wrong,
@@ -95,18 +119,66 @@ impl Tally {
         self.arrivals.iter_mut().zip(&other.arrivals).for_each(|(ours, theirs)| ours.merge(theirs));
         self.arrivals_excused.merge(&other.arrivals_excused);
         self.finished_after.merge(&other.finished_after);
+        self.last_arrival_us = self.last_arrival_us.max(other.last_arrival_us);
+        self.outages.merge(&other.outages);
         self.downloads.iter_mut().zip(other.downloads).for_each(|(ours, theirs)| *ours += theirs);
         self.live_ops += other.live_ops;
         self.from_commit.merge(&other.from_commit);
         self.from_due.merge(&other.from_due);
+        self.from_commit_once_synced.merge(&other.from_commit_once_synced);
+        for (&time, theirs) in &other.seconds {
+            let ours = self.seconds.entry(time).or_default();
+            *ours = Second { changes: ours.changes + theirs.changes, late: ours.late + theirs.late };
+        }
+        self.simulator_delay.merge(&other.simulator_delay);
         self.judged_tablets += other.judged_tablets;
         self.judged_rows += other.judged_rows;
         self.wrong.merge(&other.wrong);
+    }
+
+    /// Notes a live change that was verified at `now_us`.
+    pub(super) fn record_change(&mut self, committed_us: u64, now_us: u64) {
+        let wait = now_us.saturating_sub(committed_us);
+        self.from_commit.record(wait);
+        let second = self.seconds.entry(now_us / SECOND_US).or_default();
+        second.changes += 1;
+        second.late += u64::from(Duration::from_micros(wait) > NORMAL_WAIT);
+    }
+
+    /// From the last tablet's first checkpoint until waits were normal for five seconds on end. None if they never were.
+    pub fn time_to_normal(&self) -> Option<Duration> {
+        let seconds = Vec::from_iter(self.seconds.range(self.last_arrival_us / SECOND_US..));
+        let is_normal = |(_, second): &(_, &Second)| 100 * second.late <= second.changes;
+        let (first, _) = seconds.windows(5).find(|five| five.iter().all(is_normal))?[0];
+        Some(Duration::from_micros((first * SECOND_US).saturating_sub(self.last_arrival_us)))
     }
 
     pub fn all_arrivals(&self) -> Latencies {
         let mut all = Latencies::default();
         self.arrivals.iter().for_each(|class| all.merge(class));
         all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waits_are_normal_once_all_shards_together_have_had_five_quick_seconds() {
+        let shard = |last_arrival_us, late_seconds: &[u64], end| {
+            let mut tally = Tally { last_arrival_us, ..Tally::default() };
+            for second in 10..end {
+                let (now, wait) = (second * SECOND_US, u64::from(late_seconds.contains(&second)) * SECOND_US);
+                tally.record_change(now - wait, now);
+            }
+            tally
+        };
+        let time_to_normal = |end| {
+            let mut both = shard(11_000_000, &[16], end);
+            both.merge(&shard(12_500_000, &[12, 13], end));
+            both.time_to_normal()
+        };
+        assert_eq!([22, 21].map(time_to_normal), [Some(Duration::from_millis(4500)), None]);
     }
 }
