@@ -23,6 +23,7 @@ mod sorter;
 
 pub use crate::plan::{FilePlan, Part, PartId, Summary};
 pub use crate::request::{ClientSchema, Resume, SnapshotRequest};
+pub use crate::rows::Rows;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bucketsync_store::{BucketKey, Head};
 use bucketsync_stream::Contents;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::btree::{PAGE_BYTES, PageNumber, Pages};
@@ -27,6 +28,8 @@ pub struct FilePlan {
     pub parts: Vec<Arc<Part>>,
     pub is_packed: bool,
     schema: Option<ClientSchema>,
+    /// Writing a file's part makes the skeleton, which then waits here for the head.
+    skeleton: Mutex<Option<Skeleton>>,
 }
 
 pub struct Part {
@@ -61,7 +64,12 @@ impl FilePlan {
             // Its pages follow the skeleton's, and so depend on all that decides those.
             let layout =
                 serde_json::to_vec(&(rusqlite::version_number(), &schema)).expect("it is plain data");
-            return Self { parts: vec![part(buckets, &layout)], is_packed: false, schema };
+            return Self {
+                parts: vec![part(buckets, &layout)],
+                is_packed: false,
+                schema,
+                skeleton: None.into(),
+            };
         }
         buckets.sort_by(|a, b| (weight(&a.1), a.0.name()).cmp(&(weight(&b.1), b.0.name())));
         let totals = buckets.iter().scan(0, |total, (_, head)| {
@@ -70,26 +78,13 @@ impl FilePlan {
         });
         let heavy = buckets.split_off(totals.take_while(|total| *total <= LIGHT_BYTES).count());
         let parts = [buckets, heavy].into_iter().filter(|buckets| !buckets.is_empty());
-        Self { parts: parts.map(|buckets| part(buckets, b"packed")).collect(), is_packed: true, schema }
+        let parts = parts.map(|buckets| part(buckets, b"packed")).collect();
+        Self { parts, is_packed: true, schema, skeleton: None.into() }
     }
 
-    /// Writes one of its parts. `scratch` takes files with no name. It stops soon after `is_cancelled` says so, or `out` fails.
-    pub fn write(
-        &self,
-        part: &Part,
-        contents: &Contents,
-        scratch: &Path,
-        out: &mut dyn Write,
-        is_cancelled: impl Fn() -> bool,
-    ) -> Result<Summary, Error> {
-        let mut rows = Rows::new(scratch);
-        for (key, head) in &part.buckets {
-            contents.read(key, *head, |ops| {
-                if is_cancelled() { Err(Error::Cancelled) } else { rows.add(key.name(), ops) }
-            })?;
-            rows.end_bucket(key.name(), head)?;
-        }
-        let (key_bytes, buckets, tables) = (rows.key_bytes, part.buckets.len(), rows.tables());
+    /// Writes the rows of one of its parts. `scratch` takes files with no name. It stops soon after `out` fails.
+    pub fn write(&self, rows: Rows, scratch: &Path, out: &mut dyn Write) -> Result<Summary, Error> {
+        let (key_bytes, buckets, tables) = (rows.key_bytes, rows.buckets as usize, rows.tables());
         let mut summary = Summary { bytes: 0, key_bytes, buckets, tables, roots: Vec::new(), page_count: 0 };
         if self.is_packed {
             rows.drain(|_, frame| {
@@ -97,16 +92,17 @@ impl FilePlan {
             })?;
             return Ok(summary);
         }
-        let skeleton = self.skeleton(&[&summary])?;
+        let skeleton = self.make_skeleton(&[&summary])?;
         let mut pages = Pages::after(skeleton.page_count(), out);
         file::write(rows, &skeleton.roots, scratch, &mut pages)?;
         let bytes = u64::from(pages.count - skeleton.page_count()) * PAGE_BYTES as u64;
+        *self.skeleton.lock() = Some(skeleton);
         Ok(Summary { bytes, roots: pages.roots, page_count: pages.count, ..summary })
     }
 
     /// What comes before the parts, with a new client id. `summaries` are theirs, in order.
     pub fn head(&self, summaries: &[&Summary]) -> Result<Vec<u8>, Error> {
-        let mut skeleton = self.skeleton(summaries)?;
+        let mut skeleton = self.skeleton.lock().take().map_or_else(|| self.make_skeleton(summaries), Ok)?;
         if self.is_packed {
             return Ok(packed::head(&skeleton, summaries));
         }
@@ -119,7 +115,7 @@ impl FilePlan {
         Ok(skeleton.pages)
     }
 
-    fn skeleton(&self, summaries: &[&Summary]) -> rusqlite::Result<Skeleton> {
+    fn make_skeleton(&self, summaries: &[&Summary]) -> rusqlite::Result<Skeleton> {
         let tables = summaries.iter().flat_map(|summary| &summary.tables);
         let tables: BTreeSet<_> = tables.map(|(name, _)| name.as_str()).collect();
         let buckets = self.parts.iter().flat_map(|part| &part.buckets).map(|(key, head)| (key.name(), head));
@@ -154,6 +150,23 @@ impl Part {
         hasher.update(layout);
         let is_light = buckets.iter().map(|(_, head)| weight(head)).sum::<u64>() <= LIGHT_BYTES;
         Arc::new(Self { id: PartId(hasher.digest128()), buckets, config_version, is_light })
+    }
+
+    /// Checks and sorts its rows, in files with no name in `scratch`. It stops soon after `is_cancelled` says so.
+    pub fn read<'a>(
+        &self,
+        contents: &Contents,
+        scratch: &'a Path,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Rows<'a>, Error> {
+        let mut rows = Rows::new(scratch);
+        for (key, head) in &self.buckets {
+            contents.read(key, *head, |ops| {
+                if is_cancelled() { Err(Error::Cancelled) } else { rows.add(key.name(), ops) }
+            })?;
+            rows.end_bucket(key.name(), head)?;
+        }
+        Ok(rows)
     }
 
     /// Whether writing it takes no longer than a long line of a download does.

@@ -24,7 +24,7 @@ pub struct Resume {
 }
 
 /// What matters here of the JSON that an SDK makes of its schema.
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(try_from = "Given")]
 pub struct ClientSchema {
     synced: BTreeSet<String>,

@@ -18,8 +18,8 @@ const RUN_BYTES: usize = 8 << 20;
 pub struct Rows<'a> {
     sorter: Sorter<'a>,
     /// Of all `table/id/subkey`.
-    pub key_bytes: u64,
-    buckets: u32,
+    pub(crate) key_bytes: u64,
+    pub(crate) buckets: u32,
     /// Of the bucket that is being read.
     sums: Sums,
     numbers: Vec<u8>,
@@ -55,13 +55,13 @@ impl<'a> Row<'a> {
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(scratch: &'a Path) -> Self {
+    pub(crate) fn new(scratch: &'a Path) -> Self {
         let (key_bytes, buckets, sums, numbers) = Default::default();
         Self { sorter: Sorter::new(scratch, RUN_BYTES), key_bytes, buckets, sums, numbers }
     }
 
     /// Takes one line of a download of the named bucket from nothing.
-    pub fn add(&mut self, bucket: &str, ops: &[WireOp]) -> Result<(), Error> {
+    pub(crate) fn add(&mut self, bucket: &str, ops: &[WireOp]) -> Result<(), Error> {
         for op in ops {
             match *op {
                 WireOp::Put { id, checksum, row } => {
@@ -85,7 +85,7 @@ impl<'a> Rows<'a> {
         Ok(())
     }
 
-    pub fn end_bucket(&mut self, bucket: &str, head: &Head) -> Result<(), Error> {
+    pub(crate) fn end_bucket(&mut self, bucket: &str, head: &Head) -> Result<(), Error> {
         let Sums { rows, digest, checksum } = std::mem::take(&mut self.sums);
         if (rows, digest, checksum) != (head.live_rows, head.digest, head.checksum) {
             return Err(Error::Mismatch(bucket.into()));
@@ -95,13 +95,13 @@ impl<'a> Rows<'a> {
     }
 
     /// In order, each with how many rows it has.
-    pub fn tables(&self) -> Vec<(String, u64)> {
+    pub(crate) fn tables(&self) -> Vec<(String, u64)> {
         let name = |bytes: &[u8]| str::from_utf8(bytes).expect("it was text").to_owned();
         self.sorter.groups().map(|(table, rows)| (name(table), *rows)).collect()
     }
 
     /// Visits the rows in order, each with its table's place among [`Rows::tables`].
-    pub fn drain(self, visit: impl FnMut(usize, Frame) -> io::Result<()>) -> io::Result<()> {
+    pub(crate) fn drain(self, visit: impl FnMut(usize, Frame) -> io::Result<()>) -> io::Result<()> {
         self.sorter.drain(visit)
     }
 }

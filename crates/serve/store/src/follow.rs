@@ -120,6 +120,11 @@ impl Follower {
         ChangedBuckets(self.changes.swap(0, SeqCst))
     }
 
+    /// Keeps again what an earlier checkpoint needs, unless compaction has passed it meanwhile.
+    pub fn pin(&self, checkpoint: OpId) {
+        self.target.store(checkpoint.0, SeqCst);
+    }
+
     /// Keeps the REMOVEs after this id.
     pub fn keep_history_after(&self, floor: OpId) {
         self.floor.store(floor.0, SeqCst);

@@ -5,7 +5,7 @@ use bucketsync_store::{BucketKey, Cursor, Head, Step, TabletPosition};
 
 use crate::{Error, Footprint, Session};
 
-/// A request's buckets at one checkpoint. Compaction keeps their rows for as long as this lasts.
+/// A request's buckets at one checkpoint. Compaction keeps their rows until this is released or dropped.
 pub struct Contents(Session);
 
 impl Contents {
@@ -13,6 +13,16 @@ impl Contents {
     pub(crate) fn of(mut session: Session) -> Result<Self, Error> {
         session.drop_prefetched();
         if session.is_held() { Err(Error::Held) } else { Ok(Self(session)) }
+    }
+
+    /// Lets compaction pass. If it does, a later read fails with [`Error::Overtaken`].
+    pub fn release(&self) {
+        self.0.follower().release();
+    }
+
+    /// Undoes [`Contents::release`].
+    pub fn pin(&self) {
+        self.0.follower().pin(self.0.following().checkpoint);
     }
 
     pub fn footprint(&self) -> Footprint {

@@ -35,6 +35,9 @@ struct User {
     reserved: Gauge,
 }
 
+/// The right to write a heavy part. The builder is free again when this is dropped.
+pub type Builder = OwnedSemaphorePermit;
+
 /// What one request holds until it has been sent.
 pub struct SnapshotPermit {
     user: Arc<User>,
@@ -88,8 +91,7 @@ impl Admissions {
 }
 
 impl SnapshotPermit {
-    /// The builder is free again when the permit is dropped.
-    pub async fn wait_for_builder(&self, deadline: Instant) -> Result<OwnedSemaphorePermit, Refusal> {
+    pub async fn wait_for_builder(&self, deadline: Instant) -> Result<Builder, Refusal> {
         let turn = async {
             let _next = self.user.next_in_queue.acquire().await.ok()?;
             self.builders.clone().acquire_owned().await.ok()

@@ -1,4 +1,7 @@
 //! From a request to the parts that answer it. Each is found in the cache, awaited from another request, or written.
+//!
+//! A request holds compaction back only while it reads. If compaction passes it while it waits for a builder, it starts again
+//! from the newest checkpoint.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::SnapshotPermit;
+use super::admission::{Builder, SnapshotPermit};
 use super::cache::Written;
 use super::id::SnapshotId;
 use super::lease::{Lease, Tenure};
@@ -31,7 +34,7 @@ use crate::server::Shared;
 const WRITING_HEAVY: Footprint = Footprint::own(60 << 20);
 const WRITING_LIGHT: Footprint = Footprint::own(12 << 20);
 
-/// A request whose buckets are known. Compaction keeps their rows for as long as it lasts.
+/// A request whose buckets are known, at one checkpoint.
 struct Request<'a> {
     shared: &'a Shared,
     snapshots: &'a Snapshots,
@@ -39,10 +42,17 @@ struct Request<'a> {
     contents: Arc<Mutex<Contents>>,
     plan: Arc<FilePlan>,
     stored_encoding: Encoding,
+    holdings: &'a mut Holdings,
+}
+
+/// What a request keeps if it starts again.
+struct Holdings {
     /// When it stops waiting for a builder.
     deadline: Instant,
     charge: Charge,
     place: SnapshotPermit,
+    /// Present if compaction had passed the request by the time that it got this.
+    builder: Option<Builder>,
 }
 
 /// The writing of one part, on another thread.
@@ -62,7 +72,7 @@ pub async fn build(
     shared: &Shared,
     admission: StreamPermit,
     Principal { user_id, claims, expires }: Principal,
-    (SnapshotRequest { stream, schema, packed, resume }, mut charge): (SnapshotRequest, Charge),
+    (SnapshotRequest { stream, schema, packed, resume }, charge): (SnapshotRequest, Charge),
     encoding: Encoding,
 ) -> Result<Snapshot, Refusal> {
     let snapshots = shared.snapshots.as_ref().ok_or_else(|| Reason::NotFound.because("Snapshots are off"))?;
@@ -71,23 +81,42 @@ pub async fn build(
         let (place, deadline) =
             (snapshots.admissions.enter(user_id)?, Instant::now() + shared.timeouts.snapshot_queue);
         shared.ask(shared.backend.read_barrier()).await?;
-        let hub = shared.hub.clone();
-        let open =
-            move || hub.contents(stream, claims).map(|it| (Arc::new(FilePlan::new(&it, schema, packed)), it));
-        let (plan, contents) =
-            shared.run_for(charge.user().clone(), Instant::now(), Stage::Opening, open).await??;
-        charge.set(contents.footprint())?;
+        let mut holdings = Holdings { deadline, charge, place, builder: None };
+        let mut was_overtaken = false;
+        loop {
+            let (hub, stream, claims, schema) =
+                (shared.hub.clone(), stream.clone(), claims.clone(), schema.clone());
+            let open = move || {
+                hub.contents(stream, claims).map(|it| (Arc::new(FilePlan::new(&it, schema, packed)), it))
+            };
+            let user = holdings.charge.user().clone();
+            let (plan, contents) = shared.run_for(user, Instant::now(), Stage::Opening, open).await??;
+            holdings.charge.set(contents.footprint())?;
 
-        let (tenure, contents) = (lease.tenure.clone(), Arc::new(Mutex::new(contents)));
-        let stored_encoding = stored_encoding(encoding);
-        let mut request =
-            Request { shared, snapshots, tenure, contents, plan, stored_encoding, deadline, charge, place };
-        let (id, head, parts) = match resume {
-            Some(resume) => request.rest(resume).await?,
-            None => request.whole().await?,
-        };
-        request.charge.set(SENDING + Footprint::own(head.len()))?;
-        Ok::<_, Refusal>((id, head, parts, request.plan.is_packed, request.charge, request.place))
+            let (tenure, contents) = (lease.tenure.clone(), Arc::new(Mutex::new(contents)));
+            let (is_packed, stored_encoding) = (plan.is_packed, stored_encoding(encoding));
+            let mut request = Request {
+                shared,
+                snapshots,
+                tenure,
+                contents,
+                plan,
+                stored_encoding,
+                holdings: &mut holdings,
+            };
+            let gathered = match &resume {
+                Some(resume) => request.rest(resume).await,
+                None => request.whole().await,
+            };
+            // Having kept its builder, it reads the newest checkpoint with no wait, so this happens at most once.
+            if gathered.is_err() && holdings.builder.is_some() && !std::mem::replace(&mut was_overtaken, true)
+            {
+                continue;
+            }
+            let (id, head, parts) = gathered?;
+            holdings.charge.set(SENDING + Footprint::own(head.len()))?;
+            break Ok::<_, Refusal>((id, head, parts, is_packed, holdings.charge, holdings.place));
+        }
     };
     let (id, head, parts, is_packed, charge, _place) = lease.during(shared, gather).await??;
     Ok(Snapshot { id, head, parts, is_packed, encoding, charge, _place, lease })
@@ -111,12 +140,12 @@ impl Request<'_> {
     }
 
     /// Another node can go on with a download too, if the buckets of the parts that are left have not changed.
-    async fn rest(&mut self, Resume { id, offset }: Resume) -> Result<Gathered, Refusal> {
-        let id = SnapshotId::parse(&id)
+    async fn rest(&mut self, Resume { id, offset }: &Resume) -> Result<Gathered, Refusal> {
+        let id = SnapshotId::parse(id)
             .ok_or_else(|| Reason::BadRequest.because("`resume.id` is no snapshot's"))?;
         let gone = || Reason::NotFound.because("This node cannot resume that snapshot there");
         let (plan, mut parts) = (self.plan.clone(), Vec::new());
-        for (part_id, bytes, first) in id.parts_from(offset).ok_or_else(gone)? {
+        for (part_id, bytes, first) in id.parts_from(*offset).ok_or_else(gone)? {
             let written = match plan.parts.iter().find(|part| part.id == part_id) {
                 Some(part) => Some(self.obtain(part).await?),
                 None => self
@@ -132,46 +161,55 @@ impl Request<'_> {
 
     async fn obtain(&mut self, part: &Arc<Part>) -> Result<Arc<Written>, Refusal> {
         let slot = self.tenure.cache.slot((part.id, self.stored_encoding));
-        slot.get_or_try_init(|| self.write(part.clone())).await.cloned()
+        if part.is_light() || slot.initialized() {
+            return slot.get_or_try_init(|| self.write(part.clone(), None)).await.cloned();
+        }
+        // It does not wait in the slot with a builder, which the slot's writer may be waiting for.
+        if let Some(builder) = self.holdings.builder.take() {
+            let written = self.write(part.clone(), Some(builder)).await?;
+            let _ = slot.set(written.clone());
+            return Ok(written);
+        }
+        self.contents.lock().release();
+        let write = async {
+            let builder = self.holdings.place.wait_for_builder(self.holdings.deadline).await?;
+            self.write(part.clone(), Some(builder)).await
+        };
+        slot.get_or_try_init(|| write).await.cloned()
     }
 
-    async fn write(&mut self, part: Arc<Part>) -> Result<Arc<Written>, Refusal> {
-        let (is_light, idle) = (part.is_light(), self.charge.footprint());
-        // A light part does not wait behind heavy ones.
-        let builder = if is_light { None } else { Some(self.place.wait_for_builder(self.deadline).await?) };
-        self.charge.set(idle + if is_light { WRITING_LIGHT } else { WRITING_HEAVY })?;
+    /// A light part takes no builder, so that it does not wait behind heavy ones.
+    async fn write(&mut self, part: Arc<Part>, builder: Option<Builder>) -> Result<Arc<Written>, Refusal> {
+        let Holdings { charge, place, .. } = &mut *self.holdings;
+        let idle = charge.footprint();
+        charge.set(idle + if part.is_light() { WRITING_LIGHT } else { WRITING_HEAVY })?;
         let (directory, cancelled) = (self.snapshots.directory.clone(), CancellationToken::new());
         let space = rustix::fs::statvfs(&directory).map_err(failed)?;
         let cache = self.tenure.cache.clone();
         let reserved =
-            self.place.reserve(part.disk_needed(), space.f_bavail * space.f_frsize, || cache.evict())?;
+            place.reserve(part.disk_needed(), space.f_bavail * space.f_frsize, || cache.evict())?;
 
         let _cancels = cancelled.clone().drop_guard();
         let (plan, contents, _tenure) = (self.plan.clone(), self.contents.clone(), self.tenure.clone());
-        let job = Job {
-            plan,
-            part,
-            contents,
-            directory,
-            encoding: self.stored_encoding,
-            cancelled,
-            reserved,
-            _tenure,
+        let encoding = self.stored_encoding;
+        let job = Job { plan, part, contents, directory, encoding, cancelled, reserved, _tenure };
+        let (written, builder) = match builder {
+            None => (self.run_briefly(|| job.run()).await?, None),
+            Some(builder) => on_builder_thread(|| (job.run(), Some(builder))).await?,
         };
-        let written = match builder {
-            None => self.run_briefly(|| job.run()).await??,
-            Some(builder) => on_builder_thread(|| (job.run(), drop(builder)).0).await??,
-        };
-        self.place.keep_only(written.file.disk_bytes());
-        self.charge.set(idle)?;
-        Ok(Arc::new(written))
+        if matches!(written, Err(Error::Stream(bucketsync_stream::Error::Overtaken))) {
+            self.holdings.builder = builder;
+        }
+        self.holdings.place.keep_only(written.as_ref().map_or(0, |written| written.file.disk_bytes()));
+        self.holdings.charge.set(idle)?;
+        Ok(Arc::new(written?))
     }
 
     fn run_briefly<T: Send + 'static>(
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T, Refusal>> {
-        self.shared.run_for(self.charge.user().clone(), Instant::now(), Stage::Sent(0), step)
+        self.shared.run_for(self.holdings.charge.user().clone(), Instant::now(), Stage::Sent(0), step)
     }
 }
 
@@ -179,14 +217,15 @@ impl Job {
     fn run(mut self) -> Result<Written, Error> {
         let is_cancelled = || self.cancelled.is_cancelled();
         let write = || {
+            let contents = self.contents.lock();
+            contents.pin();
+            let rows = self.part.read(&contents, &self.directory, is_cancelled)?;
+            // Another part may follow a light one.
+            if !self.part.is_light() {
+                contents.release();
+            }
             let mut out = PartWriter::create(&self.directory, self.encoding, is_cancelled)?;
-            let summary = self.plan.write(
-                &self.part,
-                &self.contents.lock(),
-                &self.directory,
-                &mut out,
-                is_cancelled,
-            )?;
+            let summary = self.plan.write(rows, &self.directory, &mut out)?;
             Ok((summary, out.finish()?))
         };
         let (summary, file) =

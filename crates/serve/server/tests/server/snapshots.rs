@@ -274,3 +274,36 @@ async fn users_at_once_share_one_writing_of_a_large_bucket_and_a_later_one_gets_
     let (_, bytes) = fetch(&node, "u0", &body, "gzip").await;
     assert!(bytes.ends_with(b"newer") && replies[0].1.ends_with(b"older"));
 }
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_builder_does_not_hold_compaction_back() {
+    let (node, _directory) = start(|options, _| options.snapshots.as_mut().unwrap().builders = 0).await;
+    node.write("ann", 0..3000, 2000);
+    let _waiting = node.send(request("POST /sync/snapshot", &token("ann"), "{}")).await;
+    let store = &node.cluster.store;
+    eventually("it has planned its parts", || {
+        node.server.stats().session_bytes > 0 && store.followed_bytes() > 0
+    })
+    .await;
+    eventually("it lets go", || !store.has_readers_before(store.published().era().next().unwrap())).await;
+    assert_eq!(node.server.stats().open_streams, 1);
+}
+
+#[tokio::test]
+async fn requests_that_compaction_passes_in_the_queue_get_the_newest_rows() {
+    let (node, _directory) = start(|options, _| options.snapshots.as_mut().unwrap().builders = 1).await;
+    let users = Vec::from_iter((0..8).map(|n| format!("u{n}")));
+    users.iter().for_each(|user| node.write(user, 0..3000, 2000));
+    let (body, sql) = (json!({}), "SELECT count(*) || ' rows' FROM ps_untyped");
+    let all =
+        futures::future::join_all(users.iter().map(|user| query_snapshot(&node, user, body.clone(), sql)));
+    let rewrite = async {
+        eventually("all have asked", || {
+            node.server.stats().open_streams + node.server.stats().snapshots as usize >= 8
+        })
+        .await;
+        users.iter().for_each(|user| node.write(user, 0..3000, 1900));
+        node.cluster.store.compact(false).unwrap();
+    };
+    assert_eq!(tokio::join!(all, rewrite).0, [["3000 rows"]; 8]);
+}
