@@ -68,6 +68,21 @@ async fn the_sweep_brings_the_same_tablets_back_at_five_rates() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_way_of_granting_buckets_passes_a_cold_wave() {
+    for rules in ["nested", "claims", "subscriptions", "scattered --no-tls"] {
+        let size =
+            "--tablets 40 --night 300 --away-nights 1 --turnover 0.1 --wave-seconds 1 --steady-seconds 1";
+        let report = launch_bench(&format!("--only wave --cold --rules {rules} {size}")).await;
+
+        let [tablets, rows] =
+            ["tablets", "rows"].map(|what| figure(&report, &format!("checked.{what}_against_postgres")));
+        // A region and a crew have 220 rows, and 40 work orders nearly 200 more.
+        assert!(tablets >= 40.0 && rows / tablets > 350.0, "{rules}: {rows} rows of {tablets} tablets");
+        assert_eq!(figure(&report, "checked.wrong_answers"), 0.0, "{rules}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_huge_transaction_changes_every_row_and_its_memory_is_measured() {
     let report = launch_bench("--only transaction --tablets 20").await;
 

@@ -115,6 +115,7 @@ impl Figures {
         self.count("restarted_downloads", tally.counters.restarts);
         self.count("rows", tally.counters.puts);
         self.add("wire_mb", tally.wire_bytes as f64 / 1e6);
+        self.add("disk_read_mb", section.server_read_bytes.map(|bytes| bytes as f64 / 1e6));
         self.per_cpu_second("rows", tally.counters.puts, section);
     }
 }

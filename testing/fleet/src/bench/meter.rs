@@ -23,6 +23,8 @@ pub enum Source {
 struct Usage {
     cpu_seconds: f64,
     resident_bytes: u64,
+    /// From the disk, past the page cache. Only a local process tells.
+    read_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -35,6 +37,7 @@ pub struct Reading {
     cpu_seconds: Vec<Option<f64>>,
     /// Of all sources, if all answered.
     pub(crate) memory: Option<u64>,
+    pub(super) read_bytes: Option<u64>,
     pub(super) own_cpu_seconds: f64,
 }
 
@@ -50,14 +53,14 @@ impl Reading {
 impl Meter {
     pub async fn read(&self) -> Reading {
         let usages = join_all(self.0.iter().map(Source::usage)).await;
+        let total = |part: fn(Usage) -> Option<u64>| {
+            usages.iter().map(|usage| usage.and_then(part)).reduce(|a, b| Some(a? + b?)).flatten()
+        };
         Reading {
             at: Instant::now(),
             cpu_seconds: usages.iter().map(|usage| usage.map(|usage| usage.cpu_seconds)).collect(),
-            memory: usages
-                .iter()
-                .map(|usage| usage.map(|usage| usage.resident_bytes))
-                .reduce(|a, b| Some(a? + b?))
-                .flatten(),
+            memory: total(|usage| Some(usage.resident_bytes)),
+            read_bytes: total(|usage| usage.read_bytes),
             own_cpu_seconds: cpu_seconds("self", 2).unwrap_or_default(),
         }
     }
@@ -73,6 +76,7 @@ impl Source {
                 Some(Usage {
                     cpu_seconds: number_after(&page, "process_cpu_seconds_total ")?,
                     resident_bytes: number_after(&page, "process_resident_memory_bytes ")? as u64,
+                    read_bytes: None,
                 })
             }
         }
@@ -81,12 +85,18 @@ impl Source {
 
 fn tree_usage(pid: &str) -> Option<Usage> {
     let kilobytes = number_after(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "VmRSS:")?;
-    let mut usage = Usage { cpu_seconds: cpu_seconds(pid, 4)?, resident_bytes: kilobytes as u64 * 1024 };
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let mut usage = Usage {
+        cpu_seconds: cpu_seconds(pid, 4)?,
+        resident_bytes: kilobytes as u64 * 1024,
+        read_bytes: number_after(&io, "read_bytes:").map(|bytes| bytes as u64),
+    };
     for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
         let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
         for child in children.split_whitespace().filter_map(tree_usage) {
             usage.cpu_seconds += child.cpu_seconds;
             usage.resident_bytes += child.resident_bytes;
+            usage.read_bytes = usage.read_bytes.zip(child.read_bytes).map(|(own, child)| own + child);
         }
     }
     Some(usage)

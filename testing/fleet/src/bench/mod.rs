@@ -18,6 +18,7 @@ pub use self::figures::Figure;
 pub use self::meter::{Meter, Reading, Source};
 pub use self::report::{Phase, Report, Section};
 pub use self::shard::Shard;
+use crate::fieldline::Listing;
 use crate::{Arrival, Database, Device, Fleet, Habits, Pace, Service, Writer, Written, clock};
 
 /// How many tablets of a process sync at once when their waits are not what is measured.
@@ -94,8 +95,26 @@ impl Bench {
         Ok(())
     }
 
+    /// Tells tablets which buckets are theirs now, if the sync config has them name their own.
+    pub async fn list_buckets(&self, devices: &mut [Device]) -> Result<()> {
+        if self.service.rules.needs_listing(self.database.layout().shape) {
+            let users: Vec<_> = devices.iter().map(|device| device.tablet().client_id()).collect();
+            let mut listings = Listing::read(&self.database, self.service.rules, &users).await?;
+            devices
+                .iter_mut()
+                .for_each(|device| device.listing = listings.remove(device.tablet().client_id()));
+        }
+        Ok(())
+    }
+
+    /// Waits until every server has served the last change.
+    pub async fn wait_served(&mut self) -> Result<()> {
+        self.scout(Phase::Sync, self.database.fence(self.patience).await?).await.map(drop)
+    }
+
     /// Brings tablets up to date, a few at a time, and judges their rows.
-    pub async fn sync(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
+    pub async fn sync(&mut self, mut devices: Vec<Device>) -> Result<Vec<Device>> {
+        self.list_buckets(&mut devices).await?;
         let start = self.meter.read().await;
         let fleet = self.visit(devices).await?;
         let section = Section { tablets: fleet.size() as u64, ..self.since(&start).await };
@@ -208,13 +227,15 @@ impl Bench {
     /// Sends a fresh tablet to each server, and returns when the last of them verified `fence`.
     async fn scout(&mut self, phase: Phase, fence: u64) -> Result<u64> {
         let habits = Habits { retry: Duration::from_millis(50), ..Habits::default() };
-        let scout = |endpoint| {
-            let service = Service { endpoints: vec![endpoint], ..self.service.clone() };
-            let device = Device::new(self.database.layout(), 0, Mode::Light);
-            Fleet::start(vec![device], &service, habits, Arrival::now(Duration::ZERO))
-        };
+        let mut scouts = Vec::new();
+        for endpoint in &self.service.endpoints {
+            let service = Service { endpoints: vec![endpoint.clone()], ..self.service.clone() };
+            let mut devices = vec![Device::new(self.database.layout(), 0, Mode::Light)];
+            self.list_buckets(&mut devices).await?;
+            scouts.push(Fleet::start(devices, &service, habits, Arrival::now(Duration::ZERO)));
+        }
         let mut served_us = fence;
-        for scout in self.service.endpoints.iter().cloned().map(scout).collect::<Vec<_>>() {
+        for scout in scouts {
             let verified_us = scout.wait_for_fence(fence, self.patience).await;
             self.report.section(phase).tally.wrong.merge(&scout.tally().wrong);
             served_us = served_us.max(verified_us?);

@@ -53,6 +53,7 @@ pub struct Section {
     pub server_cpu_seconds: Option<f64>,
     pub server_memory: Option<u64>,
     pub server_growth: Option<i64>,
+    pub server_read_bytes: Option<u64>,
     /// Of the busiest simulating process. Near its machine's cores, the figures are the simulator's own.
     pub simulator_cores: f64,
 }
@@ -65,6 +66,10 @@ impl Section {
             server_cpu_seconds: end.cpu_since(start),
             server_memory: end.memory,
             server_growth: end.memory.zip(start.memory).map(|(end, start)| end as i64 - start as i64),
+            server_read_bytes: end
+                .read_bytes
+                .zip(start.read_bytes)
+                .and_then(|(end, start)| end.checked_sub(start)),
             simulator_cores: (end.own_cpu_seconds - start.own_cpu_seconds) / seconds.max(0.01),
             ..Self::default()
         }
@@ -84,6 +89,7 @@ impl Section {
         self.server_cpu_seconds = larger(self.server_cpu_seconds, other.server_cpu_seconds);
         self.server_memory = self.server_memory.max(other.server_memory);
         self.server_growth = self.server_growth.max(other.server_growth);
+        self.server_read_bytes = self.server_read_bytes.max(other.server_read_bytes);
         self.simulator_cores = self.simulator_cores.max(other.simulator_cores);
     }
 }

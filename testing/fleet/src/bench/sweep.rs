@@ -14,7 +14,7 @@ const HEAD_START: Duration = Duration::from_secs(2);
 impl Bench {
     /// The tablets a second that the servers finish when they come a few at a time, and leave. `devices` stay as they are.
     pub async fn capacity(&mut self, devices: &[Device]) -> Result<f64> {
-        let (copies, start) = (copy(devices)?, Instant::now());
+        let (copies, start) = (self.copy(devices).await?, Instant::now());
         let fleet = self.visit(copies).await?;
         let per_second = fleet.size() as f64 / start.elapsed().as_secs_f64();
         self.stop(Phase::Sync, fleet).await;
@@ -30,7 +30,8 @@ impl Bench {
         writes: Pace,
         connections: u64,
     ) -> Result<()> {
-        let (copies, over) = (copy(devices)?, Duration::from_secs_f64(devices.len() as f64 / per_second));
+        let (copies, over) =
+            (self.copy(devices).await?, Duration::from_secs_f64(devices.len() as f64 / per_second));
         let writer = Writer::start(&self.database, writes, connections).await?;
         let fleet = self.wave(copies, SystemTime::now() + HEAD_START, over).await;
         let point = self.report.sections.remove(&Phase::Wave);
@@ -41,8 +42,10 @@ impl Bench {
         self.stop(Phase::Sync, fleet).await;
         Ok(())
     }
-}
 
-fn copy(devices: &[Device]) -> Result<Vec<Device>> {
-    Ok(postcard::from_bytes(&postcard::to_stdvec(devices)?)?)
+    async fn copy(&self, devices: &[Device]) -> Result<Vec<Device>> {
+        let mut copies: Vec<_> = postcard::from_bytes(&postcard::to_stdvec(devices)?)?;
+        self.list_buckets(&mut copies).await?;
+        Ok(copies)
+    }
 }

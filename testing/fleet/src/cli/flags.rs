@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::bench::{Bench, Meter, Report, Shard, Source};
-use crate::{Database, Habits, Layout, Service, Shape};
+use crate::{Database, Habits, Layout, Rules, Service, Shape};
 use anyhow::{Context, Result};
 use bucketsync_client::{Encoding, Format, Transport, Trust};
 use bucketsync_testkit::TokenSigner;
 use clap::{Args, ValueEnum};
 
 pub const POSTGRES: &str = "FLEET_POSTGRES";
+pub const RULES: &str = "FLEET_RULES";
 pub const JWT_SECRET: &str = "FLEET_JWT_SECRET";
 
 /// How many changes behind a night leaves a tablet: 12 hours at 2,000 a second, each reaching 10 of 300,000.
@@ -138,6 +139,9 @@ pub struct Servers {
     /// Read CPU and memory from each server's /metrics with this bearer token
     #[arg(long, conflicts_with = "pid", value_name = "TOKEN")]
     pub metrics_token: Option<String>,
+    /// The servers' sync config, which `rules` prints
+    #[arg(long, env = RULES, default_value = "buckets")]
+    pub rules: Rules,
     /// Tablets take these in turn
     #[arg(long, value_delimiter = ',', default_value = "bson-gzip")]
     wire: Vec<Wire>,
@@ -157,8 +161,12 @@ impl Servers {
     pub async fn bench(&self, habits: Habits) -> Result<Bench> {
         let signer = TokenSigner::es256(self.jwt_secret.as_deref().context("--jwt-secret is needed")?);
         let transports = self.wire.iter().map(|&wire| wire.into()).collect();
-        let mut service =
-            Service { transports, probe: self.probe.clone(), ..Service::new(&self.url, signer)? };
+        let mut service = Service {
+            transports,
+            probe: self.probe.clone(),
+            rules: self.rules,
+            ..Service::new(&self.url, signer)?
+        };
         if let Some(path) = &self.ca_file {
             let trust =
                 Trust::from_pem_file(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use crate::bench::{Bench, Meter, Source};
 use crate::{Layout, Rules};
 use anyhow::{Result, ensure};
 use bucketsync_testkit::{Certificates, Cluster, Node, Postgres, TokenSigner};
@@ -37,9 +38,12 @@ pub struct Launch {
     /// A further argument for each node's `serve`
     #[arg(long, requires = "launch", allow_hyphen_values = true, value_name = "ARG")]
     serve_arg: Vec<String>,
-    /// The language of the sync config
-    #[arg(long, default_value = "buckets")]
-    rules: Rules,
+    /// Serve plain HTTP
+    #[arg(long, requires = "launch")]
+    no_tls: bool,
+    /// Just before the wave, kill and restart the nodes, and drop their files from the page cache
+    #[arg(long, requires = "launch")]
+    pub cold: bool,
 }
 
 pub struct Launched {
@@ -48,7 +52,8 @@ pub struct Launched {
     postgres: Postgres,
     pub started: SystemTime,
     binary: PathBuf,
-    certificates: TempDir,
+    /// Absent without TLS.
+    certificates: Option<TempDir>,
     signer: TokenSigner,
 }
 
@@ -60,7 +65,7 @@ pub fn server_binary(given: Option<PathBuf>) -> Result<PathBuf> {
 
 impl Launch {
     /// Returns as soon as the nodes' processes exist, so that their first copy can be timed.
-    pub async fn start(&self, nodes: u8, layout: Layout) -> Result<Launched> {
+    pub async fn start(&self, nodes: u8, layout: Layout, rules: Rules) -> Result<Launched> {
         let binary = server_binary(self.bucketsync.clone())?;
         let voters = self.voters.unwrap_or(if nodes >= 3 { 3 } else { 1 });
         ensure!((1..=nodes).contains(&voters), "--voters must be from 1 to the number of nodes");
@@ -73,13 +78,16 @@ impl Launch {
             .fold(Postgres::builder(), |builder, (name, value)| builder.setting(name, value))
             .start()?;
         let database = super::load(&postgres.url(), layout).await?;
-        let (certificates, signer) = (TempDir::new()?, TokenSigner::es256(TokenSigner::random().secret()));
-        Certificates::generate()?.write_to(certificates.path())?;
-        let file = |name| certificates.path().join(name);
-        let cluster = Cluster::builder(&binary, &postgres, database.layout().rules(self.rules))
+        let signer = TokenSigner::es256(TokenSigner::random().secret());
+        let certificates = (!self.no_tls).then(TempDir::new).transpose()?;
+        certificates.iter().try_for_each(|dir| Certificates::generate()?.write_to(dir.path()))?;
+        let cluster = Cluster::builder(&binary, &postgres, database.layout().rules(rules))
             .configure(|config| {
                 config["client_auth"] = signer.client_auth();
-                config["tls"] = json!({ "certificate_file": file("certificate.pem"), "private_key_file": file("key.pem") });
+                if let Some(dir) = &certificates {
+                    let [certificate, key] = ["certificate.pem", "key.pem"].map(|name| dir.path().join(name));
+                    config["tls"] = json!({ "certificate_file": certificate, "private_key_file": key });
+                }
             })
             .voters(voters.into())
             .replicas((nodes - voters).into())
@@ -96,17 +104,28 @@ impl Launched {
     pub fn describe(&self, servers: &mut Servers) {
         servers.postgres = Some(self.postgres.url());
         servers.url = self.urls().collect();
-        servers.ca_file = Some(self.ca_file());
+        servers.ca_file = self.ca_file();
         servers.jwt_secret = Some(self.signer.secret().to_owned());
-        servers.pid = self.cluster.nodes().iter().filter_map(Node::process_id).collect();
+        servers.pid = self.process_ids().collect();
         servers.metrics_token = None;
+    }
+
+    /// Leaves nothing of the nodes' data in their own caches or in the kernel's.
+    pub async fn make_cold(&self, bench: &mut Bench) -> Result<()> {
+        self.cluster.nodes().iter().try_for_each(Node::restart)?;
+        bench.meter = Meter(self.process_ids().map(Source::Process).collect());
+        bench.wait_served().await?;
+        self.cluster.nodes().iter().try_for_each(Node::drop_page_cache)
     }
 
     /// Runs `bucketsync compact` with these flags on every node.
     pub async fn compact(&self, flags: &[&str]) -> Result<()> {
         let compact = async |url: String| {
             let mut command = Command::new(&self.binary);
-            command.arg("compact").args(flags).args(["--url", &url, "--ca-file"]).arg(self.ca_file());
+            command.arg("compact").args(flags).args(["--url", &url]);
+            if let Some(path) = self.ca_file() {
+                command.arg("--ca-file").arg(path);
+            }
             let output = command
                 .env("BUCKETSYNC_ADMIN_TOKEN", self.cluster.admin_token())
                 .kill_on_drop(true)
@@ -123,11 +142,16 @@ impl Launched {
     }
 
     fn urls(&self) -> impl Iterator<Item = String> {
-        self.cluster.nodes().iter().map(|node| format!("https://{}", node.address()))
+        let scheme = if self.certificates.is_some() { "https" } else { "http" };
+        self.cluster.nodes().iter().map(move |node| format!("{scheme}://{}", node.address()))
     }
 
-    fn ca_file(&self) -> PathBuf {
-        self.certificates.path().join("authority.pem")
+    fn process_ids(&self) -> impl Iterator<Item = u32> {
+        self.cluster.nodes().iter().filter_map(Node::process_id)
+    }
+
+    fn ca_file(&self) -> Option<PathBuf> {
+        self.certificates.as_ref().map(|dir| dir.path().join("authority.pem"))
     }
 
     /// Never returns while all nodes run.

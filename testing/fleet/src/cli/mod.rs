@@ -35,7 +35,7 @@ pub enum Command {
     Rules {
         #[arg(long, default_value = "fieldline")]
         shape: Shape,
-        #[arg(long, default_value = "buckets")]
+        #[arg(long, env = flags::RULES, default_value = "buckets")]
         rules: Rules,
     },
     /// Print the `client_auth` section of a service.yaml that accepts the tablets' tokens

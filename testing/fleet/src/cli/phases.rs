@@ -151,13 +151,14 @@ impl Wave {
         let mut bench = self.servers.bench(self.habits.habits()).await?;
         let (layout, shard) = (bench.database.layout().clone(), self.tablets.shard);
         let work = async {
-            let devices = match &self.state {
+            let mut devices = match &self.state {
                 Some(path) => {
                     ensure!(path.exists(), "{} does not exist: run `sync` first", path.display());
                     shard.load(path, &layout, self.tablets.sample)?
                 }
                 None => shard.devices(&layout, self.tablets.sample),
             };
+            bench.list_buckets(&mut devices).await?;
             let now = SystemTime::now();
             let start = self.start_at.unwrap_or(now);
             // A late shard would charge its own lateness to the servers.

@@ -8,6 +8,11 @@ use clap::Args;
 use super::launch::server_binary;
 use crate::scenario::{self, Outcome, Scenario};
 
+const COLUMNS: &str = "Scenario | Size | Tablets | Copy, CPU s | Connect, CPU ms each | Connect p99, ms | Write, CPU ms each \
+    | Ops sent for each | Hang up, CPU s | Last write verified, ms | Bystander's worst wait, ms | Peak MB | Retries";
+const RETURN_COLUMNS: &str = " | Missed write, CPU ms each | Warm return, CPU ms each | Its p99, ms \
+    | Missed write again | Cold return, CPU ms each | Its p99, ms";
+
 #[derive(Args)]
 pub struct Scenarios {
     #[arg(required = true, value_name = "FILE")]
@@ -18,6 +23,9 @@ pub struct Scenarios {
     /// The node's memory budget
     #[arg(long)]
     memory_mb: Option<u64>,
+    /// Then have the tablets miss as many writes and return, twice: warm, and to a restarted node with no page cache
+    #[arg(long)]
+    returns: bool,
     /// The server's binary [default: bucketsync, beside this program]
     #[arg(long, value_name = "PATH")]
     bucketsync: Option<PathBuf>,
@@ -27,17 +35,15 @@ impl Scenarios {
     pub async fn run(self) -> Result<()> {
         let binary = server_binary(self.bucketsync)?;
         rlimit::increase_nofile_limit(u64::MAX)?;
-        println!(
-            "| Scenario | Size | Tablets | Copy, CPU s | Connect, CPU ms each | Write, CPU ms each | Ops sent for each | Hang up, CPU s \
-             | Last write verified, ms | Bystander's worst wait, ms | Peak MB | Retries |\n|{}",
-            " --- |".repeat(12)
-        );
+        let columns = [COLUMNS, if self.returns { RETURN_COLUMNS } else { "" }].concat();
+        println!("| {columns} |\n|{}", " --- |".repeat(columns.split('|').count()));
         for (path, &scale) in
             self.files.iter().flat_map(|path| self.scales.iter().map(move |scale| (path, scale)))
         {
             let name = path.file_stem().unwrap_or_default().display();
             let run = async {
-                let scenario = Scenario::parse(&std::fs::read_to_string(path)?, scale)?;
+                let mut scenario = Scenario::parse(&std::fs::read_to_string(path)?, scale)?;
+                scenario.returns = self.returns;
                 let outcome = scenario::run(&scenario, &binary, self.memory_mb).await?;
                 anyhow::Ok(row(&scenario, &outcome))
             };
@@ -52,11 +58,12 @@ impl Scenarios {
 
 fn row(scenario: &Scenario, outcome: &Outcome) -> String {
     let writes = f64::from(scenario.writes);
-    let cells = [
+    let mut cells = vec![
         format!("{} {}", scenario.size, scenario.grows),
         outcome.tablets.to_string(),
         format!("{:.2}", outcome.copy_cpu.as_secs_f64()),
         format!("{:.2}", outcome.connect_cpu.as_secs_f64() * 1e3 / outcome.tablets as f64),
+        outcome.connect_p99.as_millis().to_string(),
         format!("{:.2}", outcome.write_cpu.as_secs_f64() * 1e3 / writes),
         format!("{:.0}", outcome.live_ops.saturating_sub(outcome.tablets as u64) as f64 / writes),
         format!("{:.2}", outcome.hang_up_cpu.as_secs_f64()),
@@ -65,5 +72,10 @@ fn row(scenario: &Scenario, outcome: &Outcome) -> String {
         (outcome.peak_bytes >> 20).to_string(),
         outcome.retries.to_string(),
     ];
+    for each in &outcome.returns {
+        cells.push(format!("{:.2}", each.missed_write_cpu.as_secs_f64() * 1e3 / writes));
+        cells.push(format!("{:.2}", each.cpu.as_secs_f64() * 1e3 / outcome.tablets as f64));
+        cells.push(each.p99.as_millis().to_string());
+    }
     cells.join(" | ")
 }

@@ -100,7 +100,7 @@ impl Whole {
             let outcome = self.measure(&mut bench, None).await;
             return self.output.finish(bench.report, outcome);
         };
-        let launched = self.launch.start(nodes, self.size.layout()).await?;
+        let launched = self.launch.start(nodes, self.size.layout(), self.servers.rules).await?;
         launched.describe(&mut self.servers);
         let mut bench = self.servers.bench(self.habits.habits()).await?;
         let outcome = tokio::select! {
@@ -182,7 +182,12 @@ impl Whole {
             step(format!("syncing {} tablets for the night", overnight.len()), bench.sync(overnight)).await?;
         self.history(bench, night).await?;
         let fresh = fresh.iter().map(|device| Device::new(&layout, device.number(), device.tablet().mode()));
-        Ok(fresh.chain(overnight).chain(away).collect())
+        let mut devices: Vec<_> = fresh.chain(overnight).chain(away).collect();
+        bench.list_buckets(&mut devices).await?;
+        if let Some(launched) = launched.filter(|_| self.launch.cold) {
+            step("restarting, with an empty page cache", launched.make_cold(bench)).await?;
+        }
+        Ok(devices)
     }
 
     async fn history(&self, bench: &mut Bench, changes: u64) -> Result<()> {

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::keys;
+use super::{Rules, keys};
 
 pub const CREW_SIZE: u64 = 10;
 /// How many of its crew a work order is assigned to.
@@ -48,13 +48,6 @@ impl Table {
             Self::WorkOrders | Self::Inspections => "work_order_id",
         }
     }
-}
-
-/// The language of the sync config. Both give tablets the same rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Rules {
-    Buckets,
-    Streams,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -176,17 +169,8 @@ impl Layout {
     }
 
     /// The sync config.
-    pub fn rules(&self, language: Rules) -> &'static str {
-        match (matches!(self.shape, Shape::Global | Shape::Queue), language) {
-            (false, Rules::Buckets) => include_str!("../../fieldline/buckets.yaml"),
-            (false, Rules::Streams) => include_str!("../../fieldline/streams.yaml"),
-            (true, Rules::Buckets) => {
-                "bucket_definitions:\n  global:\n    data:\n      - SELECT * FROM notices\n"
-            }
-            (true, Rules::Streams) => {
-                "config:\n  edition: 3\nstreams:\n  global:\n    auto_subscribe: true\n    query: SELECT * FROM notices\n"
-            }
-        }
+    pub fn rules(&self, rules: Rules) -> &'static str {
+        rules.sync_config(self.shape)
     }
 
     /// How many tablets a change is meant to reach, on average.

@@ -1,6 +1,7 @@
 //! Fieldline, a utility-inspection company: its tables, its data and the writes of its working day.
 
 mod database;
+mod grants;
 mod keys;
 mod layout;
 mod load;
@@ -10,8 +11,9 @@ mod schema;
 mod writer;
 
 pub use database::Database;
+pub use grants::{Listing, Rules};
 pub use keys::{loaded_row, technician_id};
-pub use layout::{Layout, Mix, Rules, Shape, Table};
+pub use layout::{Layout, Mix, Shape, Table};
 pub use record::Stamps;
 pub use schema::expected_rows;
 pub use writer::{Pace, Stretch, Writer, Written};

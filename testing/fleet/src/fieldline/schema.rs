@@ -136,16 +136,20 @@ fn procedure() -> String {
 }
 
 /// The table, id and JSON of each row that the technician `$1` should have. It restates the sync config in plain SQL.
+/// `$2` is the work orders that its tablet listed, or null if `assignments` grants them.
 pub fn expected_rows() -> String {
     let query = |table: Table| {
         let (name, parent) = (table.name(), table.parent());
         let mine = match table {
-            Table::Notices | Table::CrewNotes => "technicians WHERE id",
-            Table::WorkOrders | Table::Inspections => "assignments WHERE technician_id",
+            Table::Notices | Table::CrewNotes => {
+                format!("ARRAY(SELECT {parent} FROM technicians WHERE id = $1::text::uuid)")
+            }
+            Table::WorkOrders | Table::Inspections => format!(
+                "coalesce($2::text[]::uuid[], ARRAY(SELECT {parent} FROM assignments WHERE technician_id = $1::text::uuid))"
+            ),
         };
         format!(
-            "SELECT '{name}', r.id::text, row_to_json(r)::text FROM {name} r
-             WHERE {parent} = ANY (ARRAY(SELECT {parent} FROM {mine} = $1::text::uuid))"
+            "SELECT '{name}', r.id::text, row_to_json(r)::text FROM {name} r WHERE {parent} = ANY ({mine})"
         )
     };
     Table::ALL.map(query).join(" UNION ALL ")

@@ -25,6 +25,9 @@ pub struct Scenario {
     pub writes_per_second: f64,
     /// A query for the table, id and JSON of each row that the user `$1` must have in the end, all as text.
     pub expected: String,
+    /// Whether the tablets go on to miss writes, and return.
+    #[serde(skip)]
+    pub returns: bool,
 }
 
 impl Scenario {

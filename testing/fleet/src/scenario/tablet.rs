@@ -23,6 +23,8 @@ pub struct ScenarioTablet {
     pub clock_us: AtomicU64,
     /// The longest that a new time has taken to be verified.
     pub worst_wait_us: AtomicU64,
+    /// When it first verified a checkpoint, since this was last zeroed.
+    pub arrived_us: AtomicU64,
     pub retries: AtomicU64,
     pub last_failure: Mutex<String>,
     token: String,
@@ -47,13 +49,14 @@ impl ScenarioTablet {
         let mut all = TokenSigner::claims(&user, Duration::from_hours(1));
         claims.into_iter().for_each(|(name, value)| all[name] = value);
         all["clock"] = clock.into();
-        let (clock_us, worst_wait_us, retries, last_failure) = Default::default();
+        let (clock_us, worst_wait_us, arrived_us, retries, last_failure) = Default::default();
         let tablet = Tablet::new(format!("tablet-{number}"), mode).into();
         Ok(Self {
             user,
             tablet,
             clock_us,
             worst_wait_us,
+            arrived_us,
             retries,
             last_failure,
             token: signer.sign(&all),
@@ -99,6 +102,7 @@ impl ScenarioTablet {
                     }
                 }
                 Event::Complete(_) => {
+                    let _ = self.arrived_us.compare_exchange(0, clock::now(), Relaxed, Relaxed);
                     let before = self.clock_us.load(Relaxed);
                     if (1..received_us).contains(&before) {
                         // Beats that were skipped have waited longer than the one that came.

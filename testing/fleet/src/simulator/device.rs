@@ -1,13 +1,15 @@
 //! A technician's tablet, which also knows what Fieldline's rows mean. No I/O happens here.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use bucketsync_client::{Counters, Data, Event, Fault, Format, Mode, OpKind, RowChange, Tablet};
+use bucketsync_testkit::TokenSigner;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Tally;
-use crate::fieldline::{Stamps, Table, loaded_row, technician_id};
+use crate::fieldline::{Listing, Stamps, Table, loaded_row, technician_id};
 use crate::{Layout, clock};
 
 /// How long a tablet has been gone when the wave comes.
@@ -67,6 +69,9 @@ pub struct Device {
     fence: Fence,
     /// The stamps of each published row, by slot.
     stamps: HashMap<u64, Stamps>,
+    /// Present if the tablet names its own buckets.
+    #[serde(skip)]
+    pub(crate) listing: Option<Listing>,
     /// When the open connection first verified a checkpoint. From then on, changes are live rather than history.
     #[serde(skip)]
     live_since_us: Option<u64>,
@@ -84,6 +89,7 @@ impl Device {
             fence_received: 0,
             fence: Fence::default(),
             stamps: HashMap::new(),
+            listing: None,
             live_since_us: None,
             in_flight: Vec::new(),
         }
@@ -120,7 +126,13 @@ impl Device {
     pub(super) fn connect(&mut self) -> Vec<u8> {
         self.live_since_us = None;
         self.in_flight = Vec::new();
-        self.tablet.connect()
+        self.tablet.connect_with(&self.listing.as_ref().map(Listing::request).unwrap_or_default())
+    }
+
+    pub(super) fn claims(&self) -> serde_json::Value {
+        let mut claims = TokenSigner::claims(self.tablet.client_id(), Duration::from_hours(12));
+        self.listing.iter().for_each(|listing| listing.add_claims(&mut claims));
+        claims
     }
 
     /// Takes a line, and records in the tally what it showed. The tally is locked only after the heavy work.

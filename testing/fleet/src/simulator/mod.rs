@@ -24,7 +24,7 @@ pub use self::device::{Class, Device};
 pub use self::habits::Habits;
 pub(crate) use self::judge::first_difference;
 pub use self::tally::{Download, Tally, Wrong};
-use crate::{Database, clock};
+use crate::{Database, Rules, clock};
 
 /// Tablets record into this many tallies, so that they seldom wait for each other.
 const TALLIES: usize = 16;
@@ -39,6 +39,8 @@ pub struct Service {
     pub transports: Vec<Transport>,
     /// With this path, tablets go only to the servers that answer it with a 200.
     pub probe: Option<String>,
+    /// The servers' sync config.
+    pub rules: Rules,
 }
 
 impl Service {
@@ -51,6 +53,7 @@ impl Service {
             signer,
             transports: vec![Transport::default()],
             probe: None,
+            rules: Rules::Buckets,
         })
     }
 }

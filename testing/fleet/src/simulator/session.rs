@@ -93,8 +93,8 @@ impl Session {
         let (service, habits) = (&shared.service, shared.habits);
         let transport = service.transports[self.index % service.transports.len()];
         let opening = Box::pin(async {
-            let (jwt, request) =
-                (service.signer.token(&technician_id(self.number)), self.device.lock().connect());
+            let jwt = service.signer.sign(&self.device.lock().claims());
+            let request = self.device.lock().connect();
             timeout(habits.silence, Connection::open(&service.endpoints[server], &jwt, &request, transport))
                 .await
         });

@@ -1,11 +1,11 @@
 //! One `bucketsync serve` process.
 
-use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Output};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use http_body_util::BodyExt;
@@ -84,6 +84,11 @@ impl Node {
 
     pub fn data_dir(&self) -> PathBuf {
         self.shared.dir.path().join(format!("node{}", self.index))
+    }
+
+    /// Has the kernel forget the pages of the node's files, so that its next reads go to the disk.
+    pub fn drop_page_cache(&self) -> Result<()> {
+        drop_pages(&self.data_dir()).context("cannot drop a node's files from the page cache")
     }
 
     pub fn log_path(&self) -> PathBuf {
@@ -244,4 +249,29 @@ impl Node {
         running.paused = signal == Signal::SIGSTOP;
         Ok(())
     }
+}
+
+#[cfg(target_os = "linux")]
+fn drop_pages(path: &Path) -> io::Result<()> {
+    use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
+    let drop_all = || {
+        if path.is_dir() {
+            return fs::read_dir(path)?.try_for_each(|entry| drop_pages(&entry?.path()));
+        }
+        let file = fs::File::open(path)?;
+        // The kernel keeps dirty pages.
+        file.sync_data()?;
+        Ok(posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?)
+    };
+    match drop_all() {
+        // A running node deletes files.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn drop_pages(_: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
