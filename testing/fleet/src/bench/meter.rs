@@ -61,7 +61,7 @@ impl Meter {
             cpu_seconds: usages.iter().map(|usage| usage.map(|usage| usage.cpu_seconds)).collect(),
             memory: total(|usage| Some(usage.resident_bytes)),
             read_bytes: total(|usage| usage.read_bytes),
-            own_cpu_seconds: cpu_seconds("self", 2).unwrap_or_default(),
+            own_cpu_seconds: own_cpu_seconds(std::process::id()).unwrap_or_default(),
         }
     }
 }
@@ -69,7 +69,7 @@ impl Meter {
 impl Source {
     async fn usage(&self) -> Option<Usage> {
         match self {
-            Self::Process(pid) => tree_usage(&pid.to_string()),
+            Self::Process(pid) => tree_usage(*pid),
             Self::Metrics { endpoint, token } => {
                 let page = timeout(METRICS_TIMEOUT, get(endpoint, "/metrics", token)).await.ok()?.ok()?;
                 let page = String::from_utf8(page).ok()?;
@@ -83,17 +83,17 @@ impl Source {
     }
 }
 
-fn tree_usage(pid: &str) -> Option<Usage> {
+fn tree_usage(pid: u32) -> Option<Usage> {
     let kilobytes = number_after(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "VmRSS:")?;
     let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
     let mut usage = Usage {
-        cpu_seconds: cpu_seconds(pid, 4)?,
+        cpu_seconds: own_cpu_seconds(pid)? + ended_children_cpu_seconds(pid)?,
         resident_bytes: kilobytes as u64 * 1024,
         read_bytes: number_after(&io, "read_bytes:").map(|bytes| bytes as u64),
     };
     for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
         let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(tree_usage) {
+        for child in children.split_whitespace().filter_map(|child| tree_usage(child.parse().ok()?)) {
             usage.cpu_seconds += child.cpu_seconds;
             usage.resident_bytes += child.resident_bytes;
             usage.read_bytes = usage.read_bytes.zip(child.read_bytes).map(|(own, child)| own + child);
@@ -102,10 +102,21 @@ fn tree_usage(pid: &str) -> Option<Usage> {
     Some(usage)
 }
 
-/// The sum of the first `fields` of: user time, system time, and the same two for children that have ended.
-fn cpu_seconds(pid: &str, fields: usize) -> Option<f64> {
+/// From the process's clock, since `/proc` rounds to 10 ms, which is all that a small phase takes.
+#[cfg(target_os = "linux")]
+fn own_cpu_seconds(pid: u32) -> Option<f64> {
+    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid.try_into().ok()?)).ok()?;
+    Some(Duration::from(clock.now().ok()?).as_secs_f64())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn own_cpu_seconds(_: u32) -> Option<f64> {
+    None
+}
+
+fn ended_children_cpu_seconds(pid: u32) -> Option<f64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(fields);
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
     Some(times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND)
 }
 
