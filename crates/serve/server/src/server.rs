@@ -110,7 +110,7 @@ impl Server {
     ///
     /// Thousands of its tasks wake at once, so give it a [`runtime`](crate::runtime) of its own.
     pub async fn serve(&self, listener: TcpListener, admin: Router) -> io::Result<()> {
-        socket::tune(&listener)?;
+        socket::tune(&listener, self.0.credentials.tls().is_some())?;
         let shared = self.0.clone();
         tracing::info!(max_streams = shared.max_streams, "accepting clients on {}", listener.local_addr()?);
         let admin = admin.fallback(routes::not_found);

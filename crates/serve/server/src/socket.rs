@@ -27,7 +27,7 @@ pub const LINGER: Duration = Duration::from_secs(2);
 const HANDSHAKE: Duration = Duration::from_millis(20);
 
 /// Sets what accepted sockets inherit, which saves system calls on each.
-pub fn tune(listener: &TcpListener) -> io::Result<()> {
+pub fn tune(listener: &TcpListener, has_tls: bool) -> io::Result<()> {
     let socket = socket2::SockRef::from(listener);
     socket.set_tcp_nodelay(true)?;
     // Left alone, the kernel queues megabytes for each reader that has stopped. Bytes in flight do not count
@@ -35,7 +35,14 @@ pub fn tune(listener: &TcpListener) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(128 << 10)?;
     // A connection that overflows the backlog waits a second for its retry. The kernel caps this figure.
-    socket.listen(65_535)
+    socket.listen(65_535)?;
+    // Our half of the handshake then acknowledges the client's hello, which saves a packet. A plain request may come in two
+    // writes, the second of which would wait for the acknowledgement. `listen` resets this option.
+    if has_tls {
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_quickack(false)?;
+    }
+    Ok(())
 }
 
 /// Closes the port, and returns the connections that the kernel had already accepted. Closing would reset them,
@@ -170,7 +177,7 @@ mod tests {
         // On an address of its own, or a caller's retry could reach another test that has taken the port since.
         let own = std::net::Ipv4Addr::new(127, rand::random(), rand::random(), rand::random_range(2..255));
         let listener = TcpListener::bind((own, 0)).await.unwrap();
-        tune(&listener).unwrap();
+        tune(&listener, false).unwrap();
         let address = listener.local_addr().unwrap();
         let connect = move || std::net::TcpStream::connect_timeout(&address, Duration::from_secs(30));
         let paced = move |_| {

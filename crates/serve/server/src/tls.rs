@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
@@ -18,6 +19,9 @@ pub const MAX_WRITE_BYTES: usize = 64 << 10;
 const READ_BYTES: usize = 8 << 10;
 /// For the records of one unfinished handshake message. Any other record is under 19 kB.
 const MAX_RECEIVED_BYTES: usize = 64 << 10;
+/// How long the ticket waits for a request. Most clients send theirs right behind their last handshake message. One with
+/// Nagle's algorithm sends nothing until that message is acknowledged, which the ticket does.
+const REQUEST_WAIT: Duration = Duration::from_millis(5);
 
 pub struct TlsStream<S> {
     socket: S,
@@ -106,6 +110,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
             has_failed: false,
         });
         poll_fn(|cx| stream.poll_handshake(cx)).await?;
+        if stream.holds_ticket {
+            match tokio::time::timeout(REQUEST_WAIT, poll_fn(|cx| stream.poll_data(cx))).await {
+                Ok(request) => request?,
+                Err(_) => stream.holds_ticket = false,
+            }
+            poll_fn(|cx| stream.poll_send(cx)).await?;
+        }
         Ok(stream)
     }
 
@@ -115,8 +126,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
 
     fn poll_handshake(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
-            // A client with Nagle's algorithm sends no request until its last message is acknowledged, which the ticket does.
-            self.holds_ticket = !self.decrypted.rest().is_empty()
+            self.holds_ticket = !self.connection.is_handshaking()
                 && self.connection.protocol_version() == Some(ProtocolVersion::TLSv1_3);
             ready!(self.poll_send(cx))?;
             if !self.connection.is_handshaking() {
@@ -127,6 +137,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
             }
             ready!(self.poll_receive(cx))?;
         }
+    }
+
+    /// Ready once there is something to read, or the client has closed its side.
+    fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.decrypted.rest().is_empty() && !self.has_peer_closed {
+            ready!(self.poll_receive(cx))?;
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Reads the socket once, and deals with each record that is then whole.
@@ -218,9 +236,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for TlsStream<S> {
         cx: &mut Context<'_>,
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        while self.decrypted.rest().is_empty() && !self.has_peer_closed {
-            ready!(self.poll_receive(cx))?;
-        }
+        ready!(self.poll_data(cx))?;
         let count = self.decrypted.rest().len().min(out.remaining());
         out.put_slice(&self.decrypted.rest()[..count]);
         self.decrypted.take(count);
@@ -359,6 +375,18 @@ mod tests {
             client.read_u8().await.unwrap();
             assert_eq!(client.get_ref().1.tls13_tickets_received(), 1);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_ticket_also_waits_for_a_request_that_comes_just_after_the_handshake() {
+        let ((config, connector), (near, far)) = (configs(&TLS13), duplex(1 << 20));
+        let client = async {
+            let mut client = connector.connect("localhost".try_into().unwrap(), far).await?;
+            tokio::time::sleep(REQUEST_WAIT / 2).await;
+            client.write_all(b"GET").await.map(|()| client)
+        };
+        let (server, _client) = tokio::try_join!(TlsStream::accept(config, near), client).unwrap();
+        assert!(!server.unsent.rest().is_empty());
     }
 
     #[tokio::test]
