@@ -1,4 +1,4 @@
-//! `bucketsync-checker`: see `docs/guarantees.md`.
+//! `bucketsync-checker`: see `docs/checker.md`.
 
 mod soak;
 

@@ -6,6 +6,7 @@ mod deploys;
 mod erasure;
 mod explain;
 mod lifecycle;
+mod manual;
 mod moves;
 mod reports;
 mod restricted;
