@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use rustls::ServerConfig;
 
 use crate::auth::Authenticator;
-use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, socket};
+use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, tls};
 
 pub struct Credentials(RwLock<Current>);
 
@@ -26,7 +26,7 @@ impl Credentials {
         timeouts: &Timeouts,
     ) -> Result<Self, InvalidOptions> {
         let authenticator = Arc::new(Authenticator::new(&auth, timeouts)?);
-        let tls = tls.map(|tls| socket::tls_config(tls, cluster_secret)).transpose()?;
+        let tls = tls.map(|tls| tls::config(tls, cluster_secret)).transpose()?;
         Ok(Self(RwLock::new(Current { auth, authenticator, tls, revocations: 0 })))
     }
 
@@ -70,7 +70,7 @@ impl Credentials {
 impl TlsOptions {
     /// Checks the certificate and its key as [`Server::new`](crate::Server::new) does.
     pub fn check(&self) -> Result<(), InvalidOptions> {
-        socket::tls_config(self, "").map(drop)
+        tls::config(self, "").map(drop)
     }
 }
 

@@ -36,7 +36,6 @@ mod routes;
 mod server;
 mod snapshot;
 mod socket;
-mod tickets;
 mod tls;
 mod waiting;
 

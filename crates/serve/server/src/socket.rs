@@ -2,21 +2,15 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{CipherSuite, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 
-use crate::tickets::Tickets;
 use crate::tls::TlsStream;
-use crate::{InvalidOptions, TlsOptions};
 
-/// TLS state is over a kilobyte, which plain connections should not pay for.
+/// TLS state is about a kilobyte, which plain connections should not pay for.
 pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// How long a connection that is being closed gets, to take our last bytes and to hang up.
@@ -81,35 +75,6 @@ fn ignore_new_connections(listener: &TcpListener) -> io::Result<()> {
         SockFilter::new(KEEP_BYTES, 0, 0, 0),
         SockFilter::new(KEEP_BYTES, 0, 0, u32::MAX),
     ])
-}
-
-/// Not `ring`: it lacks the hybrid post-quantum key exchange that devices offer first, so rustls would settle on P-384,
-/// which costs it two milliseconds.
-pub fn tls_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    rustls::crypto::aws_lc_rs::default_provider().into()
-}
-
-pub fn tls_config(options: &TlsOptions, cluster_secret: &str) -> Result<Arc<ServerConfig>, InvalidOptions> {
-    let invalid = |what: &str, error: &dyn std::fmt::Display| InvalidOptions(format!("TLS {what}: {error}"));
-    let chain = CertificateDer::pem_slice_iter(options.certificate_chain.as_bytes())
-        .collect::<Result<_, _>>()
-        .map_err(|error| invalid("certificate", &error))?;
-    let key = PrivateKeyDer::from_pem_slice(options.private_key.as_bytes())
-        .map_err(|_| invalid("private key", &"it is not a key in PEM form"))?;
-    let tickets = Tickets::new(cluster_secret, key.secret_der());
-    // Processors have instructions for SHA-256, so this suite makes the cheapest handshakes.
-    let mut provider = Arc::unwrap_or_clone(tls_provider());
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    let mut config = ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| invalid("certificate and key", &error))?;
-    config.ignore_client_order = true;
-    config.ticketer = Arc::new(tickets);
-    // A client keeps one connection, so the default second ticket would go unused.
-    config.send_tls13_tickets = 1;
-    config.alpn_protocols = vec![b"http/1.1".to_vec(), b"http/1.0".to_vec()];
-    Ok(Arc::new(config))
 }
 
 /// What the kernel has measured, up to the nearest proxy. Zero if that is not known.

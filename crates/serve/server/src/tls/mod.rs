@@ -1,0 +1,189 @@
+//! TLS for a client's connection. It holds no buffer while it is idle.
+
+mod config;
+mod handshake;
+mod records;
+#[cfg(test)]
+mod tests;
+mod tickets;
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+
+pub use self::config::{config, provider};
+use self::handshake::Handshake;
+use self::records::Records;
+
+/// The most that one write takes. Nothing more is taken until the socket has had it all.
+pub const MAX_WRITE_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 8 << 10;
+/// How long the ticket waits for a request. Most clients send theirs right behind their last handshake message. One with
+/// Nagle's algorithm sends nothing until that message is acknowledged, which the ticket does.
+const REQUEST_WAIT: Duration = Duration::from_millis(5);
+
+pub struct TlsStream<S> {
+    socket: S,
+    records: Records,
+    /// The start of a record.
+    received: Vec<u8>,
+    decrypted: Queue,
+    unsent: Queue,
+    /// Whether `unsent` is only a ticket, which waits to share a packet with the first response.
+    holds_ticket: bool,
+}
+
+/// Bytes that are taken from the front. It holds no memory once all are taken.
+#[derive(Default)]
+struct Queue {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Queue {
+    fn rest(&self) -> &[u8] {
+        &self.bytes[self.taken..]
+    }
+
+    fn take(&mut self, count: usize) {
+        self.taken += count;
+        if self.rest().is_empty() {
+            *self = Self::default();
+        }
+    }
+}
+
+/// Reads the socket once. An end that TLS has not announced is an error.
+fn poll_append(
+    socket: &mut (impl AsyncRead + Unpin),
+    cx: &mut Context<'_>,
+    to: &mut Vec<u8>,
+) -> Poll<io::Result<()>> {
+    let mut space = [MaybeUninit::uninit(); READ_BYTES];
+    let mut input = ReadBuf::uninit(&mut space);
+    ready!(Pin::new(socket).poll_read(cx, &mut input))?;
+    to.extend_from_slice(input.filled());
+    Poll::Ready(if input.filled().is_empty() { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
+    pub async fn accept(config: Arc<ServerConfig>, mut socket: S) -> io::Result<Box<Self>> {
+        let (mut handshake, mut received, mut unsent) = (Handshake::new(config)?, Vec::new(), Vec::new());
+        while !handshake.is_complete() {
+            socket.write_all(&unsent).await?;
+            unsent.clear();
+            poll_fn(|cx| poll_append(&mut socket, cx, &mut received)).await?;
+            if let Err(error) = handshake.advance(&mut received, &mut unsent) {
+                // The alert that says why goes out if the socket has room.
+                let _ = futures::FutureExt::now_or_never(socket.write_all(&unsent));
+                return Err(error);
+            }
+        }
+        let records = handshake.into_records()?;
+        let (holds_ticket, unsent) = (records.is_tls_13(), Queue { bytes: unsent, taken: 0 });
+        let mut stream =
+            Box::new(Self { socket, records, received, decrypted: Queue::default(), unsent, holds_ticket });
+        poll_fn(|cx| Poll::Ready(stream.open_received(cx))).await?;
+        if stream.holds_ticket {
+            match tokio::time::timeout(REQUEST_WAIT, poll_fn(|cx| stream.poll_data(cx))).await {
+                Ok(request) => request?,
+                Err(_) => stream.holds_ticket = false,
+            }
+        }
+        poll_fn(|cx| stream.poll_send(cx)).await?;
+        Ok(stream)
+    }
+
+    pub fn socket(&self) -> &S {
+        &self.socket
+    }
+
+    /// Ready once there is something to read, or the client has closed its side.
+    fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.decrypted.rest().is_empty() && !self.records.has_peer_closed() {
+            ready!(poll_append(&mut self.socket, cx, &mut self.received))?;
+            self.open_received(cx)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn open_received(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        let outcome =
+            self.records.open(&mut self.received, &mut self.decrypted.bytes, &mut self.unsent.bytes);
+        if outcome.is_err() {
+            // The alert that says why goes out if the socket has room.
+            self.holds_ticket = false;
+            let _ = self.poll_send(cx);
+        }
+        outcome
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.holds_ticket && !self.unsent.rest().is_empty() {
+            match ready!(Pin::new(&mut self.socket).poll_write(cx, self.unsent.rest()))? {
+                0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                written => self.unsent.take(written),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for TlsStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_data(cx))?;
+        let count = self.decrypted.rest().len().min(out.remaining());
+        out.put_slice(&self.decrypted.rest()[..count]);
+        self.decrypted.take(count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(data)])
+    }
+
+    /// The pieces share records.
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
+        ready!(this.poll_send(cx))?;
+        let len = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(MAX_WRITE_BYTES);
+        this.records.seal(pieces, len, &mut this.unsent.bytes)?;
+        this.holds_ticket = false;
+        let _ = this.poll_send(cx)?;
+        Poll::Ready(Ok(len))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_send(cx))?;
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        this.records.close(&mut this.unsent.bytes);
+        this.holds_ticket = false;
+        ready!(this.poll_send(cx))?;
+        Pin::new(&mut this.socket).poll_shutdown(cx)
+    }
+}
