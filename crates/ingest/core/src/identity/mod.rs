@@ -40,12 +40,21 @@ pub struct Identity {
     known_config: Option<ConfigMark>,
     /// A config that these disks had lost. Nothing is published until it is active, or one deployed in its place.
     required_config: Option<ConfigMark>,
+    /// A config that an operator deployed before this cold start had read the source's mark.
+    early_deploy: Option<EarlyDeploy>,
     /// Whether a cold start has yet to see its stream continue. If it does not, the source was rolled back, and its
     /// ceiling with it.
     is_unproven: bool,
     pub loss: Loss,
     /// Where we have read the source, latest last.
     addresses: Vec<String>,
+}
+
+/// It counts only in its own incarnation. A later one may have been restored from before another deploy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct EarlyDeploy {
+    incarnation: u64,
+    hash: u64,
 }
 
 impl Identity {
@@ -63,10 +72,15 @@ impl Identity {
         self.required_config.is_none_or(|required| required.hash == hash)
     }
 
-    /// An operator has deployed this config by hand, which is the word that a lost deploy waits for.
-    pub fn accept_config(&mut self, config: &str) {
+    /// An operator has deployed this config by hand, which is the word that a lost deploy waits for, even if the
+    /// loss has yet to be noticed.
+    pub fn accept_config(&mut self, config: &str, incarnation: u64) {
+        let hash = crate::config_hash(config);
         if let Some(required) = &mut self.required_config {
-            required.hash = crate::config_hash(config);
+            required.hash = hash;
+        }
+        if self.watermarks.as_ref().is_none_or(|marks| marks.incarnation != incarnation) {
+            self.early_deploy = Some(EarlyDeploy { incarnation, hash });
         }
     }
 }

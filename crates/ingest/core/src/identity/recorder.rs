@@ -113,6 +113,11 @@ impl Recorder {
             configs: &state.configs,
             known_config: state.identity.known_config,
             required_config: state.identity.required_config,
+            early_deploy: state
+                .identity
+                .early_deploy
+                .filter(|it| it.incarnation == cx.incarnation)
+                .map(|it| it.hash),
             last_id: cx.writer.progress.last_id,
             era_opened_ms: state.era_opened_ms,
             eras_paid_ms: state.eras_paid_ms,
@@ -146,7 +151,7 @@ impl Recorder {
         }
         let state = cx.writer.state_mut();
         (state.era_opened_ms, state.identity.watermarks) = (watermarks.era_opened_ms, Some(watermarks));
-        state.eras_paid_ms = eras_paid_ms;
+        (state.eras_paid_ms, state.identity.early_deploy) = (eras_paid_ms, None);
         state.identity.is_unproven = (state.identity.is_unproven || is_cold_start) && !renames_buckets;
         if renames_buckets {
             Loss::assume(cx);

@@ -90,6 +90,8 @@ pub struct Successor<'a> {
     /// As in [`Identity`](super::Identity).
     pub known_config: Option<ConfigMark>,
     pub required_config: Option<ConfigMark>,
+    /// The hash of a config that an operator has deployed since the cold start.
+    pub early_deploy: Option<u64>,
     pub last_id: OpId,
     pub era_opened_ms: u64,
     pub eras_paid_ms: u64,
@@ -203,6 +205,7 @@ impl Successor<'_> {
         } else {
             theirs.version >= ours.version
         };
-        is_lost.then_some(theirs).or(self.required_config)
+        let required = ConfigMark { hash: self.early_deploy.unwrap_or(theirs.hash), ..theirs };
+        is_lost.then_some(required).or(self.required_config)
     }
 }

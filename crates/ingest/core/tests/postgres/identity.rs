@@ -293,6 +293,33 @@ async fn a_restore_serves_nobody_until_a_lost_deploy_is_made_again_even_after_a_
     }
 }
 
+/// The config may be the one that the disks have, the one that they lost, or another.
+#[tokio::test]
+async fn a_deploy_that_comes_before_a_lost_one_is_noticed_takes_its_place() {
+    for config in [BY_LIST, NARROW, &format!("{BY_LIST}  extra: {{data: [SELECT id FROM items]}}")] {
+        let mut rig = start().await;
+        let backup = back_up(&rig);
+        rig.deploy(NARROW).await;
+        rig.stop().await;
+        rig.postgres_mut().freeze().unwrap();
+        start_on(&mut rig, &backup);
+        let version = rig.begin_deploy(config).await.version;
+        let later_backup = back_up(&rig);
+        rig.postgres_mut().thaw().unwrap();
+        rig.active(version).await;
+        rig.catch_up().await;
+        assert!(is_serving(&rig));
+        assert_eq!(rig.handle().status().problems, []);
+
+        // That deploy is no answer to the loss of a later one.
+        rig.deploy(&format!("{NARROW} # later")).await;
+        rig.stop().await;
+        start_on(&mut rig, &later_backup);
+        rig.stopped_because(LOST_CONFIG).await;
+        assert!(!is_serving(&rig));
+    }
+}
+
 #[tokio::test]
 async fn a_deploy_whose_mark_only_the_source_has_is_not_taken_for_a_lost_one() {
     const MARK: &str = "SELECT mark ->> 'version', mark ->> 'is_active' FROM pg_largeobject_metadata,

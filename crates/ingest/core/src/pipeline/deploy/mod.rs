@@ -202,8 +202,9 @@ impl Deploys {
     fn deploy(&mut self, cx: &mut Context, config: &str, if_missing: IfMissing, responder: Responder) {
         let outcome = self.start_deploy(cx, config, if_missing);
         if outcome.is_ok() {
-            cx.writer.state_mut().torn_down = None;
-            cx.writer.state_mut().identity.accept_config(config);
+            let (incarnation, state) = (cx.incarnation, cx.writer.state_mut());
+            state.torn_down = None;
+            state.identity.accept_config(config, incarnation);
         }
         answer(cx, outcome, responder);
     }
