@@ -134,12 +134,15 @@ impl Reconfigurer {
             }
             Ok(())
         };
-        let late =
-            || Error::unavailable("the change will take effect when the source database can be reached");
+        let late = || {
+            Error::unavailable(
+                "the change will take effect when the source database can be reached, unless most voters restart first",
+            )
+        };
         timeout(RECORD_TIME, finished).await.unwrap_or_else(|_| Err(late()))
     }
 
-    /// Drops the old voters of a joint membership, once the record names the new ones.
+    /// Ends a joint membership, once the record names the side that stays.
     async fn finish_change(&self, leader: &Voter) -> Result<(), Error> {
         let record = self.witness.read().await.map_err(Error::Unavailable)?;
         let Some(Owner { voters, .. }) = self.update_record(leader, record).await? else {
@@ -147,8 +150,7 @@ impl Reconfigurer {
         };
         if self.membership().configs != [voters.clone()] {
             let names = list(&voters);
-            self.commit_membership(leader, |configs| (configs.last() == Some(&voters)).then(|| vec![voters]))
-                .await?;
+            self.commit_membership(leader, |configs| configs.contains(&voters).then(|| vec![voters])).await?;
             tracing::info!(voters = names, "changed the voters");
         }
         Ok(())
@@ -173,9 +175,16 @@ impl Reconfigurer {
     async fn update_record(&self, leader: &Voter, record: Option<Owner>) -> Result<Option<Owner>, Error> {
         let review = |end: u64| {
             let position = self.log.position(end).ok_or(Error::NotLeader)?;
-            let (membership, as_of) = (position.last_membership.membership(), position.last_log_id);
-            let as_of = plain(as_of.ok_or(Error::NotLeader)?);
-            Ok::<_, Error>(review_record(record.as_ref(), leader.lineage(), &named(membership), as_of))
+            let (stored, as_of) = (&position.last_membership, position.last_log_id);
+            let (since, as_of) = stored.log_id().zip(as_of).ok_or(Error::NotLeader)?;
+            let membership = named(stored.membership());
+            Ok::<_, Error>(review_record(
+                record.as_ref(),
+                leader.lineage(),
+                &membership,
+                plain(since),
+                plain(as_of),
+            ))
         };
         let mut outcome = review(self.log.progress().committed)?;
         if matches!(outcome, Review::Replace(_)) {

@@ -14,20 +14,26 @@ pub enum Review<N: Ord = String> {
     Superseded,
 }
 
-/// `as_of` is a committed entry of the leader's own term, and `membership` is the one that held there.
+/// `as_of` is a committed entry of the leader's own term, and `membership` is the one that held there, `since` that entry.
 ///
 /// A change of voters commits the joint membership, then has the record name the new voters, and only then drops
 /// the old ones. So at each step the cluster needs a majority of the voters that the record names.
+///
+/// A change that a cold start inherited ends with whichever side the record names. The log may have been restored from the
+/// middle of a change that an operator has since undone.
 pub fn review_record<N: Name>(
     record: Option<&Owner<N>>,
     lineage: &Lineage,
     membership: &Membership<N>,
+    since: LogId,
     as_of: LogId,
 ) -> Review<N> {
     let (history, incarnation) =
         lineage.history().zip(lineage.incarnation()).expect("a leader has a lineage");
-    let voters = membership.configs.last().expect("a leader has voters");
     let generation = lineage.generation();
+    let is_inherited = lineage.generation_of(Some(since)) < generation;
+    let recorded = record.map(|it| &it.voters).filter(|it| is_inherited && membership.configs.contains(it));
+    let voters = recorded.or(membership.configs.last()).expect("a leader has voters");
     match record {
         Some(record)
             if record.incarnation == incarnation && record.voters == *voters && !record.may_be_copy =>

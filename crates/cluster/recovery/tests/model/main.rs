@@ -184,3 +184,19 @@ fn disks_forget_a_change_of_voters() {
         check(three_voters(budget).changing_to(&[voters]).after(&change), &[]);
     }
 }
+
+/// The new leader drops the new voters, unless the record is lost first, or the old leader still gets its write through.
+#[test]
+fn a_cold_start_inherits_a_change_of_voters() {
+    let budget = Budget {
+        restarts: 2,
+        cold_starts: 2,
+        campaigns: 1,
+        reviews: 1,
+        record_losses: 1,
+        ..Budget::default()
+    };
+    let replicate = Replicate { from: A, to: B };
+    let steps = [BeginChange(A), replicate, BeginReview(A), replicate, restart(A), restart(B)];
+    check(three_voters(budget).changing_to(&["ab"]).after(&steps), &[]);
+}

@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_recovery::{LogId, Membership, Review as Verdict, review_record};
+use bucketsync_recovery::{LogId, Membership, Owner, Review as Verdict, review_record};
 
 use crate::scenario::{Safeguard, Scenario};
-use crate::state::{Breach, Entry, Id, Review, Role, Voter, World, ids, membership_of, spend};
+use crate::state::{Breach, Disk, Entry, Id, Review, Role, Voter, World, ids, membership_of, spend};
 
 impl Scenario {
     fn may_elect(&self, voter: &Voter, last: Option<LogId>) -> bool {
@@ -128,14 +128,16 @@ impl Scenario {
         self.append(world, id, Some(joint)).map(drop)
     }
 
-    /// Drops the old voters, if the record names the new ones.
+    /// Drops the voters that the record does not name, if that is current.
     pub fn finish_change(&self, world: &mut World, id: Id) -> Option<()> {
         let (joint, disk) = (world.settled_membership(id)?, &world[id].disk);
         let [_, new] = joint.configs.as_slice() else { return None };
-        let verdict =
-            review_record(world.record.as_deref(), &disk.lineage, &joint, disk.id(disk.applied - 1));
-        (verdict == Verdict::Current || self.lacks(Safeguard::RecordBeforeChange)).then_some(())?;
-        self.append(world, id, Some(Membership::of(new.clone()))).map(drop)
+        let record = world.record.as_deref();
+        let voters = match record.filter(|_| verdict(record, disk, disk.applied - 1) == Verdict::Current) {
+            Some(record) => &record.voters,
+            None => self.lacks(Safeguard::RecordBeforeChange).then_some(new)?,
+        };
+        self.append(world, id, Some(Membership::of(voters.clone()))).map(drop)
     }
 
     /// Reads the record and, if it is wrong, writes an entry to confirm that this node still leads.
@@ -144,9 +146,7 @@ impl Scenario {
         world.leader(id).filter(|_| world.review.is_none())?;
         let disk = &world[id].disk;
         let index = disk.applied.checked_sub(1)?;
-        let committed = membership_of(&disk.log[..disk.applied]);
-        let verdict = review_record(world.record.as_deref(), &disk.lineage, &committed, disk.id(index));
-        matches!(verdict, Verdict::Replace(_)).then_some(())?;
+        matches!(verdict(world.record.as_deref(), disk, index), Verdict::Replace(_)).then_some(())?;
         let mut review = Review { by: id, record: world.record.clone(), index, replacement: None };
         if self.lacks(Safeguard::ConfirmBeforeRecord) {
             world.review = Some(review);
@@ -160,10 +160,7 @@ impl Scenario {
 
     fn conclude_review(&self, world: &mut World) {
         let review = world.review.take().expect("a review is under way");
-        let disk = &world[review.by].disk;
-        let (membership, as_of) = (membership_of(&disk.log[..=review.index]), disk.id(review.index));
-        if let Verdict::Replace(new) =
-            review_record(review.record.as_deref(), &disk.lineage, &membership, as_of)
+        if let Verdict::Replace(new) = verdict(review.record.as_deref(), &world[review.by].disk, review.index)
         {
             world.review = Some(Review { replacement: Some(new.into()), ..review });
         }
@@ -177,6 +174,13 @@ impl Scenario {
         }
         Some(())
     }
+}
+
+/// What a leader makes of the record, as of the entry at `index`.
+fn verdict(record: Option<&Owner<Id>>, disk: &Disk, index: usize) -> Verdict<Id> {
+    let log = &disk.log[..=index];
+    let since = log.iter().rposition(|entry| entry.membership.is_some()).expect("a leader has voters");
+    review_record(record, &disk.lineage, &membership_of(log), disk.id(since), disk.id(index))
 }
 
 impl World {
