@@ -168,6 +168,9 @@ impl Storage {
         } else {
             self.log.relabel(lineage, Contents::Whole).await?;
         }
+        // No entry is committed until there is a leader, and other voters may need a copy before that. The machine's parts
+        // must first draw level, and what any of them holds was committed.
+        self.log.commit(self.applier.machine_end());
         self.log.append_durably(first_entry.into_iter().collect()).await
     }
 }

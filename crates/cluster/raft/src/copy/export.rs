@@ -8,7 +8,7 @@ use std::time::Duration;
 use bucketsync_transfer::{Export, Piece, Relay, Wanted};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::host::Workers;
@@ -26,6 +26,8 @@ pub const MAX_COPIES: usize = 2;
 const IDLE_TIME: Duration = Duration::from_secs(10);
 /// How long its files and the log after them are kept. The receiver may be cut off, or importing.
 const KEEP_TIME: Duration = Duration::from_secs(120);
+/// How long a voter's copy waits for this node to replay its log.
+const REPLAY_TIME: Duration = Duration::from_secs(10);
 
 pub const BUSY: &str = "the peer is busy with other copies";
 
@@ -77,6 +79,11 @@ impl Exporter {
             return Ok(Offer { id, ..offer });
         }
         let (log, applier) = (self.storage.log(), self.storage.applier());
+        if with_voter_part {
+            // A voter cannot lead with a copy whose parts are ahead of its log, as they are until a restart's replay is over.
+            let _ = timeout(REPLAY_TIME, applier.reach(applier.machine_end().min(log.progress().committed)))
+                .await;
+        }
         let gate = applier.proceed().await;
         let contents = log.contents();
         if contents == Contents::Void || with_voter_part && contents != Contents::Whole {
