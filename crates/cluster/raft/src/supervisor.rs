@@ -25,7 +25,7 @@ use crate::raft::{Vote, id_of};
 use crate::replica::Replica;
 use crate::roster::Roster;
 use crate::storage::Storage;
-use crate::survey::{Answers, Reach, Surveyor};
+use crate::survey::{Answers, LatePeers, Reach, Surveyor};
 use crate::tasks::{Tasks, until};
 use crate::touch::Touch;
 use crate::voter::{Enrolment, Voter};
@@ -35,6 +35,8 @@ use crate::witness::{Reading, WitnessClient};
 const RETRY: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(200));
 /// A voter that has heard from no leader for this long surveys the other nodes.
 const SUSPICION: Duration = Duration::from_millis(500);
+/// A survey that has lasted this long is waiting for a late peer.
+const SLOW_SURVEY: Duration = Duration::from_millis(450);
 const ADMISSION_TIME: Duration = Duration::from_secs(2);
 const NOT_READ_YET: &str = "it has not answered yet";
 
@@ -57,6 +59,7 @@ pub struct Supervisor {
 
 /// What a node has found out.
 struct Findings {
+    began: Instant,
     name: Option<String>,
     claimed: Option<String>,
     /// Read before the survey began, so a coordinator that wrote it is not reported as it was before.
@@ -128,15 +131,39 @@ impl Supervisor {
         }
     }
 
-    async fn investigate(&self, record: Option<Reading>, reach: Reach, limit: Duration) -> Findings {
+    async fn investigate(&self, record: Option<Reading>, reach: Reach, late: LatePeers) -> Findings {
+        let began = Instant::now();
         let owners = record.iter().flatten().flatten().flat_map(Owner::voters_to_call).cloned().collect();
-        let answers = self.surveyor.quick_survey(reach, owners, limit).await;
+        let answers = self.surveyor.quick_survey(reach, owners, late).await;
         let name = self.identity.confirmed_name().filter(|name| answers.survey.reports.contains_key(name));
-        Findings { name, claimed: self.identity.claimed_name(), record, answers }
+        Findings { began, name, claimed: self.identity.claimed_name(), record, answers }
+    }
+
+    /// Waits for late peers, but meanwhile keeps surveying the others, and returns early with findings that `are_urgent`.
+    /// Restarted voters wait only so long for one that holds more, so no late peer may keep it from noticing them.
+    async fn watch(&self, reach: Reach, are_urgent: impl Fn(&Findings) -> bool) -> Findings {
+        let without_late_peers = async {
+            sleep(SLOW_SURVEY).await;
+            loop {
+                let findings = self.investigate(self.witness.recent(), reach, LatePeers::Skip).await;
+                if are_urgent(&findings) {
+                    return findings;
+                }
+                if self.view(&findings, Duration::ZERO).needs_record() {
+                    drop(self.witness.refresh());
+                }
+                sleep(RETRY.0).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            findings = self.investigate(self.witness.recent(), reach, LatePeers::Await) => findings,
+            findings = without_late_peers => findings,
+        }
     }
 
     fn view<'a>(&'a self, findings: &'a Findings, waited: Duration) -> View<'a> {
-        let Findings { name, claimed, record, answers } = findings;
+        let Findings { name, claimed, record, answers, .. } = findings;
         View {
             name: name.as_ref(),
             claimed: claimed.as_ref(),
@@ -158,11 +185,18 @@ impl Supervisor {
         let mut candidate_since: Option<Instant> = None;
         while !self.storage.is_damaged() {
             self.lifecycle.enter(Phase::Recovering { nonce, is_candidate: candidate_since.is_some() });
-            let surveyed_at = Instant::now();
-            let findings = self.investigate(self.witness.recent(), Reach::Everyone, Duration::MAX).await;
-            let credit = if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
-            let waited = credit + candidate_since.map_or(Duration::ZERO, |since| since.elapsed());
-            let view = self.view(&findings, waited);
+            let waited = || {
+                let credit = if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
+                credit + candidate_since.map_or(Duration::ZERO, |since| since.elapsed())
+            };
+            // The others wait for a candidate, so that can wait for a late peer.
+            let are_urgent = |findings: &Findings| match next_step(&self.view(findings, waited())) {
+                Step::Wait { is_candidate: false, .. } => false,
+                Step::Wait { .. } | Step::Coordinate(_) => candidate_since.is_none(),
+                Step::Accept { .. } | Step::AskToJoin { .. } | Step::Follow => true,
+            };
+            let findings = self.watch(Reach::Everyone, are_urgent).await;
+            let view = self.view(&findings, waited());
             let (is_forced, needs_record) = (view.is_forced, view.needs_record());
             let (reason, is_candidate) = match next_step(&view) {
                 Step::Accept { name, coordinator, admission } => {
@@ -202,7 +236,7 @@ impl Supervisor {
             if reason.is_some() {
                 self.lifecycle.wait_for(reason);
             }
-            candidate_since = is_candidate.then(|| candidate_since.unwrap_or(surveyed_at));
+            candidate_since = is_candidate.then(|| candidate_since.unwrap_or(findings.began));
             self.lifecycle.enter(Phase::Recovering { nonce, is_candidate });
 
             // Soon after a start, the others are likely to be just behind.
@@ -300,9 +334,9 @@ impl Supervisor {
             if self.witness.recent().is_none() {
                 let _ = timeout(RETRY.1, read).await;
             }
-            // Restarted voters wait only so long for this one, so its first surveys must not wait long for another.
-            let findings = self.investigate(self.witness.recent(), Reach::Members, waited().max(GRACE)).await;
-            if should_leave(&self.view(&findings, waited())) {
+            let is_time = |findings: &Findings| should_leave(&self.view(findings, waited()));
+            let findings = self.watch(Reach::Members, is_time).await;
+            if is_time(&findings) {
                 tracing::info!("leaving Raft, to join again");
                 return if findings.answers.survey.leader().is_some() {
                     Exit::Other
@@ -324,7 +358,7 @@ impl Supervisor {
         }
 
         let findings =
-            self.investigate(Some(self.witness.read().await), Reach::Everyone, Duration::MAX).await;
+            self.investigate(Some(self.witness.read().await), Reach::Everyone, LatePeers::Await).await;
         check_forced_start(&self.view(&findings, Duration::ZERO)).map_err(Error::refused)?;
         if let Some(reader) = self.witness.active_reader().await.map_err(Error::Unavailable)? {
             return Err(Error::refused(format!("another cluster is reading this database: {reader}")));

@@ -32,6 +32,13 @@ pub enum Reach {
     Everyone,
 }
 
+/// What a survey does about a peer that has been late, and may take many seconds to answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LatePeers {
+    Await,
+    Skip,
+}
+
 pub struct Answers {
     /// Holds `own` under this node's name, if that is known.
     pub survey: Survey,
@@ -88,16 +95,9 @@ impl Surveyor {
     }
 
     /// Like `ask`, but a node whose last call timed out is called in the background, and counts as silent meanwhile.
-    async fn ask_unless_unresponsive(
-        self: &Arc<Self>,
-        name: &str,
-        limit: Duration,
-    ) -> Result<(Report, Details), Error> {
+    async fn ask_unless_unresponsive(self: &Arc<Self>, name: &str) -> Result<(Report, Details), Error> {
         let Some(is_being_called) = self.unresponsive.current().remove(name) else {
-            return timeout(limit, self.ask(name)).await.unwrap_or_else(|_| {
-                self.unresponsive.renew(name, false, UNRESPONSIVE_TIME);
-                Err(no_answer(name))
-            });
+            return self.ask(name).await;
         };
         if !is_being_called {
             self.unresponsive.renew(name, true, self.patience(name) + UNRESPONSIVE_TIME);
@@ -121,19 +121,18 @@ impl Surveyor {
     }
 
     /// For a node that surveys again and again, and so must not wait for a dead machine each time. Also asks `others`.
-    /// No call is waited for longer than `limit`, however late its peer has been.
     pub async fn quick_survey(
         self: &Arc<Self>,
         reach: Reach,
         others: Vec<String>,
-        limit: Duration,
+        late: LatePeers,
     ) -> Answers {
-        self.gather(
-            reach,
-            others,
-            |name| async move { (self.ask_unless_unresponsive(&name, limit).await, name) },
-        )
-        .await
+        let limit = if late == LatePeers::Skip { PATIENCE } else { Duration::MAX };
+        let ask = |name: String| async move {
+            let answer = timeout(limit, self.ask_unless_unresponsive(&name)).await;
+            (answer.unwrap_or_else(|_| Err(no_answer(&name))), name)
+        };
+        self.gather(reach, others, ask).await
     }
 
     async fn gather<F>(&self, reach: Reach, others: Vec<String>, ask: impl Fn(String) -> F) -> Answers
