@@ -3,6 +3,7 @@
 //! A process is a tokio runtime with a paused clock of its own, which runs only when it is stepped. So
 //! killing it is dropping it, pausing it is not stepping it, and its clock can run fast, slow or jump.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
@@ -81,6 +82,8 @@ pub struct Surroundings {
     pub witness: Arc<SimWitness>,
     pub database: Arc<Mutex<Database>>,
     pub judge: Arc<Mutex<Judge>>,
+    /// The nodes whose wall clocks are an hour ahead when they start.
+    pub fast_clocks: BTreeSet<usize>,
 }
 
 pub struct Process {
@@ -115,8 +118,10 @@ impl Process {
             Arc::new(SimMachine::open(disks.data.root()).map_err(|error| Error::Refused(error.to_string()))?);
         let store = machine.store.clone();
         let disk_delay = Arc::new(AtomicU64::new(2));
-        // It is right at each start, and then drifts and jumps with the process's own clock.
-        let (date, began) = (UNIX_EPOCH + Duration::from_millis(around.judge.lock().now), Instant::now());
+        // It is set at each start, and then drifts and jumps with the process's own clock.
+        let error = if around.fast_clocks.contains(&node) { 3_600_000 } else { 0 };
+        let (date, began) =
+            (UNIX_EPOCH + Duration::from_millis(around.judge.lock().now + error), Instant::now());
         let host = Host {
             dir: disks.log.root(),
             network: peers.is_some().then(|| around.network.listen(node)),

@@ -20,6 +20,7 @@ pub struct SimWitness {
     pub cut_off: Mutex<BTreeSet<usize>>,
     /// The most milliseconds that a request, or a reply, takes.
     pub delay: Mutex<u64>,
+    pub date: Mutex<Duration>,
     rng: Mutex<SmallRng>,
 }
 
@@ -29,7 +30,7 @@ impl SimWitness {
     pub fn new(seed: u64) -> Arc<Self> {
         let (record, cut_off, rng) =
             (Default::default(), Mutex::default(), SmallRng::seed_from_u64(seed).into());
-        Arc::new(Self { record, cut_off, delay: Self::USUAL_DELAY.into(), rng })
+        Arc::new(Self { record, cut_off, delay: Self::USUAL_DELAY.into(), date: Mutex::default(), rng })
     }
 
     pub fn connect(self: &Arc<Self>, node: usize) -> Arc<dyn Witness> {
@@ -79,6 +80,10 @@ impl Witness for Connection {
 
     fn compare_and_set(&self, expected: Option<Owner>, new: Owner) -> BoxFuture<'_, Result<bool, String>> {
         self.call(|record| record.compare_and_set(expected, new))
+    }
+
+    fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
+        self.call(|_| async { Ok(Some(*self.witness.date.lock())) }.boxed())
     }
 
     fn active_reader(&self) -> BoxFuture<'_, Result<Option<String>, String>> {

@@ -93,6 +93,7 @@ impl World {
             witness: SimWitness::new(seed),
             database: Arc::new(Mutex::new(Database::new(rng.random()))),
             judge: Arc::default(),
+            fast_clocks: BTreeSet::new(),
         };
         let node = |_| Node {
             disks: Disks::empty(),
@@ -194,6 +195,7 @@ impl World {
     pub fn tick(&mut self) {
         self.now += TICK;
         self.around.judge.lock().now = self.now;
+        *self.around.witness.date.lock() = Duration::from_millis(self.now);
         self.around.network.advance_to(self.now);
         for node in 0..self.nodes.len() {
             let _span = tracing::info_span!("", ms = self.now, node).entered();

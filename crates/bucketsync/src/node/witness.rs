@@ -102,6 +102,10 @@ impl bucketsync_cluster::Witness for Witness {
         self.call(move |source| async move { Ok(source.record(&self.slot_prefix).await?.exists()) }).boxed()
     }
 
+    fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
+        self.call(move |source| async move { source.date().await.map(Some) }).boxed()
+    }
+
     fn active_reader(&self) -> BoxFuture<'_, Result<Option<String>, String>> {
         self.call(move |source| async move { source.live_claimant(&self.slot_prefix).await }).boxed()
     }

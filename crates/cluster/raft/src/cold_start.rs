@@ -2,13 +2,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Opening};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::host::WallClock;
 use crate::phase::{Lifecycle, Phase};
 use crate::raft::{LogEntry, Payload, log_id, numbered};
 use crate::storage::Storage;
@@ -24,7 +23,6 @@ pub struct Coordinator {
     storage: Arc<Storage>,
     witness: Arc<WitnessClient>,
     tasks: Tasks,
-    wall_clock: WallClock,
     /// The last reader of another history that was seen, and when.
     other_reader: Mutex<Option<(String, Instant)>>,
 }
@@ -35,9 +33,8 @@ impl Coordinator {
         storage: Arc<Storage>,
         witness: Arc<WitnessClient>,
         tasks: Tasks,
-        wall_clock: WallClock,
     ) -> Self {
-        Self { lifecycle, storage, witness, tasks, wall_clock, other_reader: Mutex::default() }
+        Self { lifecycle, storage, witness, tasks, other_reader: Mutex::default() }
     }
 
     /// The record cannot tell apart two deployments whose voters have the same names. Each would take the source
@@ -67,6 +64,13 @@ impl Coordinator {
         if let Err(obstacle) = self.check_no_reader(start, is_forced).await {
             return Ok(Err(obstacle));
         }
+        let source_date = match self.witness.date().await {
+            Ok(date) => date,
+            Err(why) => return Ok(Err(Obstacle::Witness(why))),
+        };
+        let voters = answers.details.iter().filter(|(name, _)| start.membership.has_voter(name));
+        let start = start.dated(voters.filter_map(|(_, details)| details.date).chain(source_date).collect());
+
         // Whoever reads the new record must not then find this node recovering, with its log as it was.
         self.lifecycle.enter(Phase::Preparing(None));
         let paused = self.storage.applier().pause().await;
@@ -79,9 +83,7 @@ impl Coordinator {
             (own.last, own.membership) = (base, Membership::default());
         }
 
-        let now = (self.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let Opening { record, invitation, membership_entry } =
-            start.dated(now).opening(self.tasks.random(), &own);
+        let Opening { record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
         let generation = record.generation;
         match self.witness.compare_and_set(start.record.clone(), record).await {
             Ok(true) => {}

@@ -1,12 +1,13 @@
 //! What this node says of itself, to peers and to operators.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_recovery::{Report, State};
 
 use crate::copy::Exporter;
 use crate::feed::Feeder;
+use crate::host::WallClock;
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
@@ -27,6 +28,7 @@ pub struct Reporter {
     touch: Arc<Touch>,
     feeder: Arc<Feeder>,
     exporter: Arc<Exporter>,
+    wall_clock: WallClock,
     callers: Leases<()>,
 }
 
@@ -38,8 +40,9 @@ impl Reporter {
         touch: Arc<Touch>,
         feeder: Arc<Feeder>,
         exporter: Arc<Exporter>,
+        wall_clock: WallClock,
     ) -> Self {
-        Self { identity, lifecycle, storage, touch, feeder, exporter, callers: Leases::default() }
+        Self { identity, lifecycle, storage, touch, feeder, exporter, wall_clock, callers: Leases::default() }
     }
 
     /// Lists `name` in this node's reports for a while. That is how read replicas become known, and voters that a
@@ -87,6 +90,7 @@ impl Reporter {
             downstream: self.feeder.downstream(),
             receivers: self.exporter.receivers(),
             relays: self.exporter.relayed_incarnation(),
+            date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
             status: Display::of(&self.status()),
         }
     }

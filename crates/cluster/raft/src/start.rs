@@ -155,6 +155,7 @@ pub fn start(
         touch.clone(),
         feeder.clone(),
         exporter.clone(),
+        wall_clock,
     ));
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
     let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone()));
@@ -186,13 +187,7 @@ pub fn start(
         surveyor: surveyor.clone(),
         importer: importer.clone(),
         leadership: leadership.clone(),
-        coordinator: Coordinator::new(
-            lifecycle.clone(),
-            storage.clone(),
-            witness.clone(),
-            tasks.clone(),
-            wall_clock,
-        ),
+        coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
         replica,
         tasks: tasks.clone(),
         is_forced: Default::default(),

@@ -32,6 +32,11 @@ pub trait Witness: Send + Sync + 'static {
         ready(Ok(true)).boxed()
     }
 
+    /// The source's clock, since 1970. It settles which of two voters' clocks is wrong.
+    fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
+        ready(Ok(None)).boxed()
+    }
+
     /// Describes a live leader that is reading the source now, whichever cluster it belongs to. This tells
     /// apart two deployments whose voters have the same names. It may take seconds to be sure.
     fn active_reader(&self) -> BoxFuture<'_, Result<Option<String>, String>>;
@@ -65,6 +70,10 @@ impl WitnessClient {
 
     pub async fn is_in_use(&self) -> Result<bool, String> {
         limited(self.witness.is_in_use()).await
+    }
+
+    pub async fn date(&self) -> Result<Option<Duration>, String> {
+        limited(self.witness.date()).await
     }
 
     pub async fn active_reader(&self) -> Result<Option<String>, String> {

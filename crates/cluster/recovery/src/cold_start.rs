@@ -40,8 +40,11 @@ pub struct Opening<N: Ord = String> {
 
 impl<N: Name> ColdStart<N> {
     /// Raises the generation to the time, in milliseconds since 1970. If the record and the invited voters have all
-    /// forgotten an earlier cold start, nothing else says that this one is later. A wrong clock lowers no generation.
-    pub fn dated(&self, now: Duration) -> Self {
+    /// forgotten an earlier cold start, nothing else says that this one is later. The time is the median of the
+    /// `clocks`, so that one which is wrong does not matter. None lowers a generation.
+    pub fn dated(&self, mut clocks: Vec<Duration>) -> Self {
+        clocks.sort();
+        let now = clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         Self { generation: self.generation.max(now.as_millis() as u64), ..self.clone() }
     }
 

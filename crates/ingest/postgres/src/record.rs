@@ -144,6 +144,12 @@ impl Source {
         Row::first(&self.query(sql).await?)?.get(0)
     }
 
+    /// The server's clock, since 1970.
+    pub async fn date(&self) -> Result<std::time::Duration> {
+        let sql = "SELECT greatest(extract(epoch FROM clock_timestamp()) * 1000, 0)::bigint";
+        Row::first(&self.query(sql).await?)?.get(0).map(std::time::Duration::from_millis)
+    }
+
     /// Durably sets one field, unless the record has changed since `read` was read on this connection. Returns
     /// whether it did.
     pub async fn update_record(&self, read: &Record, field: &str, value: &impl Serialize) -> Result<bool> {

@@ -7,6 +7,7 @@
 //! - Nothing is renamed, retyped or removed. `golden.txt` holds a message of each kind, which must always decode.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use bucketsync_log::format::{EntryRecord, Position};
 use bucketsync_recovery::{Admission, Lineage, Report};
@@ -146,6 +147,9 @@ pub struct Details {
     /// The incarnation of a copy that it is receiving, and can pass on.
     #[serde(default)]
     pub relays: Option<u64>,
+    /// Its clock, since 1970.
+    #[serde(default)]
+    pub date: Option<Duration>,
     pub status: Display,
 }
 
