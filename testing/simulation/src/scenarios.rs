@@ -1,8 +1,10 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
-use bucketsync_cluster::Role;
+use bucketsync_cluster::{Error, Machine, Role};
+use tokio::task::JoinHandle;
 
-use crate::network::address;
+use crate::excuses::Request;
+use crate::network::{address, node_named};
 use crate::node::Disks;
 use crate::world::World;
 
@@ -314,6 +316,15 @@ fn a_cold_start_hears_the_best_voter_although_its_surveys_wait_for_a_late_one() 
 
 #[test]
 fn a_start_that_the_record_and_the_disks_forgot_does_not_outrank_a_later_one() {
+    forget_a_start(|_| None);
+}
+
+#[test]
+fn one_wrong_clock_does_not_put_cold_starts_in_the_wrong_order() {
+    forget_a_start(|nth| Some(nth % 3));
+}
+
+fn forget_a_start(fast_clock: fn(usize) -> Option<usize>) {
     let restart_without = |world: &mut World, absent: usize| {
         let incarnations = count(world, "incarnations");
         for at in 0..3 {
@@ -324,7 +335,9 @@ fn a_start_that_the_record_and_the_disks_forgot_does_not_outrank_a_later_one() {
         time_until(world, |world| count(world, "incarnations") > incarnations && are_ready(world, &running));
         run_for(world, 1000);
     };
-    for mut world in clusters(3, 0) {
+    // The forgotten start is made by nodes 0 and 2, and the later one by 1 and 2.
+    for (nth, mut world) in clusters(3, 0).enumerate() {
+        world.around.fast_clocks.extend(fast_clock(nth));
         let (disks, record) = (world.nodes[2].disks.copy(), world.around.witness.record.record());
         restart_without(&mut world, 1);
         restart_without(&mut world, 1);
@@ -332,5 +345,98 @@ fn a_start_that_the_record_and_the_disks_forgot_does_not_outrank_a_later_one() {
         world.around.witness.record.replace(record);
         restart_without(&mut world, 0);
         restart_without(&mut world, 1);
+    }
+}
+
+/// The best voter has had no leader for a good while, in Raft or outside it, and its patience with a paused peer is at its greatest.
+#[test]
+fn a_cold_start_hears_the_best_voter_although_it_is_in_the_middle_of_a_long_survey() {
+    for (nth, mut world) in clusters(5, 0).enumerate() {
+        let leader = world.leader().unwrap();
+        let [best, late, laggards @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        let keep_down = |world: &mut World, at: usize| {
+            world.stop(at);
+            world.nodes[at].idle_until = FOR_EVER;
+        };
+        laggards.into_iter().for_each(|at| keep_down(&mut world, at));
+        run_for(&mut world, 500);
+        keep_down(&mut world, leader);
+        world.replace_disks(leader, Disks::empty());
+        if nth % 2 == 0 {
+            world.stop(best);
+        }
+        run_for(&mut world, 4000);
+        for pause in [300, 600, 1200, 2400] {
+            world.nodes[late].idle_until = world.now + pause;
+            run_for(&mut world, pause + 300);
+        }
+        world.nodes[late].idle_until = FOR_EVER;
+        run_for(&mut world, 600);
+        let running = [leader, best, laggards[0], laggards[1]];
+        running.into_iter().for_each(|at| world.nodes[at].idle_until = 0);
+        time_until(&mut world, |world| count(world, "incarnations") > 1 && are_ready(world, &running));
+        run_for(&mut world, 500);
+    }
+}
+
+fn voters_of(world: &World, at: usize) -> Vec<usize> {
+    world.nodes[at].process.iter().flat_map(|it| it.status().voters).map(|name| node_named(&name)).collect()
+}
+
+/// Has the leader add the node, or remove it if it is a voter.
+fn toggle_voter(world: &mut World, at: usize) -> JoinHandle<Result<(), Error>> {
+    let (is_voter, name) = (world.excuses.voters.contains(&at), address(at).to_string());
+    world
+        .excuses
+        .note_request(Request::Change { old: is_voter.then_some(at), new: (!is_voter).then_some(at) });
+    world.nodes[world.leader().unwrap()].process.as_ref().unwrap().spawn(|it| async move {
+        if is_voter { it.cluster.remove_voter(&name).await } else { it.cluster.add_voter(&name).await }
+    })
+}
+
+#[test]
+fn disks_from_the_middle_of_a_change_of_voters_do_not_make_it_again_once_it_is_undone() {
+    for (nth, mut world) in clusters(3, 1).enumerate() {
+        let changed = if nth % 2 == 0 { 3 } else { (world.leader().unwrap() + 1) % 3 };
+        // The record is written between the two entries of a change.
+        *world.around.witness.delay.lock() = 200;
+        let command = toggle_voter(&mut world, changed);
+        time_until(&mut world, |world| world.excuses.voters.len() != 3);
+        let backups = Vec::from_iter(world.nodes.iter().map(|node| node.disks.copy()));
+        world.around.witness.heal();
+        time_until(&mut world, |world| command.is_finished() && world.leader().is_some());
+        run_for(&mut world, 3000);
+        let command = toggle_voter(&mut world, changed);
+        time_until(&mut world, |world| command.is_finished() && world.excuses.voters.len() == 3);
+
+        backups.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        time_until(&mut world, |world| {
+            are_ready(world, &[0, 1, 2, 3]) && (0..4).all(|at| voters_of(world, at) == [0, 1, 2])
+        });
+        run_for(&mut world, 3000);
+    }
+}
+
+/// The copy is made before the new incarnation has committed anything, by a node that has only just restarted.
+#[test]
+fn a_voter_that_is_filled_during_a_cold_start_can_lead_the_next() {
+    for mut world in clusters(3, 0) {
+        let old_disks = world.nodes[0].disks.copy();
+        run_for(&mut world, 2000);
+        let machine = &world.nodes[2].process.as_ref().unwrap().workload.machine;
+        machine.save_shared_chain().unwrap();
+        let saved = machine.applied();
+        world.replace_disks(0, old_disks);
+        world.nodes[0].idle_until = FOR_EVER;
+        world.replace_disks(1, Disks::empty());
+        world.stop(2);
+        time_until(&mut world, |world| {
+            world.nodes[1].process.as_ref().is_some_and(|it| it.status().snapshots_received > 0)
+        });
+        world.replace_disks(2, Disks::empty());
+        world.nodes[0].idle_until = 0;
+        time_until(&mut world, |world| are_ready(world, &[0, 1, 2]));
+        let inherited = world.around.witness.record.record().unwrap().as_of.unwrap();
+        assert!(inherited.index >= saved, "{inherited:?} lacks entry {saved}");
     }
 }
