@@ -35,6 +35,7 @@ day. [The manual](../README.md#manual) describes today's.
 | [Dropped, or swapped and renamed](dropped-or-renamed.md) | Current |
 | [Writes that are open during DDL](writes-that-are-open-during-ddl.md) | Current |
 | [What the catalog cannot prove of a partition](a-witness-for-partitions.md) | Current |
+| [Counting the catalog's dead rows](counting-dead-catalog-rows.md) | Current |
 
 ## Sync configs and deploys
 

@@ -37,6 +37,8 @@ A partition is known to be empty if it was created attached, or has no pages, an
 
 ## What is not proven
 
+[Counting dead rows](counting-dead-catalog-rows.md) has since closed this.
+
 `ALTER PUBLICATION … SET (publish = …)` to the same value looks just like turning deletes off and on again: one row with a
 new `xmin`. Only its `ctid` hints at how many versions there were, and a vacuumed page can mislead. If it moved by exactly
 one slot the tables are compared in the background, and otherwise their readers are held. So the no-op costs a copy, though

@@ -11,10 +11,10 @@ use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::{
-    Acknowledger, CatalogProbe, CatalogReader, CatalogVersion, Claim, Claimant, CommitId, ConnectOptions,
-    Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record, Replication,
-    Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source, Stream, StreamOptions,
-    Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
+    Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
+    ConnectOptions, Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record,
+    Replication, Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source, Stream,
+    StreamOptions, Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
 };
 
 /// The most that a leader must hold at once.
@@ -89,10 +89,10 @@ struct Connection {
 
 #[async_trait]
 impl source::Connection for Connection {
-    async fn catalog_version(&self, relations: &[Oid]) -> Result<CatalogVersion> {
+    async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
-        let catalog = self.catalog.lock().await;
-        Ok(probe.lock().await.version(relations, catalog.hierarchies()).await?)
+        let mut catalog = self.catalog.lock().await;
+        Ok(probe.lock().await.version(scope, &mut catalog).await?)
     }
 
     /// A publication that leaves changes out would have us publish states that the source never had.

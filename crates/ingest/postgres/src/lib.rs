@@ -33,9 +33,9 @@ mod validate;
 
 pub use adapter::Database;
 pub use bucketsync_source::{
-    Acknowledger, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field, Fields, Finding,
-    Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication, Relation,
-    RelationColumn, ReplicaIdentity, RowScope, RowVersion, Selection, Server, Severity, SlotStatus,
+    Acknowledger, CatalogScope, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field,
+    Fields, Finding, Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication,
+    Relation, RelationColumn, ReplicaIdentity, RowScope, RowVersion, Selection, Server, Severity, SlotStatus,
     StaleRoutes, Table, TableName, Tuple, Type, Unpublished, Unstreamed, ValueOptions, Visibility, WalId,
     Wanted, WhenAwaited,
 };

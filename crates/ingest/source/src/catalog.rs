@@ -18,6 +18,15 @@ pub type ObjectId = u32;
 /// Whether a table of this name is of interest.
 pub type Wanted<'a> = &'a (dyn Fn(&TableName) -> bool + Sync);
 
+/// What a [`CatalogVersion`] has to cover, besides which tables exist and are published.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatalogScope {
+    /// The relations whose columns and keys matter.
+    pub relations: Vec<ObjectId>,
+    /// Whether a new table could be wanted by its name: a query has a wildcard, or names a table that is missing.
+    pub has_open_names: bool,
+}
+
 /// The catalog, and the transactions that had ended, at one moment.
 ///
 /// A commit is streamed before it is visible, so this covers the DDL before a transaction only if it sees that
@@ -27,9 +36,9 @@ pub struct CatalogVersion {
     /// If two versions for the same relations agree on it, no DDL in between has changed their descriptions, or
     /// which tables are published. Much harmless DDL changes it too.
     pub fingerprint: i64,
-    /// If two versions from one connection agree on it, no table has joined or left a wanted parent in between, not
-    /// even one that is in neither description. The fingerprint changes with it.
-    pub hierarchy: u64,
+    /// If two versions from one connection agree on it, no table has joined or left a wanted parent in between, and, if
+    /// the scope has open names, none has been created and dropped. The fingerprint changes with it.
+    pub passing_tables: u64,
     pub visibility: Visibility,
     /// How long the server worked on it.
     pub cost: Duration,
@@ -69,6 +78,9 @@ pub struct Publication {
     pub writers: BTreeMap<u32, BTreeSet<ObjectId>>,
     /// The relations under whose OIDs changes arrive, in OID order.
     pub tables: Vec<Table>,
+    /// Whether [`Table::passing_entries`] could show a change. The source keeps the evidence only until the stream is
+    /// acknowledged past that change, so no position may be acknowledged before a later version of the catalog is read.
+    pub needs_dead_rows: bool,
     /// By the OID of each of `tables`. From statistics, so it may be far off.
     pub estimated_rows: BTreeMap<ObjectId, u64>,
     /// Some of the partitions among their heaps that had no rows.
@@ -128,23 +140,35 @@ pub enum Exclusion {
 }
 
 /// One version of a row of the catalog.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowVersion {
     /// The transaction that wrote it.
     pub writer: u32,
     /// Its page and slot, such as `(0,7)`.
     pub place: String,
+    /// The slots of that page which still hold earlier versions of the row, in rising order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_slots: Vec<u16>,
 }
 
 impl RowVersion {
-    /// Whether no other version seems to have come between. Postgres gives each the next slot of its page, unless it
-    /// has pruned that page and so has free ones.
+    /// Whether no other version has come between. One that had would still be on the page, since the replication slot
+    /// keeps it. It could pass for an older one only by taking that one's slot, and a page's first slot is not reused.
     pub fn follows(&self, earlier: &Self) -> bool {
-        let place = |version: &Self| {
-            let (page, slot) = version.place.strip_suffix(')')?.split_once(',')?;
-            Some((page.to_owned(), slot.parse::<u32>().ok()?))
+        let (Some((page, slot)), Some((earlier_page, earlier_slot))) =
+            (self.parse_place(), earlier.parse_place())
+        else {
+            return false;
         };
-        place(earlier).is_some_and(|(page, slot)| place(self) == Some((page, slot + 1)))
+        let fills_slots_below = |version: &Self, slot| version.earlier_slots.iter().copied().eq(1..slot);
+        let is_unpruned = fills_slots_below(earlier, earlier_slot) && fills_slots_below(self, slot);
+        page == earlier_page
+            && (self.earlier_slots == [earlier_slot] || is_unpruned && slot == earlier_slot + 1)
+    }
+
+    fn parse_place(&self) -> Option<(&str, u16)> {
+        let (page, slot) = self.place.strip_suffix(')')?.split_once(',')?;
+        Some((page, slot.parse().ok()?))
     }
 }
 
@@ -178,6 +202,18 @@ pub struct Table {
     /// The publication's entry for it, if that has a `WHERE` clause. A copy applies it too.
     #[serde(default)]
     pub filtered_by: Option<ObjectId>,
+    /// Opaque. It is set while the catalog has a trace of an entry that would have given the table another row filter or
+    /// column list. If it differs from an earlier value, such an entry may have been in force since then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub passing_entries: Option<String>,
+    /// The transactions that last wrote the columns of the topmost table that it is a partition of, or else its own.
+    /// `ATTACH` and `DETACH` replace them all. Empty unless a partition's changes are streamed as its root's.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub attachment_marks: BTreeSet<u32>,
+    /// The transaction that gave it its name and schema, if it is partitioned and has a row filter. A published schema
+    /// overrides the filter, and the stream does not show that such a table has been in one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_by: Option<u32>,
     /// Where the rows are: the table itself or, if it is partitioned, each leaf.
     pub heaps: Vec<Heap>,
     /// Opaque. It changes when the table leaves the publication and joins again, or gets another row filter or column list.
@@ -264,6 +300,20 @@ impl Table {
     /// The names that queries may read it under, nearest first.
     pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
         std::iter::once(&self.name).chain(&self.partition_of)
+    }
+
+    /// Whether the table may have been published otherwise at some time since the `earlier` description.
+    pub fn was_republished_since(&self, earlier: &Self) -> bool {
+        self.membership != earlier.membership
+            || self.passing_entries.is_some() && self.passing_entries != earlier.passing_entries
+            || self.named_by.zip(earlier.named_by).is_some_and(|(now, then)| now != then)
+            || self.was_attached_since(earlier)
+    }
+
+    /// Whether the table may have been a partition of another for a while, and been streamed as that one.
+    pub fn was_attached_since(&self, earlier: &Self) -> bool {
+        let (now, then) = (&self.attachment_marks, &earlier.attachment_marks);
+        !now.is_empty() && !then.is_empty() && now.is_disjoint(then)
     }
 
     /// Whether its rows are in partitions, whose changes arrive as its own.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::{
-    CatalogVersion, Copier, Error, ObjectId, Position, Publication, Result, Subscription, TableName, Wanted,
+    CatalogScope, CatalogVersion, Copier, Error, ObjectId, Position, Publication, Result, Subscription,
+    TableName, Wanted,
 };
 
 /// One database, with the publication that is read from it.
@@ -31,9 +32,8 @@ pub trait Source: Send + Sync + 'static {
 /// Its calls run in order. It closes when the last handle is dropped.
 #[async_trait]
 pub trait Connection: Send + Sync + 'static {
-    /// Covers which tables exist and are published, and the columns and keys of `relations`. It is cheap, and waits for
-    /// no lock on a table.
-    async fn catalog_version(&self, relations: &[ObjectId]) -> Result<CatalogVersion>;
+    /// Covers which tables exist and are published, and what `scope` adds. It is cheap, and waits for no lock on a table.
+    async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion>;
 
     /// Fails if the publication is missing, or leaves out some kind of change.
     async fn describe(&self, wanted: Wanted<'_>) -> Result<Publication>;

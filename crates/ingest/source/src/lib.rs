@@ -26,8 +26,8 @@ mod value;
 mod visibility;
 
 pub use catalog::{
-    CatalogVersion, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity, RowVersion, StaleRoutes,
-    Table, TableName, Unpublished, Unstreamed, Wanted,
+    CatalogScope, CatalogVersion, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity,
+    RowVersion, StaleRoutes, Table, TableName, Unpublished, Unstreamed, Wanted,
 };
 pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};
 pub use error::{Error, Result};

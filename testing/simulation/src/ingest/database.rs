@@ -192,6 +192,9 @@ impl FakeTable {
             logs_whole_rows: !self.has_key,
             primary_key: self.has_key.then_some(oid),
             filtered_by: None,
+            passing_entries: None,
+            attachment_marks: Default::default(),
+            named_by: None,
             heaps: vec![Heap {
                 oid,
                 name,
@@ -201,7 +204,7 @@ impl FakeTable {
                 born_attached: None,
             }],
             membership: format!("{:?}", self.entry),
-            options: Some(RowVersion { writer: 1, place: "(0,1)".into() }),
+            options: Some(RowVersion { writer: 1, place: "(0,1)".into(), earlier_slots: Vec::new() }),
             column_versions: Some(format!(
                 "{} {:?}",
                 self.last_column,

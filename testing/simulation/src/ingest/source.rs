@@ -7,9 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bucketsync_source::{
-    Acknowledger, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error, Exclusion, Finding,
-    Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server, SlotStatus, Source,
-    StaleRoutes, Stream, Subscription, Unpublished, Visibility, WalId, Wanted,
+    Acknowledger, CatalogScope, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error,
+    Exclusion, Finding, Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server,
+    SlotStatus, Source, StaleRoutes, Stream, Subscription, Unpublished, Visibility, WalId, Wanted,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -151,6 +151,7 @@ impl FakeServer {
                 .iter()
                 .map(|table| (table.oid, u64::from(self.looks_large) << 30))
                 .collect(),
+            needs_dead_rows: false,
             row_secured: Default::default(),
             empty_heaps: BTreeSet::new(),
             unpublished: unpublished.collect(),
@@ -242,12 +243,12 @@ impl Drop for Wire {
 
 #[async_trait]
 impl Connection for Wire {
-    async fn catalog_version(&self, _relations: &[ObjectId]) -> Result<CatalogVersion> {
+    async fn catalog_version(&self, _scope: &CatalogScope) -> Result<CatalogVersion> {
         self.call(|server| {
             let (state, visibility) = server.shown();
             CatalogVersion {
                 fingerprint: state.catalog_version.into(),
-                hierarchy: 0,
+                passing_tables: 0,
                 visibility,
                 cost: Duration::ZERO,
             }

@@ -173,8 +173,8 @@ impl SourceLink {
             }
             Action::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
             Action::UseRules(rules) => _ = self.rules.send_replace(rules),
-            Action::ReadCatalog { relations, unless, wanted } => self.call(async move {
-                let version = connection.catalog_version(&relations).await?;
+            Action::ReadCatalog { scope, unless, wanted } => self.call(async move {
+                let version = connection.catalog_version(&scope).await?;
                 if unless == Some(version.fingerprint) {
                     return Ok(Event::Catalog(version, None));
                 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_rules::Plan;
-use bucketsync_source::{CatalogVersion, ObjectId, Publication};
+use bucketsync_source::{CatalogScope, CatalogVersion, Position, Publication};
 use tokio::time::Instant;
 
 use super::deploy::Proposal;
@@ -22,7 +22,7 @@ use super::stream::StreamReader;
 use super::{Action, Context};
 use crate::reconcile::Copies;
 use crate::rules::{ReaderIndex, Rules};
-use crate::schema::{OlderWriters, Review};
+use crate::schema::{OlderWriters, Review, transient};
 use crate::stop::Result;
 use crate::{ProblemKind, Refusal};
 
@@ -35,20 +35,22 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 const ADMISSION: Duration = Duration::from_millis(20);
 /// A read that is this much later than it was due may have missed a table's whole life.
 const MAX_LATENESS: Duration = Duration::from_secs(4);
-/// How often to look whether the writers that a copy waits for have ended. Their commits may not be streamed.
-const WRITERS_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon to read for what no commit in the stream will ask about: an idle position, or the end of the writers that a
+/// copy waits for.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Every node of a large cluster may offer its file at once, and those that are refused ask again.
 const QUEUED_PROPOSALS: usize = 64;
 
 pub struct CatalogWatch {
-    /// What the version covers.
-    relations: Arc<[ObjectId]>,
+    scope: Arc<CatalogScope>,
     last: Option<CatalogVersion>,
     /// Of a version that was read before the catalog was last described.
     reviewed: Option<i64>,
-    /// Whether every read since the last description has been on time, and has found the same hierarchy.
+    /// Whether every read since the last description has been on time, and has found that no table passed.
     is_continuous: bool,
-    hierarchy: u64,
+    passing_tables: u64,
+    /// An idle position of the stream that waits for the next read.
+    idle: Option<Position>,
     older_writers: OlderWriters,
     /// The writers of each table's changeover. When one set has ended, the catalog is described again.
     awaited: BTreeSet<BTreeSet<u32>>,
@@ -70,16 +72,19 @@ struct Reading {
     rules: Arc<Rules>,
     /// How many of the proposals it is for.
     proposals: usize,
+    /// An idle position that the stream had reached before it began.
+    idle: Option<Position>,
 }
 
 impl CatalogWatch {
     pub fn new(now: Instant) -> Self {
         Self {
-            relations: Arc::default(),
+            scope: Arc::default(),
             last: None,
             reviewed: None,
             is_continuous: false,
-            hierarchy: 0,
+            passing_tables: 0,
+            idle: None,
             older_writers: OlderWriters::default(),
             awaited: BTreeSet::new(),
             answered_at: now,
@@ -127,6 +132,17 @@ impl CatalogWatch {
         true
     }
 
+    /// The stream has no more transactions below `position`. The progress moves there at once or, if acknowledging it could
+    /// let the source discard the only trace of some DDL, after the next read.
+    pub fn reach_idle(&mut self, cx: &mut Context, position: Position) {
+        if cx.publication.as_ref().is_some_and(|it| it.needs_dead_rows) {
+            self.idle = Some(position);
+            self.latest = self.latest.min(self.earliest.max(cx.now() + POLL_INTERVAL));
+        } else {
+            cx.writer.progress.position = position;
+        }
+    }
+
     /// Asks for a read if one is due, or if something `is_waiting` for one.
     pub fn tend(&mut self, cx: &mut Context, is_waiting: bool) {
         if is_waiting || !cx.state().unseen.is_empty() {
@@ -134,12 +150,16 @@ impl CatalogWatch {
         }
         let must_describe = !cx.writer.is_reviewed || !self.proposals.is_empty();
         if self.reading.is_none() && (must_describe || cx.now() >= self.latest) {
-            self.reading =
-                Some(Reading { began: cx.now(), rules: cx.rules.clone(), proposals: self.proposals.len() });
+            self.reading = Some(Reading {
+                began: cx.now(),
+                rules: cx.rules.clone(),
+                proposals: self.proposals.len(),
+                idle: self.idle.take(),
+            });
             let proposed = self.proposals.iter().flat_map(|(_, readers)| readers.clone()).collect();
             cx.catalog_reads += 1;
             cx.actions.push(Action::ReadCatalog {
-                relations: self.relations.clone(),
+                scope: self.scope.clone(),
                 unless: self.reviewed.filter(|_| !must_describe),
                 wanted: WantedTables { rules: cx.rules.clone(), proposed },
             });
@@ -155,10 +175,10 @@ impl CatalogWatch {
         version: CatalogVersion,
         described: Option<Box<Publication>>,
     ) -> Result<Vec<Proposal>> {
-        let Reading { began, rules, proposals } = self.reading.take().expect("only a read is answered");
+        let Reading { began, rules, proposals, idle } = self.reading.take().expect("only a read is answered");
         let silence = cx.now() - std::mem::replace(&mut self.answered_at, cx.now());
-        let hierarchy = std::mem::replace(&mut self.hierarchy, version.hierarchy);
-        if silence > cx.options.catalog_interval + MAX_LATENESS || hierarchy != version.hierarchy {
+        let passing_tables = std::mem::replace(&mut self.passing_tables, version.passing_tables);
+        if silence > cx.options.catalog_interval + MAX_LATENESS || passing_tables != version.passing_tables {
             (self.is_continuous, cx.writer.is_reviewed) = (false, false);
         }
         if !Arc::ptr_eq(&rules, &cx.rules) {
@@ -169,8 +189,10 @@ impl CatalogWatch {
         self.earliest = began + SPACING.max(cost * COSTS_APART);
         if let Some(publication) = described {
             self.reviewed = Some(version.fingerprint);
-            if *self.relations != publication.relations {
-                (self.relations, self.reviewed) = (publication.relations.clone().into(), None);
+            let has_open_names = transient::has_open_names(&rules, &publication);
+            let scope = CatalogScope { relations: publication.relations.clone(), has_open_names };
+            if *self.scope != scope {
+                (self.scope, self.reviewed) = (scope.into(), None);
             }
             self.review(cx, copies, stream, *publication)?;
         }
@@ -180,10 +202,14 @@ impl CatalogWatch {
                 self.reviewed = None;
                 Duration::ZERO
             }
-            false if self.awaited.is_empty() => cx.options.catalog_interval,
-            false => WRITERS_INTERVAL,
+            false if self.awaited.is_empty() && self.idle.is_none() => cx.options.catalog_interval,
+            false => POLL_INTERVAL,
         };
         self.latest = self.earliest.max(cx.now() + interval);
+        if let Some(idle) = idle.filter(|_| cx.writer.is_reviewed && cx.writer.progress.transaction.is_none())
+        {
+            cx.writer.progress.position = cx.writer.progress.position.max(idle);
+        }
         copies.catalog_checked(cx.catalog_reads);
         self.note_visibility(cx, began, version);
         Ok(self.proposals.drain(..proposals).map(|(proposal, _)| proposal).collect())

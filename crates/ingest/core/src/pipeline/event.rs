@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source::{CatalogVersion, CommitId, ObjectId, Position, Publication, TableName, WhenAwaited};
+use bucketsync_source::{
+    CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName, WhenAwaited,
+};
 use bytes::Bytes;
 use tokio::time::Instant;
 
@@ -76,7 +78,7 @@ pub enum Action {
     UseRules(Arc<Rules>),
     /// Read the catalog's version, and then describe the wanted tables unless it has this fingerprint.
     ReadCatalog {
-        relations: Arc<[ObjectId]>,
+        scope: Arc<CatalogScope>,
         unless: Option<i64>,
         wanted: WantedTables,
     },

@@ -87,6 +87,18 @@ impl StreamReader {
                             false => Outcome::Later,
                         }
                     }
+                    &Message::Idle { position } => {
+                        if cx
+                            .writer
+                            .progress
+                            .transaction
+                            .is_some_and(|unfinished| unfinished.commit_lsn < position)
+                        {
+                            return Err(transaction_lost());
+                        }
+                        catalog.reach_idle(cx, position);
+                        Outcome::Applied
+                    }
                     Message::Marker { prefix, content, .. } if prefix == MARKER_PREFIX => {
                         if markers.pass(cx, content)? { Outcome::Applied } else { Outcome::Later }
                     }
@@ -153,12 +165,6 @@ impl StreamReader {
                 if cx.state().restart_stream_at.is_some_and(|at| at <= commit_lsn) {
                     return Ok(Outcome::Restart);
                 }
-            }
-            &Message::Idle { position } => {
-                if progress.transaction.is_some_and(|unfinished| unfinished.commit_lsn < position) {
-                    return Err(transaction_lost());
-                }
-                progress.position = position;
             }
             Message::Unprintable { reason } => {
                 let Transaction { commit_lsn, changes_done, .. } =

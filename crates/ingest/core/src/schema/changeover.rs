@@ -66,13 +66,15 @@ impl Changeover {
         now: &Publication,
     ) -> Option<Self> {
         let types = |column: &Column| column.type_versions.clone();
-        let is_republished = then.membership != table.membership;
+        let options = |table: &Table| table.options.as_ref().map(|it| it.writer);
+        let is_republished = table.was_republished_since(then);
         let is_changed = is_republished
-            || then.options != table.options
+            || options(then) != options(table)
             || then.columns.iter().flat_map(types).ne(table.columns.iter().flat_map(types));
         is_changed.then(|| Self {
             writers: older.of(table, now),
             restarts_stream: now.stale_routes.after_open_write
+                || now.stale_routes.after_attach && table.was_attached_since(then)
                 || is_republished && may_be_stale(table, now.stale_routes),
         })
     }

@@ -47,7 +47,7 @@ impl Comparison<'_> {
         evolution.sparse_columns.extend(nullable.map(|column| column.name.clone()));
 
         require(now.names().eq(then.names()), "it was renamed, attached or detached")?;
-        require(now.membership == then.membership, "the way it is published changed")?;
+        require(!now.was_republished_since(then), "the way it is published changed")?;
         self.identity()?;
         let mut upkeep = Upkeep { check: self.options()?, ..Upkeep::default() };
         self.heaps(evolution, &mut upkeep)?;
@@ -115,7 +115,7 @@ pub fn upgrade(then: &mut Table, now: &Table) {
         return;
     }
     let (writer, membership) = then.membership.split_once('/').unwrap_or_default();
-    then.options = Some(RowVersion { writer: writer.parse().unwrap_or_default(), place: String::new() });
+    then.options = Some(RowVersion { writer: writer.parse().unwrap_or_default(), ..RowVersion::default() });
     then.membership = membership.to_owned();
     (then.logs_whole_rows, then.primary_key) = (now.logs_whole_rows, now.primary_key);
     then.last_column = now.last_column;

@@ -41,6 +41,17 @@ pub fn hold(
     Some(TransientHold { until, definitions: &exposed | definitions })
 }
 
+/// Whether a definition would read a table that is created now.
+pub fn has_open_names(rules: &Rules, now: &Publication) -> bool {
+    let existing: BTreeSet<_> = now.tables.iter().flat_map(Table::names).collect();
+    rules.definitions().flat_map(|(it, _)| &it.tables).any(|pattern| is_open(pattern, &existing))
+}
+
+fn is_open(pattern: &TablePattern, settled: &BTreeSet<&TableName>) -> bool {
+    let name = TableName { schema: pattern.schema.clone(), name: pattern.table.clone() };
+    pattern.is_wildcard() || !settled.contains(&name)
+}
+
 /// Whether a table that may have had rows was renamed, attached, detached or dropped.
 fn has_moved_a_table(state: &State, earlier: &Publication, now: &Publication) -> bool {
     let dropped = earlier.existing.difference(&now.existing);
@@ -56,9 +67,6 @@ fn open_definitions(state: &State, rules: &Rules, now: &Publication) -> Vec<Defi
     let known: BTreeSet<_> = state.tables.values().flat_map(|it| &it.description).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));
     let untouched: BTreeSet<_> = untouched.map(|table| &table.name).collect();
-    let is_open = |pattern: &TablePattern| {
-        let name = TableName { schema: pattern.schema.clone(), name: pattern.table.clone() };
-        pattern.is_wildcard() || !untouched.contains(&name)
-    };
+    let is_open = |pattern| is_open(pattern, &untouched);
     rules.definitions().filter(|(it, _)| it.tables.iter().any(is_open)).map(|(_, target)| target.id).collect()
 }

@@ -9,6 +9,7 @@ mod identity;
 mod left_out;
 mod migrations;
 mod partitions;
+mod passing;
 mod positions;
 mod random;
 mod random_migrations;

@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 
+use super::passing_entries::{Counts, PassingEntries, Targets};
 use super::rows::{AttributeRows, Findings, PgCatalog, PublicationRow};
 use super::types::Types;
 use super::writers::Writers;
-use crate::{Error, Lsn, Oid, Publication, Result, Source, Wanted};
+use crate::{Error, Lsn, Oid, Publication, Result, Source, Visibility, Wanted};
 
 impl Source {
     /// The publication and all its tables, or `None` if it does not exist.
@@ -23,6 +24,9 @@ pub struct CatalogReader {
     publication: String,
     attributes: HashMap<Oid, AttributeRows>,
     hierarchies: Vec<Oid>,
+    passing_entries: PassingEntries,
+    /// Whether a passing entry could change how a table of the last description is streamed.
+    has_targets: bool,
 }
 
 impl CatalogReader {
@@ -32,16 +36,40 @@ impl CatalogReader {
             publication: publication.to_owned(),
             attributes: HashMap::new(),
             hierarchies: Vec::new(),
+            passing_entries: PassingEntries::default(),
+            has_targets: false,
         }
     }
 
     /// The wanted tables that were partitioned, or had had children, at the last description.
-    pub fn hierarchies(&self) -> &[Oid] {
+    pub(super) fn hierarchies(&self) -> &[Oid] {
         &self.hierarchies
+    }
+
+    /// `None` if no passing entry would matter.
+    pub(super) async fn count_dead_entries(&self) -> Result<Option<Counts>> {
+        if self.has_targets { self.passing_entries.count(&self.source).await.map(Some) } else { Ok(None) }
+    }
+
+    /// The version of the passing entries, given counts that were taken after the snapshot of `visibility`.
+    pub(super) async fn passing_entries(
+        &mut self,
+        counts: Option<Counts>,
+        visibility: &Visibility,
+    ) -> Result<Option<String>> {
+        let Some(counts) = counts else { return Ok(None) };
+        self.passing_entries.update(&self.source, counts, |xid| visibility.sees(xid)).await?;
+        Ok(Some(self.passing_entries.version()))
     }
 
     /// The tables that are wanted by their own name or by an ancestor's. `None` if the publication does not exist.
     pub async fn describe(&mut self, wanted: Wanted<'_>) -> Result<Option<Publication>> {
+        // Row filters, column lists and whole schemas came with Postgres 15.
+        let has_filters = self.source.version >= 15_00_00;
+        if has_filters {
+            let counts = self.passing_entries.count(&self.source).await?;
+            self.passing_entries.update(&self.source, counts, |_| true).await?;
+        }
         // Columns are read in the same snapshot as the relations, so which to read is only known from the last try.
         let mut detailed: BTreeSet<_> = self.attributes.keys().copied().collect();
         let (rows, selection) = loop {
@@ -63,10 +91,24 @@ impl CatalogReader {
             Types::load(&self.source, catalog.type_oids(&selection)),
             self.empty_among(catalog.partitions_without_statistics(&selection))
         )?;
-        let writers = Writers::load(&self.source, &types.composites()).await?;
+        let targets = if has_filters { catalog.entry_targets(&selection) } else { Targets::default() };
+        self.has_targets = !targets.is_empty();
+        let passed = self.passing_entries.among(&self.source, &targets).await?;
+        let passing_version = self.passing_entries.version();
+        let salt = if passed.is_empty() { "" } else { &passing_version };
+        let writers = Writers::load(&self.source, &types.composites(), salt).await?;
         let position = "SELECT CASE WHEN pg_is_in_recovery() THEN '0/0' ELSE pg_current_wal_insert_lsn() END";
         let as_of = self.source.query(position).await?.first().map_or(Ok(Lsn(0)), |row| row.get(0))?;
-        let findings = Findings { types, empty_heaps, writers, as_of, server_version: self.source.version };
+        let findings = Findings {
+            types,
+            empty_heaps,
+            passed,
+            passing_version,
+            has_targets: self.has_targets,
+            writers,
+            as_of,
+            server_version: self.source.version,
+        };
         Ok(Some(catalog.publication(&self.publication, selection, findings)))
     }
 
@@ -90,8 +132,7 @@ impl CatalogReader {
     }
 
     fn describe_sql(&self, relations: &BTreeSet<Oid>) -> String {
-        // Column lists, row filters and whole schemas came with Postgres 15. A table that leaves a published schema
-        // and comes back has a new version of the row that records its schema.
+        // A table that leaves a published schema and comes back has a new version of the row that records its schema.
         let (entry, schemas) = if self.source.version >= 15_00_00 {
             (
                 "r.prattrs::int2[] AS column_list, r.prqual IS NOT NULL AS has_row_filter",

@@ -5,12 +5,16 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
        $generated AS has_generated_columns,
        ARRAY[pg_snapshot_xmin(pg_current_snapshot())::xid::text::int8,
              pg_snapshot_xmax(pg_current_snapshot())::xid::text::int8] AS recent_transactions,
-       json_build_object('writer', p.xmin::text::int8, 'place', p.ctid::text) AS options,
+       -- currtid2 follows a row's chain of versions from any slot, and a page has at most 291.
+       json_build_object('writer', p.xmin::text::int8, 'place', p.ctid::text, 'earlier_slots', ARRAY(
+           SELECT slot FROM generate_series(1, 291) slot,
+                LATERAL (SELECT format('(%s,%s)', (p.ctid::text::point)[0], slot)::tid AS place) it
+           WHERE place <> p.ctid AND currtid2('pg_publication', place) = p.ctid ORDER BY slot)) AS options,
        array_remove(ARRAY[CASE WHEN NOT pubinsert THEN 'insert' END, CASE WHEN NOT pubupdate THEN 'update' END,
                           CASE WHEN NOT pubdelete THEN 'delete' END, CASE WHEN NOT pubtruncate THEN 'truncate' END],
                     NULL) AS omitted_actions,
        (SELECT coalesce(json_agg(it), '[]') FROM (
-            SELECT c.oid::int8, n.nspname AS schema, c.relname AS name, c.relkind AS kind,
+            SELECT c.oid::int8, n.nspname AS schema, n.oid::int8 AS schema_oid, c.relname AS name, c.relkind AS kind,
                    c.relpersistence = 'p' AS is_permanent, c.relispartition AS is_partition,
                    c.relfilenode::int8 AS filenode, c.relreplident AS replica_identity, c.relnatts AS last_column,
                    greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)) AS estimated_rows,

@@ -31,7 +31,7 @@ impl Hierarchies {
         Ok(())
     }
 
-    /// See [`CatalogVersion::hierarchy`](crate::CatalogVersion). A table is dropped only after the notice of its joining
+    /// See [`CatalogVersion::passing_tables`](crate::CatalogVersion). A table is dropped only after the notice of its joining
     /// has gone out, so this covers every drop that an earlier statement's snapshot saw.
     pub async fn version(&mut self, source: &Source) -> Result<u64> {
         if let Some(statement) = &self.statement {

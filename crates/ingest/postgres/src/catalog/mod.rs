@@ -1,7 +1,10 @@
 //! Reads what a publication streams from the catalog, with no lock on any table of the application's.
 
+mod dead_rows;
 mod describe;
 mod hierarchy;
+mod passing_entries;
+mod passing_tables;
 mod probe;
 mod rows;
 mod types;

@@ -1,11 +1,15 @@
 //! A cheap way to learn that a description still holds, and as of which commits.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio_postgres::Statement;
 
+use super::CatalogReader;
 use super::hierarchy::Hierarchies;
-use crate::{CatalogVersion, Oid, Result, Source, Visibility, net};
+use super::passing_tables::{self, PassingTables};
+use crate::{CatalogScope, CatalogVersion, Result, Source, Visibility, net};
 
 /// The hash is of the `xmin` of every catalog row that `describe.sql` and `types.rs` read, bar those that cannot
 /// change. A row that is written brings an `xmin` that was not there before, and one that is deleted takes one away.
@@ -32,6 +36,7 @@ pub struct CatalogProbe {
     source: Source,
     statement: Statement,
     hierarchies: Hierarchies,
+    passing_tables: PassingTables,
 }
 
 impl Source {
@@ -41,27 +46,44 @@ impl Source {
         let sql = PROBE.replace("$schemas", schemas);
         let prepare = net::within(self.timeout, async { Ok(self.client.prepare(&sql).await?) });
         let (_, statement) = tokio::try_join!(self.query(SETTINGS), prepare)?;
-        Ok(CatalogProbe { source: self.clone(), statement, hierarchies: Hierarchies::default() })
+        let (hierarchies, passing_tables) = Default::default();
+        Ok(CatalogProbe { source: self.clone(), statement, hierarchies, passing_tables })
     }
 }
 
 impl CatalogProbe {
-    /// Covers the columns and keys of `relations` only, and the children of `parents`.
-    pub async fn version(&mut self, relations: &[Oid], parents: &[Oid]) -> Result<CatalogVersion> {
-        let Self { source, statement, hierarchies } = self;
+    /// Covers `scope`, and whatever else could change the last description of `catalog`.
+    pub async fn version(
+        &mut self,
+        scope: &CatalogScope,
+        catalog: &mut CatalogReader,
+    ) -> Result<CatalogVersion> {
+        let Self { source, statement, hierarchies, passing_tables } = self;
         let queries = async {
-            hierarchies.watch(source, parents).await?;
-            let probe = async { Ok(source.client.query_one(statement, &[&relations]).await?) };
+            hierarchies.watch(source, catalog.hierarchies()).await?;
+            let probe = async { Ok(source.client.query_one(statement, &[&&*scope.relations]).await?) };
+            let dead_tables = scope.has_open_names.then(|| passing_tables::Reading::take(source));
+            let dead_tables = async { OptionFuture::from(dead_tables).await.transpose() };
             // They share a round trip, and are sent in this order.
-            futures::future::try_join(probe, hierarchies.version(source)).await
+            futures::future::try_join4(
+                probe,
+                hierarchies.version(source),
+                dead_tables,
+                catalog.count_dead_entries(),
+            )
+            .await
         };
-        let (row, hierarchy) = net::within(source.timeout, queries).await?;
+        let (row, hierarchy, dead_tables, dead_entries) = net::within(source.timeout, queries).await?;
         // The stream gives transaction ids without their epoch.
         let running = row.try_get::<_, Vec<i64>>(2)?.into_iter().map(|xid| xid as u32).collect();
+        let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);
+        let passing_tables = hierarchy + passing_tables.version(source, dead_tables, &visibility).await?;
+        let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
+        let parts = (row.try_get::<_, i64>(0)?, passing_tables, passing_entries);
         Ok(CatalogVersion {
-            fingerprint: row.try_get::<_, i64>(0)?.wrapping_add_unsigned(hierarchy),
-            hierarchy,
-            visibility: Visibility::new(row.try_get::<_, i64>(1)? as u32, running),
+            fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
+            passing_tables,
+            visibility,
             cost: Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default(),
         })
     }

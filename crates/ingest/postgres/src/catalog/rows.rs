@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use itertools::Itertools;
 use serde::Deserialize;
 
+use super::passing_entries::Targets;
 use super::types::Types;
 use super::writers::Writers;
 use crate::{
@@ -33,6 +34,7 @@ struct RelationRow {
     oid: Oid,
     #[serde(flatten)]
     name: TableName,
+    schema_oid: Oid,
     kind: Kind,
     is_permanent: bool,
     is_partition: bool,
@@ -144,6 +146,10 @@ pub(super) struct Selection {
 pub(super) struct Findings {
     pub types: Types,
     pub empty_heaps: BTreeSet<Oid>,
+    /// The [targets](PgCatalog::entry_targets) that have a dead entry, and the version of all dead entries.
+    pub passed: Targets,
+    pub passing_version: String,
+    pub has_targets: bool,
     pub writers: Writers,
     pub as_of: Lsn,
     pub server_version: u32,
@@ -155,6 +161,11 @@ type Descendant<'a> = (&'a RelationRow, Vec<&'a LinkRow>);
 impl RelationRow {
     fn is_logged_heap(&self) -> bool {
         self.kind == Kind::Plain && self.is_permanent
+    }
+
+    /// A filter does not apply to a table whose whole schema is published.
+    fn filtered_by(&self) -> Option<Oid> {
+        self.entry.filter(|_| self.has_row_filter && self.schema_entry.is_none())
     }
 
     fn renamed_by(&self) -> Option<u32> {
@@ -236,8 +247,49 @@ impl<'c> PgCatalog<'c> {
             .collect()
     }
 
+    /// Where an entry would change how one of the selected tables is streamed.
+    pub fn entry_targets(&self, selection: &Selection) -> Targets {
+        let mut targets = Targets::default();
+        for table in selection.tables.iter().map(|oid| self.relations[oid]) {
+            targets.tables.extend(self.tables_that_could_filter(table));
+            targets.schemas.extend(table.filtered_by().map(|_| table.schema_oid));
+        }
+        targets
+    }
+
+    /// Those with no entry, whose row filter and column list would apply to this table's changes if they had one.
+    fn tables_that_could_filter(&self, table: &RelationRow) -> Vec<Oid> {
+        let publication = self.publication;
+        let reach = if publication.via_partition_root { usize::MAX } else { 1 };
+        let chain = self.ancestry(table).map(|(it, _)| it).take(reach);
+        let is_open = |it: &&RelationRow| {
+            !publication.has_all_tables && it.entry.is_none() && it.schema_entry.is_none()
+        };
+        chain.filter(is_open).map(|it| it.oid).collect()
+    }
+
+    /// As in [`Table::passing_entries`].
+    fn passing_entries(&self, table: &RelationRow, passed: &Targets, version: &str) -> Option<String> {
+        let is_filtered = table.filtered_by().is_some();
+        let has_dead_entry =
+            self.tables_that_could_filter(table).iter().any(|oid| passed.tables.contains(oid))
+                || is_filtered && passed.schemas.contains(&table.schema_oid);
+        has_dead_entry.then(|| version.to_owned())
+    }
+
     pub fn publication(&self, name: &str, selection: Selection, findings: Findings) -> Publication {
-        let Findings { types, empty_heaps, writers, as_of, server_version } = findings;
+        let Findings {
+            types,
+            empty_heaps,
+            passed,
+            passing_version,
+            has_targets,
+            writers,
+            as_of,
+            server_version,
+        } = findings;
+        let describe =
+            |table| self.table(table, &types, self.passing_entries(table, &passed, &passing_version));
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
         // Any table may become a parent's child, which shows only in the rows of its columns.
         let heirs = self.relations.values().filter(|it| !selection.parents.is_empty() && !it.is_partition);
@@ -260,7 +312,8 @@ impl<'c> PgCatalog<'c> {
             },
             decoding_version: writers.decoding_version,
             writers: writers.by_transaction,
-            tables: tables.clone().map(|table| self.table(table, &types)).collect(),
+            tables: tables.clone().map(describe).collect(),
+            needs_dead_rows: has_targets,
             estimated_rows: tables.map(|table| (table.oid, rows(table))).collect(),
             empty_heaps,
             row_secured: self
@@ -392,7 +445,7 @@ impl<'c> PgCatalog<'c> {
         }
     }
 
-    fn table(&self, table: &RelationRow, types: &Types) -> Table {
+    fn table(&self, table: &RelationRow, types: &Types, passing_entries: Option<String>) -> Table {
         let leaves = self.leaves(table);
         let (columns, unstreamed) = self.streamed_columns(table, &leaves, types);
         let ancestors = self.ancestors(table);
@@ -409,6 +462,7 @@ impl<'c> PgCatalog<'c> {
         let heirs = std::iter::once(table).chain(ancestors.iter().copied()).filter(|it| !it.is_partition);
         let inheritance =
             heirs.filter_map(|it| self.parents.get(&it.oid)).flatten().map(|link| link.version.clone());
+        let root = self.ancestry(table).last().filter(|_| self.publication.via_partition_root);
         let is_listed_heap = table.entry.is_some() && table.kind == Kind::Plain;
         Table {
             oid: table.oid,
@@ -422,8 +476,15 @@ impl<'c> PgCatalog<'c> {
             columns,
             unstreamed,
             last_column: table.last_column,
-            // A filter does not apply to a table whose whole schema is published.
-            filtered_by: table.entry.filter(|_| table.has_row_filter && table.schema_entry.is_none()),
+            filtered_by: table.filtered_by(),
+            passing_entries,
+            attachment_marks: root
+                .into_iter()
+                .flat_map(|(it, _)| self.columns(it.oid))
+                .map(|it| it.writer)
+                .collect(),
+            named_by: table.marks[1]
+                .filter(|_| table.kind == Kind::Partitioned && table.filtered_by().is_some()),
             heaps: leaves.iter().map(|leaf| self.heap(leaf)).collect(),
             membership: membership.chain(inheritance).join("/"),
             options: Some(self.publication.options.clone()),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 
 use crate::{Error, Oid, Result, Source};
@@ -24,6 +25,7 @@ struct WritersRow {
 const WRITERS: &str = "
     SELECT hash_array_extended(ARRAY(SELECT version FROM (
                SELECT xmin::text FROM pg_publication
+               UNION ALL SELECT $passing
                UNION ALL SELECT xmin::text FROM pg_publication_rel $schemas
                UNION ALL SELECT xmin::text FROM pg_enum
                UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY ($composites) AND attnum > 0
@@ -40,12 +42,16 @@ const WRITERS: &str = "
 
 impl Writers {
     /// The locks are read after the statement's snapshot is taken, and so after all the DDL that its version covers.
-    pub async fn load(source: &Source, composites: &[Oid]) -> Result<Self> {
+    /// The version also changes with `passing_entries`, which no row that the statement reads shows.
+    pub async fn load(source: &Source, composites: &[Oid], passing_entries: &str) -> Result<Self> {
         let has_schemas = source.version >= 15_00_00;
         let schemas =
             if has_schemas { "UNION ALL SELECT xmin::text FROM pg_publication_namespace" } else { "" };
         let composites = format!("'{{{}}}'::oid[]", composites.iter().join(","));
-        let sql = WRITERS.replace("$schemas", schemas).replace("$composites", &composites);
+        let sql = WRITERS
+            .replace("$schemas", schemas)
+            .replace("$composites", &composites)
+            .replace("$passing", &escape_literal(passing_entries));
         let row = source.query_as::<WritersRow>(&sql).await?.pop();
         let row = row.ok_or_else(|| Error::protocol("a query gave no row"))?;
         Ok(Self {

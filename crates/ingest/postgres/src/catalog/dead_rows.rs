@@ -1,0 +1,59 @@
+//! Counts the rows of a catalog that no snapshot of ours shows: deleted ones, and those of open or aborted transactions.
+//!
+//! Each still has its index entry, and `EXPLAIN ANALYZE` of a bitmap scan reports the entries apart from the visible
+//! rows. Any role may run it. A replication slot keeps a deleted catalog row and its entries until the stream has been
+//! acknowledged past the deletion, so a row that came and went since the last acknowledgement is always counted.
+
+use itertools::Itertools;
+use serde_json::Value;
+
+use crate::{Error, Result, Source};
+
+/// Some rows of a catalog. The condition must be on the leading columns of exactly one of its indexes.
+pub(super) struct IndexRange<'a> {
+    pub catalog: &'a str,
+    pub condition: &'a str,
+}
+
+impl IndexRange<'_> {
+    fn query(&self) -> String {
+        format!("SELECT xmin FROM {} WHERE {}", self.catalog, self.condition)
+    }
+}
+
+/// The number of dead rows in each range, in one round trip.
+pub(super) async fn count<const N: usize>(source: &Source, ranges: [IndexRange<'_>; N]) -> Result<[u64; N]> {
+    let explain =
+        |range: &IndexRange| format!("EXPLAIN (ANALYZE, TIMING off, FORMAT JSON) {}", range.query());
+    // Dear rows make the planner put the whole condition to the index. A row that it filtered out later would count as dead.
+    let sql = format!(
+        "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = on;
+         SET LOCAL cpu_tuple_cost = 1000; SET LOCAL jit = off; {}",
+        ranges.iter().map(explain).join(";")
+    );
+    let plans = source.query(&sql).await?;
+    let counts: Vec<_> = plans.iter().map(|row| dead_rows_in(&row.get::<String>(0)?)).try_collect()?;
+    counts.try_into().map_err(|_| Error::protocol("a query gave no plan"))
+}
+
+/// Stops counting the dead rows that no slot or snapshot needs any more. A plain index scan marks their entries, which
+/// would otherwise stay until the catalog is vacuumed.
+pub(super) async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
+    let sql = format!(
+        "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off;
+         SET LOCAL jit = off; {}",
+        range.query()
+    );
+    source.query(&sql).await.map(drop)
+}
+
+fn dead_rows_in(explained: &str) -> Result<u64> {
+    let rows = |node: &Value, kind: &str| node["Actual Rows"].as_f64().filter(|_| node["Node Type"] == kind);
+    let parse = || {
+        let explained: Value = serde_json::from_str(explained).ok()?;
+        let heap = &explained[0]["Plan"];
+        let index = heap["Plans"].as_array()?.iter().find(|it| it["Parent Relationship"] == "Outer")?;
+        Some((rows(index, "Bitmap Index Scan")? - rows(heap, "Bitmap Heap Scan")?) as u64)
+    };
+    parse().ok_or_else(|| Error::protocol("the catalog was not read by a bitmap scan"))
+}
