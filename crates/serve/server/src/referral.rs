@@ -68,6 +68,8 @@ struct Window {
     began: Option<Instant>,
     /// By a hash of the user and the client.
     counts: HashMap<u64, u8>,
+    /// In all windows.
+    made: u64,
 }
 
 impl Quota {
@@ -79,11 +81,18 @@ impl Quota {
     pub fn take(&self, stream: &StreamInfo) -> bool {
         let mut window = self.0.lock();
         if window.began.is_none_or(|began| began.elapsed() >= Self::WINDOW) {
-            *window = Window { began: Some(Instant::now()), counts: HashMap::new() };
+            *window = Window { began: Some(Instant::now()), counts: HashMap::new(), made: window.made };
         }
         let key = window.counts.hasher().hash_one(stream.client());
         let count = window.counts.entry(key).or_default();
         *count = count.saturating_add(1);
-        *count <= Self::REFERRALS
+        let is_allowed = *count <= Self::REFERRALS;
+        window.made += u64::from(is_allowed);
+        is_allowed
+    }
+
+    /// The referrals that it has allowed so far.
+    pub fn made(&self) -> u64 {
+        self.0.lock().made
     }
 }

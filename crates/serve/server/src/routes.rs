@@ -152,8 +152,8 @@ pub fn probes(shared: Arc<Shared>) -> Router {
 
 fn probe(shared: &Shared, kind: Probe) -> Response {
     let mut readiness = shared.readiness();
-    if kind == Probe::Room && shared.overload.decisions().leaves_tablets_to_peers {
-        readiness = readiness.and(Err(Unavailable("This node leads, and needs its cores for that".into())));
+    if let (Probe::Room, Some(why)) = (kind, shared.overload.decisions().no_room) {
+        readiness = readiness.and(Err(Unavailable(why.to_string())));
     }
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     let mut body = json!({"ready": readiness.is_ok(), "started": true, "touched_at": now});

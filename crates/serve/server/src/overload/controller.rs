@@ -12,7 +12,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::bandwidth::Bandwidth;
-use super::referrals::{Load, MANY_PEERS, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
+use super::load::{Counts, Load};
+use super::referrals::{MANY_PEERS, NoRoom, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
 use super::thread_times::Demand;
 
 /// How often the controller runs.
@@ -22,8 +23,11 @@ pub const PERIOD: Duration = Duration::from_millis(100);
 pub const LEAST_GAP: Duration = Duration::from_millis(20);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
-/// A crowd's updates wait about as long as new tablets do, but no longer than this.
-const MOST_CROWD_DELAY: Duration = Duration::from_secs(1);
+/// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
+const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
+const MOST_CROWD_DELAY: Duration = Duration::from_millis(1200);
+/// A log that is this late has lost that bound anyway.
+const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// While live updates wait this long for their turn, downloads give up half of their threads.
 const LATE_UPDATE: Duration = Duration::from_millis(150);
 /// A node learns how old its data is about once a second, so it goes by the least age in this many periods.
@@ -60,9 +64,7 @@ pub struct Measurements {
     pub handshakes_waiting: usize,
     /// Tablets that have asked, and have no session yet.
     pub applicants: usize,
-    /// Requests for a stream.
-    pub arrivals: u64,
-    pub sessions_opened: u64,
+    pub tablets: Counts,
     /// Steps of downloads that wait for a thread.
     pub steps_waiting: usize,
     /// For how long the oldest live update has been ready to go.
@@ -91,8 +93,8 @@ pub struct Decisions {
     pub referred_share: f64,
     /// The share of the tablets that are waiting which would be better off elsewhere.
     pub share_to_move: f64,
-    /// Whether it leads, needs its cores for that, and has peers that can take its tablets.
-    pub leaves_tablets_to_peers: bool,
+    /// Present while a balancer should send new tablets elsewhere.
+    pub no_room: Option<NoRoom>,
     /// Whether handshakes that have had to wait are dropped, since even referring them would make the whole cluster late.
     pub drops_handshakes: bool,
     /// How many open streams to refer in this period.
@@ -162,6 +164,7 @@ pub struct Controller {
     staleness: Window<Duration, STALENESS_PERIODS>,
     handshakes: Window<usize, REPORT_PERIODS>,
     backlog_age: Duration,
+    load: Load,
     referrals: Referrals,
 }
 
@@ -188,22 +191,24 @@ impl Controller {
         let lateness = self.staleness.least_with(now.staleness).saturating_sub(USUAL_STALENESS);
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
+        self.load.wait = wait;
+        self.load.add(now.tablets, now.elapsed);
         let referrals = self.referrals.decide(&Situation {
             elapsed: now.elapsed,
-            wait,
+            load: self.load,
             lasting_wait,
-            arrivals: now.arrivals,
             is_nearly_full: now.nearly_out_of.is_some(),
             // Where few nodes would share its tablets, it takes a late log to prove the need.
             needs_cores: now.is_leader && usage.other > LEADER_SHARE && (is_large || is_falling_behind),
             is_leader: now.is_leader,
             peers: &now.peers,
         });
+        self.load.is_closed = referrals.is_closed;
         // A surge of handshakes has probably reached the peers too, since they made their reports.
         let surge = now.handshakes_waiting - self.handshakes.least_with(now.handshakes_waiting);
         let queue_for =
             |wait: Duration| now.cores + surge + (wait.as_secs_f64() / self.seconds_per_opening()) as usize;
-        let sheds = referrals.leaves_tablets_to_peers && is_falling_behind;
+        let sheds = referrals.no_room == Some(NoRoom::Leading) && is_falling_behind;
 
         let is_overloaded = lasting_wait.max(self.backlog_age).max(now.update_wait) > OVERLOADED_WAIT;
         let bottleneck = match () {
@@ -214,15 +219,11 @@ impl Controller {
         let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
         Decisions {
-            load: referrals.load,
+            load: self.load,
             referred_share: referrals.share,
-            most_applicants: if referrals.load.is_closed {
-                Some(0)
-            } else {
-                referrals.fair_wait.map(queue_for)
-            },
+            most_applicants: if referrals.is_closed { Some(0) } else { referrals.fair_wait.map(queue_for) },
             share_to_move: referrals.share_to_move,
-            leaves_tablets_to_peers: referrals.leaves_tablets_to_peers,
+            no_room: referrals.no_room,
             drops_handshakes: sheds && is_large,
             streams_to_shed: if sheds {
                 (now.streams as f64 * referrals.share * SHED_PER_SECOND * now.elapsed.as_secs_f64()).round()
@@ -265,7 +266,7 @@ impl Controller {
         let is_busy = if self.referrals.are_on() { now.applicants > 0 } else { waiting > 0 };
         if std::mem::replace(&mut self.was_busy, is_busy) && is_busy {
             self.busy_time.add(now.elapsed.as_secs_f64(), now.elapsed);
-            self.opened.add(now.sessions_opened as f64, now.elapsed);
+            self.opened.add(now.tablets.sessions as f64, now.elapsed);
         }
         // Those that have a thread are not waiting for one.
         let queued = waiting.saturating_sub(now.cores);
@@ -274,8 +275,16 @@ impl Controller {
     }
 }
 
+/// Holding a crowd's update for h seconds saves a share 1 - 1 / (1 + rh) of a tablet's writes, where r is its crowds' changes
+/// a second. So a short queue buys little with it, and only a node at its capacity holds them for long.
+///
 /// A change that waited in the log has less time left to wait here. But far behind, it is writes that keep a node from
 /// catching up, and a tablet gains nothing from several a second that are each seconds old.
 fn crowd_delay(tablets_wait: Duration, lateness: Duration) -> Duration {
-    if lateness > MOST_CROWD_DELAY { MOST_CROWD_DELAY } else { tablets_wait.min(MOST_CROWD_DELAY - lateness) }
+    if lateness > FAR_BEHIND {
+        return FAR_BEHIND / 2;
+    }
+    let wanted =
+        tablets_wait.min(SHORT_CROWD_DELAY) + 2 * tablets_wait.saturating_sub(OVERLOADED_WAIT * 2 / 3);
+    wanted.min(MOST_CROWD_DELAY.saturating_sub(lateness).max(SHORT_CROWD_DELAY))
 }

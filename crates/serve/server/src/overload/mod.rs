@@ -14,7 +14,10 @@ mod bandwidth;
 mod controller;
 mod fair_queue;
 mod gate;
+mod load;
 mod referrals;
+#[cfg(test)]
+mod simulation;
 #[cfg(test)]
 mod tests;
 mod thread_times;
@@ -29,7 +32,8 @@ use self::controller::{Controller, Decisions, Measurements, PERIOD};
 pub use self::controller::{RESERVE_THREADS, Resource};
 pub use self::fair_queue::FairQueue;
 pub use self::gate::{Gate, Pass, Ticket};
-pub use self::referrals::Load;
+use self::load::Counts;
+pub use self::load::Load;
 use self::thread_times::{Demand, ThreadTimes};
 use crate::catch_up;
 use crate::registry::End;
@@ -57,8 +61,7 @@ impl Overload {
 struct Totals {
     at: Instant,
     downloads: catch_up::Totals,
-    arrivals: u64,
-    sessions_opened: u64,
+    tablets: Counts,
 }
 
 impl Totals {
@@ -66,8 +69,11 @@ impl Totals {
         Self {
             at: Instant::now(),
             downloads: shared.catch_ups.totals(),
-            arrivals: shared.metrics.streams_asked.load(Relaxed),
-            sessions_opened: shared.metrics.streams_started.load(Relaxed),
+            tablets: Counts {
+                arrivals: shared.metrics.streams_asked.load(Relaxed),
+                sessions: shared.metrics.streams_started.load(Relaxed),
+                referrals: shared.referrals.made(),
+            },
         }
     }
 }
@@ -104,8 +110,11 @@ fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Me
         handshakes_waiting: gate.handshakes_waiting(),
         update_wait: gate.longest_update_wait(),
         applicants: shared.metrics.applicants.get(),
-        arrivals: now.arrivals - before.arrivals,
-        sessions_opened: now.sessions_opened - before.sessions_opened,
+        tablets: Counts {
+            arrivals: now.tablets.arrivals - before.tablets.arrivals,
+            sessions: now.tablets.sessions - before.tablets.sessions,
+            referrals: now.tablets.referrals - before.tablets.referrals,
+        },
         steps_waiting: shared.catch_ups.waiting(),
         streams,
         nearly_out_of: if streams > shared.max_streams - shared.max_streams / 100 {

@@ -5,140 +5,21 @@ use std::time::Duration;
 
 use super::bandwidth::Bandwidth;
 use super::controller::*;
-use super::referrals::Load;
-use super::thread_times::Demand;
+use super::load::Load;
+use super::referrals::NoRoom;
+use super::simulation::*;
 
-const CORES: usize = 2;
-/// CPU seconds on a node of ordinary speed.
-const HANDSHAKE: f64 = 0.0006;
-const OPENING: f64 = 0.0034;
-/// Tablets a second on such a node, with nothing else to do.
-const CAPACITY: f64 = CORES as f64 / (HANDSHAKE + OPENING);
-const TICK: f64 = PERIOD.as_millis() as f64 / 1000.0;
-
-const ROOMY: Load = Load { wait: Duration::ZERO, is_closed: false, arrivals: 1e4 };
-
-struct Node {
-    controller: Controller,
-    decisions: Decisions,
-    speed: f64,
-    /// The share of its cores that ingest takes. Only the leader has any.
-    ingest: f64,
-    is_in_balancer: bool,
-    handshakes: f64,
-    applicants: f64,
-    streams: f64,
-    /// The oldest is what peers know.
-    reports: VecDeque<Load>,
-}
-
-#[derive(Debug, Default)]
-struct Outcome {
-    referrals_each: f64,
-    /// The part of those that was made while most nodes had a queue.
-    futile_referrals_each: f64,
-    seconds: f64,
-    longest_wait: Duration,
-    was_short_of: Option<Resource>,
-}
-
-fn node(speed: f64, ingest: f64) -> Node {
-    let (controller, decisions) = (Controller::default(), Decisions::idle(CORES));
-    let reports = [Load::default(); 4].into();
-    Node {
-        controller,
-        decisions,
-        speed,
-        ingest,
-        is_in_balancer: true,
-        handshakes: 0.0,
-        applicants: 0.0,
-        streams: 0.0,
-        reports,
-    }
-}
-
-impl Node {
-    /// Returns how many tablets it referred.
-    fn tick(&mut self, arrivals: f64, peers: Vec<Load>) -> f64 {
-        let cpu = CORES as f64 * TICK * (1.0 - self.ingest) * self.speed;
-        self.handshakes += arrivals;
-        let for_openings = (self.applicants * OPENING).min(cpu / 2.0);
-        let shaken = self.handshakes.min((cpu - for_openings) / HANDSHAKE);
-        let places = match self.decisions.most_applicants {
-            Some(0) => 0.0,
-            Some(most) => (most as f64 - self.applicants + (cpu - shaken * HANDSHAKE) / OPENING).max(0.0),
-            None => shaken,
-        };
-        let referred = (shaken - places).max(0.0) * self.decisions.referred_share;
-        // Those that wait are considered every two seconds.
-        let moved = self.applicants * self.decisions.share_to_move * TICK / 2.0;
-        let shed = self.streams.min(self.decisions.streams_to_shed as f64);
-        self.handshakes -= shaken;
-        self.applicants += shaken - referred - moved;
-        let opened = self.applicants.min((cpu - shaken * HANDSHAKE) / OPENING);
-        self.applicants -= opened;
-        self.streams += opened - shed;
-
-        let spent = (shaken * HANDSHAKE + opened * OPENING) / self.speed;
-        self.decisions = self.controller.decide(&Measurements {
-            elapsed: PERIOD,
-            cores: CORES,
-            handshakes_waiting: self.handshakes as usize,
-            applicants: self.applicants as usize,
-            arrivals: shaken.round() as u64,
-            sessions_opened: opened.round() as u64,
-            streams: self.streams as usize,
-            demand: Demand {
-                runtime: Duration::from_secs_f64(spent),
-                other: PERIOD.mul_f64(CORES as f64 * self.ingest),
-                ..Demand::default()
-            },
-            is_leader: self.ingest > 0.0,
-            peers,
-            ..Measurements::default()
-        });
-        self.reports.pop_front();
-        self.reports.push_back(self.decisions.load);
-        referred + moved + shed
-    }
-}
-
-/// A balancer spreads the tablets evenly, as they come at this rate and as they come back from a referral.
-fn wave(nodes: &mut [Node], tablets: f64, per_second: f64) -> Outcome {
-    let (mut outcome, mut to_come, mut returning) = (Outcome::default(), tablets, 0.0);
-    while nodes.iter().map(|node| node.streams).sum::<f64>() < tablets * 0.999 {
-        let new = to_come.min(per_second * TICK);
-        let each = (new + std::mem::take(&mut returning))
-            / nodes.iter().filter(|node| node.is_in_balancer).count() as f64;
-        let loads: Vec<_> = nodes.iter().map(|node| node.reports[0]).collect();
-        for (index, node) in nodes.iter_mut().enumerate() {
-            let arrivals = if node.is_in_balancer { each } else { 0.0 };
-            returning += node.tick(arrivals, [&loads[..index], &loads[index + 1..]].concat());
-            let work = node.handshakes * HANDSHAKE + node.applicants * OPENING;
-            outcome.longest_wait =
-                outcome.longest_wait.max(Duration::from_secs_f64(work / node.speed / CORES as f64));
-            outcome.was_short_of = outcome.was_short_of.or(node.decisions.short_of);
-        }
-        to_come -= new;
-        outcome.referrals_each += returning / tablets;
-        if 2 * nodes.iter().filter(|node| node.applicants > 0.0).count() > nodes.len() {
-            outcome.futile_referrals_each += returning / tablets;
-        }
-        outcome.seconds += TICK;
-        assert!(outcome.seconds < 1000.0, "the wave never ends: {outcome:?}");
-    }
-    outcome
-}
+const ROOMY: Load =
+    Load { wait: Duration::ZERO, is_closed: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
 
 #[test]
 fn past_its_capacity_a_cluster_finishes_tablets_as_fast_and_hardly_refers() {
-    let alike = |count| (0..count).map(|_| node(1.0, 0.0)).collect::<Vec<_>>();
+    let alike = |count| (0..count).map(|_| Node::new(1.0, 0.0)).collect::<Vec<_>>();
     let mixed =
-        || (0..20).map(|at| node(0.85 + 0.015 * at as f64, if at == 0 { 0.6 } else { 0.0 })).collect();
+        || (0..20).map(|at| Node::new(0.85 + 0.015 * at as f64, if at == 0 { 0.6 } else { 0.0 })).collect();
     for times in [2.0, 5.0, 10.0, 50.0] {
         for mut nodes in [alike(1), alike(3), alike(20), mixed()] {
-            let capacity: f64 = nodes.iter().map(|node| CAPACITY * node.speed * (1.0 - node.ingest)).sum();
+            let capacity: f64 = nodes.iter().map(Node::capacity).sum();
             let tablets = 15_000.0 * nodes.len() as f64;
             let outcome = wave(&mut nodes, tablets, times * capacity);
             assert!(tablets / outcome.seconds > 0.9 * capacity, "{times} times: {outcome:?}");
@@ -158,7 +39,7 @@ fn past_its_capacity_a_cluster_finishes_tablets_as_fast_and_hardly_refers() {
 
 #[test]
 fn nodes_that_were_referring_when_a_herd_came_do_not_take_each_other_for_idle() {
-    let mut nodes = [node(1.0, 0.0), node(1.0, 0.0), node(1.0, 0.0)];
+    let mut nodes = [Node::new(1.0, 0.0), Node::new(1.0, 0.0), Node::new(1.0, 0.0)];
     for node in &mut nodes {
         (0..30).for_each(|_| _ = node.tick(1.5 * CAPACITY * TICK, vec![ROOMY; 2]));
         assert!(node.decisions.most_applicants.is_some());
@@ -171,33 +52,40 @@ fn nodes_that_were_referring_when_a_herd_came_do_not_take_each_other_for_idle() 
 #[test]
 fn idle_nodes_that_the_balancer_does_not_use_draw_few_referrals() {
     for (used, unused) in [(1, 2), (17, 3), (17, 20)] {
-        let nodes = (0..used + unused).map(|at| Node { is_in_balancer: at < used, ..node(1.0, 0.0) });
+        let mut nodes = Vec::from_iter((0..used + unused).map(|_| Node::new(1.0, 0.0)));
+        nodes[used as usize..].iter_mut().for_each(|node| node.is_in_balancer = false);
         let capacity = CAPACITY * f64::from(used);
-        let outcome = wave(&mut Vec::from_iter(nodes), 30.0 * capacity, 10.0 * capacity);
+        let outcome = wave(&mut nodes, 30.0 * capacity, 10.0 * capacity);
         assert!(outcome.referrals_each < 0.1 && outcome.seconds < 33.0, "{used} and {unused}: {outcome:?}");
     }
 }
 
 #[test]
 fn a_node_that_alone_gets_new_tablets_soon_refers_all_that_it_cannot_serve() {
-    let (mut late, mut idle, mut referred) = (node(0.5, 0.0), node(1.0, 0.0), 0.0);
+    let (mut late, mut idle, mut referred) = (Node::new(0.5, 0.0), Node::new(1.0, 0.0), 0.0);
     for _ in 0..300 {
         idle.tick(referred, vec![late.reports[0]]);
         referred = late.tick(CAPACITY * TICK, vec![idle.reports[0]]);
     }
-    assert!(late.applicants < 100.0 && idle.streams > late.streams, "{} wait", late.applicants);
+    assert!(
+        late.applicants.count() < 100.0 && idle.streams > late.streams,
+        "{} wait",
+        late.applicants.count()
+    );
 }
 
 #[test]
 fn within_its_capacity_a_cluster_refers_nobody() {
-    let outcome = wave(&mut [node(1.0, 0.1), node(1.0, 0.0), node(1.0, 0.0)], 45_000.0, 2.0 * CAPACITY);
+    let outcome =
+        wave(&mut [Node::new(1.0, 0.1), Node::new(1.0, 0.0), Node::new(1.0, 0.0)], 45_000.0, 2.0 * CAPACITY);
     assert_eq!((outcome.referrals_each, outcome.was_short_of), (0.0, None));
 }
 
 #[test]
 fn one_slow_node_among_idle_ones_sheds_what_it_cannot_serve() {
     for count in [2, 3, 20] {
-        let mut nodes: Vec<_> = (0..count).map(|at| node(if at == 0 { 0.15 } else { 1.0 }, 0.0)).collect();
+        let mut nodes: Vec<_> =
+            (0..count).map(|at| Node::new(if at == 0 { 0.15 } else { 1.0 }, 0.0)).collect();
         let outcome = wave(&mut nodes, 10_000.0 * count as f64, 0.3 * CAPACITY * count as f64);
         assert!(outcome.longest_wait < Duration::from_secs(2), "{outcome:?}");
         assert!(nodes[0].streams > 2000.0, "it still does what it can");
@@ -206,7 +94,7 @@ fn one_slow_node_among_idle_ones_sheds_what_it_cannot_serve() {
 
 #[test]
 fn a_busy_leader_of_a_large_cluster_takes_no_tablets() {
-    let mut nodes: Vec<_> = (0..20).map(|at| node(1.0, if at == 0 { 0.6 } else { 0.0 })).collect();
+    let mut nodes: Vec<_> = (0..20).map(|at| Node::new(1.0, if at == 0 { 0.6 } else { 0.0 })).collect();
     wave(&mut nodes, 90_000.0, 5.0 * CAPACITY);
     assert!(nodes[0].streams < nodes[1].streams / 50.0, "{}", nodes[0].streams);
 }
@@ -236,7 +124,7 @@ fn settled(change: impl FnOnce(&mut Measurements)) -> Decisions {
 fn more_threads_read_only_while_the_disk_is_the_limit() {
     let with_runnable_share = |share: f64| {
         let decisions = settled(|now| {
-            (now.applicants, now.sessions_opened) = (5000, 10);
+            (now.applicants, now.tablets.sessions) = (5000, 10);
             (now.time_in_steps, now.demand.downloads) = (2 * PERIOD, PERIOD.mul_f64(2.0 * share));
         });
         (decisions.download_threads, decisions.short_of)
@@ -254,7 +142,7 @@ fn downloads_make_way_for_late_updates_but_never_stop() {
 #[test]
 fn a_node_whose_downloads_fill_its_link_says_so() {
     let decisions = settled(|now| {
-        (now.applicants, now.sessions_opened) = (5000, 10);
+        (now.applicants, now.tablets.sessions) = (5000, 10);
         (now.download_bytes, now.link_delay) = (100_000, PERIOD);
     });
     assert_eq!(decisions.short_of, Some(Resource::Link));
@@ -313,9 +201,15 @@ fn a_node_that_is_nearly_full_refers_while_a_tenth_of_tablets_would_find_room() 
 
 #[test]
 fn a_load_reads_back_from_its_bytes_and_from_a_longer_form() {
-    let load = Load { wait: Duration::from_millis(70_000), is_closed: true, arrivals: 2.0 };
-    let longer = [0x70, 0x11, 1, 0, 1, 0, 0, 0, 0x40, 9];
-    assert_eq!(load.to_bytes(), longer[..9]);
+    let load = Load {
+        wait: Duration::from_millis(70_000),
+        is_closed: true,
+        arrivals: 2.0,
+        sessions: 0.5,
+        referrals: 8.0,
+    };
+    let longer = [0x70, 0x11, 1, 0, 1, 0, 0, 0, 0x40, 0, 0, 0, 0x3f, 0, 0, 0, 0x41, 9];
+    assert_eq!(load.to_bytes(), longer[..17]);
     assert_eq!([&longer[..], &[]].map(Load::from_bytes), [Some(load), None]);
 }
 
@@ -352,4 +246,103 @@ fn downloads_use_most_of_a_link_of_any_speed_and_seldom_fill_its_queue() {
 #[test]
 fn downloads_go_on_beside_a_queue_that_is_somebody_elses() {
     assert!(fill_link(1e8, 0.0, Duration::from_millis(200)).0 > 0.7);
+}
+
+/// Twenty nodes, of which the first leads. The quickest is twice the slowest, and `speed` is their average.
+fn fieldline_cluster(speed: f64, probing: Probing) -> Vec<Node> {
+    let node = |at: u32| {
+        let spread = 2.0 / 3.0 * (1.0 + f64::from(at) / 19.0);
+        let mut node = if at == 0 { Node::new(speed, 0.5) } else { Node::new(speed * spread, 0.0) };
+        (node.costs, node.probing) = (Costs::FIELDLINE, probing);
+        node
+    };
+    (0..20).map(node).collect()
+}
+
+#[test]
+fn a_herd_causes_few_referrals_though_one_node_of_three_is_three_times_as_slow() {
+    let herd = |speed| {
+        let mut nodes = [speed, 1.001, 0.999].map(|speed| Node::new(speed, 0.0));
+        nodes.iter_mut().for_each(|node| node.costs.jitter = 0.3);
+        wave(&mut nodes, 12_000.0, 12_000.0)
+    };
+    for outcome in [1.0, 0.8, 0.6, 0.45, 0.33].map(herd) {
+        assert!(outcome.referrals_each < 0.05, "{outcome:?}");
+    }
+    // One that is ten times as slow would take 80 s alone.
+    assert!(herd(0.1).seconds < 45.0);
+}
+
+#[test]
+fn a_slow_node_sheds_again_once_the_herd_that_spent_the_ration_is_served() {
+    let mut nodes = [0.4, 1.0, 1.0].map(|speed| Node::new(speed, 0.0));
+    wave(&mut nodes, 12_000.0, 12_000.0);
+    for node in &mut nodes {
+        (0..10).for_each(|_| _ = node.tick(0.0, vec![Load::default(); 2]));
+        node.streams = 0.0;
+    }
+    let outcome = wave(&mut nodes, 20_000.0, 1.5 * CAPACITY);
+    assert!(outcome.longest_wait < Duration::from_secs(1), "{outcome:?}");
+}
+
+#[test]
+fn far_past_its_capacity_a_cluster_of_unequal_nodes_refers_under_a_tenth() {
+    for probing in [Probing::Never, Probing::ByMany, Probing::ByOne] {
+        for per_second in [8000.0, 20_000.0, 37_500.0] {
+            let outcome = wave(&mut fieldline_cluster(1.0, probing), 300_000.0, per_second);
+            assert!(outcome.referrals_each < 0.1, "{probing:?}, {per_second}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn probes_even_out_unequal_nodes_with_few_referrals_and_no_long_hold() {
+    let shift = |speed, probing| wave(&mut fieldline_cluster(speed, probing), 300_000.0, 5000.0);
+    let steered = shift(1.25, Probing::ByMany);
+    assert!(steered.p99 < 1.0 && steered.referrals_each < 0.04 && steered.held_share < 0.01, "{steered:?}");
+    let [never, by_many, by_one] =
+        [Probing::Never, Probing::ByMany, Probing::ByOne].map(|how| shift(1.0, how).p99);
+    assert!(by_many < never / 3.0 && by_one < never / 1.5, "{never}, {by_many} and {by_one}");
+}
+
+/// [`wave`] asserts that the balancer has a node.
+#[test]
+fn probes_never_empty_a_balancer_even_if_idle_nodes_are_outside_it() {
+    for (used, unused) in [(1, 2), (2, 0), (3, 0), (3, 5), (6, 0), (17, 20)] {
+        for times in [1.0, 2.0, 10.0] {
+            let mut nodes =
+                Vec::from_iter((0..used + unused).map(|at| Node::new(0.7 + 0.13 * (at % 6) as f64, 0.0)));
+            for (at, node) in nodes.iter_mut().enumerate() {
+                (node.costs, node.probing, node.is_in_balancer) =
+                    (Costs::FIELDLINE, Probing::ByOne, at < used);
+            }
+            wave(&mut nodes, 10_000.0 * used as f64, times * 250.0 * used as f64);
+        }
+    }
+}
+
+#[test]
+fn a_node_has_no_room_only_if_about_half_of_the_tablets_find_a_shorter_wait() {
+    let no_room = |quick: usize, arrivals| {
+        let slow = Load { wait: Duration::from_secs(3600), ..ROOMY };
+        let peers = (0..10).map(|at| if at < quick { Load { arrivals, ..ROOMY } } else { slow }).collect();
+        settled(|now| (now.applicants, now.tablets.sessions, now.peers) = (500, 10, peers)).no_room
+    };
+    assert_eq!(
+        [no_room(5, ROOMY.arrivals), no_room(4, ROOMY.arrivals), no_room(9, 0.0)],
+        [Some(NoRoom::Slower), None, None]
+    );
+}
+
+#[test]
+fn crowds_are_held_back_for_long_only_at_capacity_and_less_as_the_log_is_late() {
+    let delay = |applicants, staleness| {
+        let decisions = settled(|now| {
+            (now.applicants, now.tablets.sessions, now.demand.runtime) = (CORES + applicants, 10, 2 * PERIOD);
+            now.staleness = Duration::from_millis(staleness);
+        });
+        decisions.crowd_delay.as_millis()
+    };
+    // A hundred applicants are a second's work.
+    assert_eq!([delay(50, 0), delay(500, 0), delay(500, 900), delay(500, 1900)], [200, 1200, 700, 200]);
 }

@@ -67,6 +67,7 @@ async fn tablets_that_wait_long_get_keepalives_and_then_their_rows_on_the_same_s
         wait: Duration::from_secs(3600),
         is_closed: false,
         arrivals: 1e6,
+        ..Load::default()
     });
     let waiting = every_transport().map(async |transport| {
         let mut device = node.connect("ann", transport).await;
