@@ -30,6 +30,12 @@ pub struct Receipt {
     paid: Duration,
 }
 
+impl Receipt {
+    pub fn class(self) -> usize {
+        self.class
+    }
+}
+
 impl<K, T, const CLASSES: usize> Default for FairQueue<K, T, CLASSES> {
     fn default() -> Self {
         let class = |_| Class {

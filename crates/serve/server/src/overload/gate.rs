@@ -21,11 +21,13 @@ const UPDATE_BOUNDS: [usize; 3] = [32 << 10, 1 << 20, 32 << 20];
 const CLASSES: usize = UPDATE_BOUNDS.len() + 2;
 /// Waking a task and writing to its socket take about as long as making this many bytes of lines.
 const WRITE_AS_BYTES: usize = 4 << 10;
+/// A handshake's turn covers only its first flight. The rest, the token and the opening follow it, and take the same cores.
+const HANDSHAKE_WEIGHT: u32 = 4;
 
 pub struct Gate(Mutex<Waiting>);
 
 struct Waiting {
-    /// By when they were queued.
+    /// By when their work arose.
     tickets: FairQueue<Instant, Arc<Ticket>, CLASSES>,
     free_turns: usize,
     crowd_delay: Duration,
@@ -170,8 +172,12 @@ impl Wake for Ticket {
             State::Following(task, last_bytes) => {
                 *state = State::Queued(task);
                 drop(state);
-                let class = self.class(last_bytes);
-                self.gate.update(|waiting, now| waiting.tickets.push(class, now, self.clone()));
+                let (class, changed_at) = (self.class(last_bytes), self.follower().map(|it| it.changed_at()));
+                self.gate.update(|waiting, now| {
+                    // A change that came while the task was busy has had that much of its delay already.
+                    let waited = changed_at.map_or(Duration::ZERO, |at| (now - at).min(waiting.delay(class)));
+                    waiting.tickets.push(class, now - waited, self.clone());
+                });
             }
             other => *state = other,
         }
@@ -218,7 +224,8 @@ impl Drop for Entry<'_> {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        self.gate.leave(self.receipt, self.began.elapsed());
+        let weight = if self.receipt.class() == HANDSHAKES { HANDSHAKE_WEIGHT } else { 1 };
+        self.gate.leave(self.receipt, weight * self.began.elapsed());
     }
 }
 
@@ -271,6 +278,17 @@ mod tests {
         assert!(has_turn(&mut small) && !has_turn(&mut large));
         gate.delay_crowds(Duration::ZERO);
         assert!(has_turn(&mut large));
+    }
+
+    #[test]
+    fn a_change_that_came_during_a_download_is_not_held_back_again() {
+        let (gate, follower, delay) = (Gate::new(1), Follower::new(), Duration::from_millis(50));
+        gate.delay_crowds(delay);
+        follower.notify(&BucketKey::new("a[]"));
+        std::thread::sleep(delay);
+        let ticket = gate.ticket(&follower);
+        let mut update = Box::pin(ticket.update(200_000));
+        assert!((0..2).any(|_| (&mut update).now_or_never().is_some()));
     }
 
     #[test]
