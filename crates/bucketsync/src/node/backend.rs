@@ -66,6 +66,10 @@ impl bucketsync_server::Backend for Backend {
         self.cluster.publish_load(load.map(Load::to_bytes).unwrap_or_default().into());
     }
 
+    fn set_busy(&self, is_busy: bool) {
+        self.cluster.set_busy(is_busy);
+    }
+
     fn peer_loads(&self) -> Vec<Load> {
         self.cluster.loads().iter().filter_map(|peer| Load::from_bytes(&peer.value)).collect()
     }

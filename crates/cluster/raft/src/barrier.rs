@@ -7,6 +7,8 @@
 //! however many replicas there are.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{Shared, select_ok};
@@ -29,6 +31,8 @@ use crate::touch::Touch;
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// Confirmations start no closer together than this on a read replica, and on a voter, where each costs the leader a heartbeat.
 const CONFIRMATION_GAPS: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(15));
+/// The same on a node that is short of CPU. Its tablets queue for longer than this anyway.
+const BUSY_GAP: Duration = Duration::from_millis(30);
 /// Confirmations overlap, or a long round trip would be paid twice at each level of the tree. The gap grows with the
 /// square of those under way, so that a slow peer is not asked ever more.
 const MAX_CONFIRMATIONS: usize = 16;
@@ -53,6 +57,7 @@ pub struct Barrier {
     peers: Arc<Peers>,
     next: Mutex<Option<Confirmation>>,
     wanted: Notify,
+    is_busy: AtomicBool,
 }
 
 impl Barrier {
@@ -63,7 +68,24 @@ impl Barrier {
         touch: Arc<Touch>,
         peers: Arc<Peers>,
     ) -> Self {
-        Self { identity, lifecycle, storage, touch, peers, next: Mutex::default(), wanted: Notify::new() }
+        Self {
+            identity,
+            lifecycle,
+            storage,
+            touch,
+            peers,
+            next: Mutex::default(),
+            wanted: Notify::new(),
+            is_busy: false.into(),
+        }
+    }
+
+    pub fn set_busy(&self, is_busy: bool) {
+        self.is_busy.store(is_busy, Relaxed);
+    }
+
+    fn busy_gap(&self) -> Duration {
+        if self.is_busy.load(Relaxed) { BUSY_GAP } else { Duration::ZERO }
     }
 
     /// Returns once this node has applied all that was committed anywhere before the call. While the node is in touch it
@@ -129,7 +151,7 @@ impl Barrier {
             let under_way = confirmations.len() as u32;
             let gap =
                 if self.lifecycle.voter().is_none() { CONFIRMATION_GAPS.0 } else { CONFIRMATION_GAPS.1 };
-            let earliest = began + gap * (1 + under_way * under_way);
+            let earliest = began + (gap * (1 + under_way * under_way)).max(self.busy_gap());
             let wanted = async {
                 if earliest > Instant::now() {
                     sleep_until(earliest).await;
@@ -166,10 +188,13 @@ impl Barrier {
         };
         let Some(feeder) = feeder else { return self.ask_leader().await };
         let mut relayed = std::pin::pin!(self.ask(&feeder, true));
+        // The nodes above a busy one are probably busy too.
+        let patience =
+            RELAY_TIME + 3 * self.busy_gap() + self.peers.liveness().lateness(&feeder).min(RELAY_TIME);
         tokio::select! {
             biased;
             point = &mut relayed => return if point.is_ok() { point } else { self.ask_leader().await },
-            () = sleep(RELAY_TIME + self.peers.liveness().lateness(&feeder).min(RELAY_TIME)) => {}
+            () = sleep(patience) => {}
         }
         let direct = std::pin::pin!(self.ask_leader());
         select_ok([relayed.left_future(), direct.right_future()]).await.map(|(point, _)| point)

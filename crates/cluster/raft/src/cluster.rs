@@ -143,6 +143,11 @@ impl Cluster {
         self.node.tasks.unless_stopped(self.node.barrier.pass()).await?
     }
 
+    /// While the node is short of CPU, more [barriers](Cluster::barrier) share each round trip, and wait a little longer for it.
+    pub fn set_busy(&self, is_busy: bool) {
+        self.node.barrier.set_busy(is_busy);
+    }
+
     /// True from when the node has caught up, until it has gone three seconds without a sign that it is
     /// still receiving what a majority commits. It waits longer for peers that have been late.
     pub fn in_touch(&self) -> watch::Receiver<bool> {

@@ -36,6 +36,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Tells the other nodes how busy this one is, ten times a second. None while it takes no tablets.
     fn report_load(&self, load: Option<Load>);
 
+    /// Says whether this node is short of CPU, so that the cluster can spare it packets.
+    fn set_busy(&self, _is_busy: bool) {}
+
     /// What the other nodes that take tablets have lately reported.
     fn peer_loads(&self) -> Vec<Load>;
 

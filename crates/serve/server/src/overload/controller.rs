@@ -105,6 +105,7 @@ pub struct Decisions {
     pub crowd_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
+    pub lacks_cpu: bool,
     /// Whether the node could spend several times the usual CPU on a download.
     pub has_headroom: bool,
     /// Whether work that can wait, and that adds to the log, should.
@@ -235,6 +236,7 @@ impl Controller {
             crowd_delay: if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO },
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
+            lacks_cpu,
             has_headroom: usage.serving + usage.other < 0.5 && wait < REFERRAL_COST,
             is_pressed: lacks_cpu || !lateness.is_zero() || wait > REFERRAL_COST,
             puts_off_merges: wait > REFERRAL_COST || now.is_leader && is_falling_behind,
