@@ -174,6 +174,11 @@ impl Followed {
         self.topic.name.text()
     }
 
+    /// As comparing [`Followed::name`], without spelling that out.
+    pub fn cmp_name(&self, name: &str) -> std::cmp::Ordering {
+        self.topic.name.compare(name)
+    }
+
     pub fn name_len(&self) -> usize {
         self.topic.name.len()
     }

@@ -1,6 +1,7 @@
 //! A followed bucket's name. A node holds half a million, and most are one of a few prefixes and a UUID.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bucketsync_model::codec::{UUID_LEN, Uuid, parse_uuid, uuid_text};
@@ -47,6 +48,18 @@ impl FollowedName {
 
     pub fn heap_bytes(&self) -> usize {
         if let Self::Text(name) = self { name.len().next_multiple_of(16) } else { 0 }
+    }
+
+    pub fn compare(&self, name: &str) -> Ordering {
+        let (prefix, uuid) = match self {
+            Self::Text(own) => return (**own).cmp(name),
+            Self::Uuid(prefix, uuid) => (prefix, uuid_text(*uuid)),
+        };
+        let mut rest = name.as_bytes();
+        let differences = [prefix.as_bytes(), OPEN.as_bytes(), &uuid, CLOSE.as_bytes()]
+            .into_iter()
+            .map(|part| part.cmp(rest.split_off(..part.len().min(rest.len())).expect("it is that long")));
+        differences.fold(Ordering::Equal, Ordering::then).then(0.cmp(&rest.len()))
     }
 
     pub fn is(&self, name: &str) -> bool {
@@ -110,6 +123,13 @@ mod tests {
             let name = prefixes.name(text);
             assert_eq!((&*name.text(), name.len()), (&**text, text.len()));
             assert_eq!(name.heap_bytes() == 0, packed.contains(text), "{text}");
+            let near = (0..=text.len())
+                .filter_map(|len| text.get(..len))
+                .flat_map(|start| [start.into(), format!("{start}~")]);
+            assert!(
+                all().cloned().chain(near).all(|other| name.compare(&other) == text.cmp(&other)),
+                "{text}"
+            );
             assert!(all().all(|other| name.is(other) == (other == text)), "{text}");
         }
     }

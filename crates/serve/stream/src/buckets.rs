@@ -59,7 +59,7 @@ impl Bucket {
 type Lists = foldhash::HashMap<Vec<Reference>, u32>;
 
 fn find(buckets: &[Bucket], name: &str) -> Result<usize, usize> {
-    buckets.binary_search_by(|bucket| (*bucket.watched.name()).cmp(name))
+    buckets.binary_search_by(|bucket| bucket.watched.cmp_name(name))
 }
 
 fn priority_of(grant: &bucketsync_rules::Bucket) -> u8 {
@@ -159,7 +159,8 @@ impl Buckets {
                 Err(_) => new.push((BucketKey::new(name), (priority, reasons, paths))),
             }
         }
-        let has_gained = !new.is_empty();
+        new.sort_unstable_by(|(a, _), (b, _)| a.name().cmp(b.name()));
+        let stays_sorted = new.is_empty() || self.all.is_empty() && new.len() <= PREFETCHED_BUCKETS;
         self.all.reserve_exact(new.len());
         while !new.is_empty() {
             let last = new.drain(new.len().saturating_sub(PREFETCHED_BUCKETS)..);
@@ -168,7 +169,7 @@ impl Buckets {
                 self.all.push(self.new_bucket(key, terms, following, view)?);
             }
         }
-        if has_gained {
+        if !stays_sorted {
             self.all.sort_by_cached_key(|bucket| bucket.watched.name().into_owned());
         }
         self.reindex();

@@ -1,7 +1,7 @@
 //! One bucket's part of a round: reads its short lines, and sends them one by one or joined as long ones.
 
 use bucketsync_model::OpId;
-use bucketsync_store::{Cursor, DataLine, Prefetched, Step, TabletPosition};
+use bucketsync_store::{BucketKey, Cursor, DataLine, Prefetched, Step, TabletPosition};
 
 use crate::Error;
 use crate::buckets::Bucket;
@@ -13,21 +13,27 @@ use crate::round::Sent;
 /// Bounds the work for one long line, where most ops are only passed over.
 const STEPS_PER_LONG_LINE: usize = 256;
 
+/// A smaller bucket is one short line as a rule, so no long one is looked for.
+const LEAST_FOR_A_LONG_LINE: u64 = 8 << 10;
+
 /// While a line is made, it is in memory as rows, as text, and compressed or copied.
 const COPIES: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct Download {
+    key: BucketKey,
     cursor: Cursor,
     cuts: Cuts,
     /// Whether it began from nothing. Only then are its long lines cut as other tablets' are.
     is_fresh: bool,
+    has_begun: bool,
 }
 
 impl Download {
     pub fn new(bucket: &Bucket, checkpoint: OpId) -> Self {
         let cursor = Cursor::new(bucket.position, bucket.watched.head, checkpoint);
-        Self { cursor, cuts: Cuts::default(), is_fresh: bucket.position == TabletPosition::EMPTY }
+        let (key, is_fresh) = (bucket.watched.key(), bucket.position == TabletPosition::EMPTY);
+        Self { key, cursor, cuts: Cuts::default(), is_fresh, has_begun: false }
     }
 
     /// Sends one data line, as a rule. Also returns the number of ops sent.
@@ -37,17 +43,23 @@ impl Download {
         prefetched: &Prefetched,
         sender: &mut Sender,
     ) -> Result<(Sent, usize), Error> {
+        if !std::mem::replace(&mut self.has_begun, true)
+            && let Some(op_count) = sender.send_again(&self.key, &bucket.watched, bucket.position)
+        {
+            bucket.position = TabletPosition::at(&bucket.watched.head);
+            return Ok((Sent::Part, op_count));
+        }
         let (cuts, most) = (self.cuts, sender.long_line_bytes.filter(|_| sender.is_terse));
         let mut slots = most.into_iter().flat_map(|most| cuts.slots(most));
         let to_make = if sender.may_make_long_line { slots.next() } else { None };
         let mut vacancy = None;
-        if self.is_fresh {
+        if self.is_fresh && bucket.watched.head.live_bytes >= LEAST_FOR_A_LONG_LINE {
             // One that cannot make the longest line takes the longest that there is.
             for slot in to_make.into_iter().chain(slots.filter(|_| to_make.is_none())) {
                 let found;
-                (found, vacancy) = sender.find_long(&bucket.watched, slot);
+                (found, vacancy) = sender.find_long(&self.key, slot);
                 if let Some(line) = found
-                    && let Some(after) = self.after(line.parts(), bucket, prefetched, sender)?
+                    && let Some(after) = self.after(line.parts(), prefetched, sender)?
                     && let Some(op_count) = sender.send_kept(&line)
                 {
                     (bucket.position, *self) = (after.cursor.position(), after);
@@ -58,21 +70,15 @@ impl Download {
 
         let mut long = LongLine::default();
         let outcome = self.read(bucket, prefetched, sender, to_make, &mut long)?;
-        sender.send_long(&bucket.watched, long, vacancy.filter(|_| matches!(outcome.0, Sent::Part)));
+        sender.send_long(&self.key, long, vacancy.filter(|_| matches!(outcome.0, Sent::Part)));
         Ok(outcome)
     }
 
     /// What the download would be after its next short lines, if they are the ones with these fingerprints. No row is read.
-    fn after(
-        &self,
-        parts: &[u128],
-        bucket: &Bucket,
-        prefetched: &Prefetched,
-        sender: &Sender,
-    ) -> Result<Option<Self>, Error> {
-        let (mut after, mut parts, key) = (self.clone(), parts, bucket.watched.key());
+    fn after(&self, parts: &[u128], prefetched: &Prefetched, sender: &Sender) -> Result<Option<Self>, Error> {
+        let (mut after, mut parts) = (self.clone(), parts);
         for _ in 0..STEPS_PER_LONG_LINE {
-            let step = after.cursor.step_if(sender.following.hub.store(), &key, prefetched, |_| true)?;
+            let step = after.cursor.step_if(sender.following.hub.store(), &self.key, prefetched, |_| true)?;
             sender.following.ensure_not_rewound()?;
             match step {
                 Some(Step::Line(line)) if parts.split_off_first() == Some(&line.fingerprint()) => {
@@ -97,7 +103,7 @@ impl Download {
         slot: Option<Slot>,
         long: &mut LongLine,
     ) -> Result<(Sent, usize), Error> {
-        let (following, key, mut op_count) = (sender.following, bucket.watched.key(), 0);
+        let (following, mut op_count) = (sender.following, 0);
         for _ in 0..STEPS_PER_LONG_LINE {
             let mut needed = 0;
             let mut fits = true;
@@ -105,7 +111,7 @@ impl Download {
                 (needed, fits) = (COPIES * encoded_bytes(line), long.can_take(line));
                 fits && sender.has_room_for(COPIES * long.bytes() + needed)
             };
-            let step = self.cursor.step_if(following.hub.store(), &key, prefetched, accept)?;
+            let step = self.cursor.step_if(following.hub.store(), &self.key, prefetched, accept)?;
             following.ensure_not_rewound()?;
             match step {
                 Some(Step::Line(line)) => {
@@ -114,7 +120,7 @@ impl Download {
                     if goes_on || !long.is_empty() {
                         sender.join(long, &line)?;
                     } else {
-                        sender.send(&bucket.watched, bucket.position, &line)?;
+                        sender.send(&self.key, &bucket.watched, bucket.position, &line)?;
                     }
                     op_count += line.op_count();
                     bucket.position = self.cursor.position();

@@ -1,6 +1,7 @@
 //! A session's link to the store: the buckets that wake it, and the checkpoint that it aims at.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bucketsync_model::{OpId, Row};
@@ -30,6 +31,10 @@ impl Watched {
 
     pub fn name(&self) -> Cow<'_, str> {
         self.followed.name()
+    }
+
+    pub fn cmp_name(&self, name: &str) -> Ordering {
+        self.followed.cmp_name(name)
     }
 
     pub fn name_len(&self) -> usize {

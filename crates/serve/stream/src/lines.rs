@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::{Checksum, OpId, WireOp};
-use bucketsync_store::{DataLine, Store, TabletPosition};
+use bucketsync_store::{BucketKey, DataLine, Store, TabletPosition};
 use bucketsync_wire::{Body, EncodedLines, Encoding, Format, Span};
 use foldhash::quality::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
@@ -28,7 +28,7 @@ use crate::{Error, Hub};
 /// An entry must fit in one, and a long line takes megabytes.
 const SHARDS: usize = 4;
 /// A shorter line compresses better together with its neighbours, so it is kept uncompressed.
-const WORTH_COMPRESSING_ALONE: usize = 8 << 10;
+pub(crate) const WORTH_COMPRESSING_ALONE: usize = 8 << 10;
 /// What the cache itself takes for an entry.
 const ENTRY_BYTES: u64 = 192;
 /// A small bucket's lines are kept once it has this many readers here. With fewer, the next is likely to go to another node.
@@ -136,7 +136,7 @@ impl<'a> Sender<'a> {
 
     /// The line that is kept for this slot, which may hold other ops than this tablet's. And, if this tablet may make one,
     /// the place for it.
-    pub fn find_long(&self, bucket: &Watched, slot: Slot) -> (Option<Encoded>, Option<Vacancy<'a>>) {
+    pub fn find_long(&self, bucket: &BucketKey, slot: Slot) -> (Option<Encoded>, Option<Vacancy<'a>>) {
         let cache = &self.following.hub.cache;
         let key = self.key(Subject::Long(cache.names.hash_one(bucket.name()), slot));
         if !self.may_make_long_line {
@@ -161,13 +161,13 @@ impl<'a> Sender<'a> {
         })
     }
 
-    pub fn send_long(&mut self, bucket: &Watched, long: LongLine, vacancy: Option<Vacancy>) {
+    pub fn send_long(&mut self, bucket: &BucketKey, long: LongLine, vacancy: Option<Vacancy>) {
         if long.is_empty() {
             return;
         }
         let mut ops = long.sorted_ops();
         gather_checksums(&mut ops);
-        let line = bucketsync_wire::Line::Data { bucket: &bucket.name(), span: None, ops: &ops };
+        let line = bucketsync_wire::Line::Data { bucket: bucket.name(), span: None, ops: &ops };
         let Some(Vacancy { key, guard }) = vacancy else { return self.body.line(&line) };
 
         let Hub { cache, counters, .. } = &*self.following.hub;
@@ -185,18 +185,24 @@ impl<'a> Sender<'a> {
 
     /// Sends all that the tablet lacks of the bucket, if that is a line which another tablet was sent.
     /// Returns its number of ops.
-    pub fn send_again(&mut self, bucket: &Watched, from: TabletPosition) -> Option<usize> {
-        let (journey, start) = self.is_worth_keeping(bucket).then(|| self.journey(bucket, from))??;
-        let line = self.following.hub.cache.lines.get(&self.journey_key(bucket, from))?;
+    pub fn send_again(&mut self, key: &BucketKey, bucket: &Watched, from: TabletPosition) -> Option<usize> {
+        let (journey, start) = self.is_worth_keeping(bucket).then(|| self.journey(key, bucket, from))??;
+        let line = self.following.hub.cache.lines.get(&self.journey_key(key, from))?;
         let suits = line.parts() == [journey] && line.suits.contains(&start);
         (suits && line.block.is_as_small_as(self.body.effort)).then(|| self.send_kept(&line))?
     }
 
-    pub fn send(&mut self, bucket: &Watched, from: TabletPosition, line: &DataLine) -> Result<(), Error> {
+    pub fn send(
+        &mut self,
+        key: &BucketKey,
+        bucket: &Watched,
+        from: TabletPosition,
+        line: &DataLine,
+    ) -> Result<(), Error> {
         let hub = &*self.following.hub;
         let (store, counters, op_count) = (hub.store(), &hub.counters, line.op_count());
         self.count(line);
-        let (name, is_terse) = (&*bucket.name(), self.is_terse);
+        let (name, is_terse) = (key.name(), self.is_terse);
         let (format, encoding, effort) = (self.body.format(), self.body.encoding(), self.body.effort);
         let stands_alone = line.row_bytes >= WORTH_COMPRESSING_ALONE;
         let is_whole_journey = is_terse && !line.suits.is_empty();
@@ -213,10 +219,10 @@ impl<'a> Sender<'a> {
             })?;
             Ok::<_, Error>(Encoded { block, op_count, suits: line.suits.clone(), parts: None })
         };
-        if let Some((journey, _)) = self.journey(bucket, from).filter(|_| is_whole_journey) {
+        if let Some((journey, _)) = self.journey(key, bucket, from).filter(|_| is_whole_journey) {
             let encoded = Encoded { parts: Some([journey].into()), ..encode()? };
             self.body.block(&encoded.block);
-            hub.cache.lines.insert(self.journey_key(bucket, from), encoded);
+            hub.cache.lines.insert(self.journey_key(key, from), encoded);
             return Ok(());
         }
         let key = self.key(Subject::Ops(line.fingerprint(), is_terse));
@@ -245,11 +251,11 @@ impl<'a> Sender<'a> {
     }
 
     /// A line with a span names its tablet's position, so only terse ones suit a range of positions.
-    fn journey(&self, bucket: &Watched, from: TabletPosition) -> Option<(u128, OpId)> {
-        from.journey(&bucket.key(), &bucket.head).filter(|_| self.is_terse)
+    fn journey(&self, key: &BucketKey, bucket: &Watched, from: TabletPosition) -> Option<(u128, OpId)> {
+        from.journey(key, &bucket.head).filter(|_| self.is_terse)
     }
 
-    fn journey_key(&self, bucket: &Watched, from: TabletPosition) -> Key {
+    fn journey_key(&self, bucket: &BucketKey, from: TabletPosition) -> Key {
         let Following { hub, rewinds, .. } = self.following;
         let name_hash = hub.cache.names.hash_one(bucket.name());
         self.key(Subject::Journey { name_hash, is_fresh: from == TabletPosition::EMPTY, rewinds: *rewinds })

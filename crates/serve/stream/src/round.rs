@@ -8,7 +8,7 @@ use crate::Error;
 use crate::buckets::Buckets;
 use crate::download::Download;
 use crate::following::Following;
-use crate::lines::Sender;
+use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
 
 pub(crate) enum Sent {
     /// Some work was done, and more is left.
@@ -35,7 +35,10 @@ impl Round {
         let all = &buckets.all;
         let due = buckets.unsettled().filter(|(_, bucket)| bucket.is_changed || bucket.is_behind());
         let mut queue: Vec<_> = due.map(|(at, _)| at).collect();
-        queue.sort_by_key(|&at| all[at].priority);
+        // A shared line ends the text that is being compressed, so buckets that may have one come last.
+        queue.sort_by_key(|&at| {
+            (all[at].priority, all[at].watched.head.live_bytes >= WORTH_COMPRESSING_ALONE as u64)
+        });
         queue.reverse();
         Self { queue, download: None, ops_sent: 0 }
     }
@@ -60,13 +63,6 @@ impl Round {
             if !bucket.position.has(&head) {
                 // Before, so that the cursor does not take missing ops for damage.
                 following.ensure_not_rewound()?;
-                if self.download.is_none()
-                    && let Some(op_count) = sender.send_again(&bucket.watched, bucket.position)
-                {
-                    self.ops_sent += op_count;
-                    bucket.position = TabletPosition::at(&head);
-                    return Ok(Sent::Part);
-                }
                 let download = self.download.get_or_insert_with(|| Download::new(bucket, *checkpoint));
                 let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, &mut sender)?;
                 self.ops_sent += op_count;

@@ -275,13 +275,8 @@ impl Content {
             RawDocument::from_bytes(&self.bytes)
                 .map_or(0, |document| bson_tree_bytes(RawBsonRef::Document(document), MAX_BSON_DEPTH))
         } else {
-            let weight = |byte: &u8| match byte {
-                b'{' => OBJECT_BYTES,
-                b'[' => 2 * VALUE_BYTES,
-                b',' => VALUE_BYTES,
-                _ => 0,
-            };
-            self.bytes.iter().map(weight).sum()
+            let count = |byte| memchr::memchr_iter(byte, &self.bytes).count();
+            count(b'{') * OBJECT_BYTES + (2 * count(b'[') + count(b',')) * VALUE_BYTES
         };
         self.bytes.len() + bytes
     }

@@ -9,6 +9,7 @@ mod set;
 mod shared;
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 
@@ -44,6 +45,20 @@ impl Lookup {
         match self {
             Self::Own(own) => own.watched.name(),
             Self::Shared(reader) => reader.name(),
+        }
+    }
+
+    pub fn name_len(&self) -> usize {
+        match self {
+            Self::Own(own) => own.watched.name_len(),
+            Self::Shared(reader) => reader.name().len(),
+        }
+    }
+
+    pub fn cmp_name(&self, name: &str) -> Ordering {
+        match self {
+            Self::Own(own) => own.watched.cmp_name(name),
+            Self::Shared(reader) => (*reader.name()).cmp(name),
         }
     }
 

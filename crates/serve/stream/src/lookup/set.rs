@@ -1,6 +1,5 @@
 //! All the lookups that one session reads, and what their changes add to its paths through the rules.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -21,12 +20,6 @@ struct Entry {
     lookup: Lookup,
     /// How many ways through the rules lead to it.
     paths: u32,
-}
-
-impl Entry {
-    fn place(&self) -> (usize, Cow<'_, str>) {
-        (self.definition, self.lookup.name())
-    }
 }
 
 /// In order of definition, and then of name.
@@ -165,14 +158,16 @@ impl LookupSet {
         let has_grown = self.len() > before;
         self.0.extract_if(.., |entry| entry.paths == 0).for_each(|entry| entry.lookup.leave(scope.following));
         let is_within = || {
-            let name_bytes: usize = self.iter().map(|lookup| lookup.name().len()).sum();
+            let name_bytes: usize = self.iter().map(Lookup::name_len).sum();
             self.len() <= limits.lookup_results && name_bytes <= limits.bytes()
         };
         Ok((!has_grown || is_within()).then_some(changes))
     }
 
     fn find(&self, definition: usize, name: &str) -> Result<usize, usize> {
-        self.0.binary_search_by(|entry| entry.place().cmp(&(definition, name.into())))
+        self.0.binary_search_by(|entry| {
+            entry.definition.cmp(&definition).then_with(|| entry.lookup.cmp_name(name))
+        })
     }
 
     /// Visits a lookup's results as they were before the `undone` difference. Returns false if it is new, and held.
