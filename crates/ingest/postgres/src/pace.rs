@@ -4,17 +4,26 @@
 //! And Postgres hands each row to TCP on its own. While the receiver has room each leaves as a packet, which takes half of
 //! the walsender's time, and more of ours.
 //!
-//! So the reader stays behind the sender by a *delay*, which grows with the stream's rate. At a high rate the small receive
-//! buffer is then always full, and rows gather into full packets in the sender's kernel.
+//! So the reader stays behind the sender by a *delay*, which grows with the stream's rate. If that delay's bytes are twice
+//! what the receive buffer holds, the buffer is always full, and rows gather into full packets in the sender's kernel. The
+//! buffer is therefore made small for a steady stream, and large again when it would limit the rate.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
 use crate::StreamOptions;
 
-/// The most that Linux allows by default.
-const RECEIVE_BUFFER_BYTES: usize = 208 << 10;
+/// What the socket is asked for. Linux doubles it, and allows no more than this by default.
+const LARGE_BUFFER_BYTES: usize = 208 << 10;
+/// Half as much again as the largest packet. A sender waits 200 ms before it cuts one to fit.
+const SMALL_BUFFER_BYTES: usize = 96 << 10;
+/// The bytes that arrive in one delay, between which the small buffer gathers rows and the large one would not.
+const SMALL_BUFFER_SPAN: Range<usize> = 2 * SMALL_BUFFER_BYTES..4 * LARGE_BUFFER_BYTES;
+/// TCP cannot take back room that it has offered, and drops what no longer fits. So the buffer shrinks by this much for
+/// each read.
+const SHRINK_BYTES: usize = 16 << 10;
 /// The stream moves one buffer in a round trip, which beyond this would be less than Postgres can send.
 const NEARBY: Duration = Duration::from_millis(3);
 /// How much slower than the quickest a message may have come, and still show that none is queued behind it.
@@ -47,11 +56,6 @@ impl NetworkPath {
             true => Self::DistantTcp,
         }
     }
-
-    /// `None` leaves the size to the kernel.
-    pub fn receive_buffer(self) -> Option<usize> {
-        (self == Self::NearbyTcp).then_some(RECEIVE_BUFFER_BYTES)
-    }
 }
 
 /// The same moment on the server's clock and on ours, but for the time that a message took.
@@ -77,6 +81,9 @@ pub struct Pace {
     window: (Instant, usize),
     /// The delay that suits the last window's rate.
     for_rate: Duration,
+    /// Whether the small buffer suits that rate, and has kept up with it.
+    wants_small_buffer: bool,
+    receive_buffer: Option<usize>,
 }
 
 impl Pace {
@@ -96,7 +103,20 @@ impl Pace {
             drained_at: now,
             window: (now, 0),
             for_rate: Duration::ZERO,
+            wants_small_buffer: false,
+            receive_buffer: (route == NetworkPath::NearbyTcp).then_some(LARGE_BUFFER_BYTES),
         }
+    }
+
+    /// The size for the socket's buffer during the next read. `None` leaves it to the kernel.
+    pub fn receive_buffer(&self) -> Option<usize> {
+        self.receive_buffer
+    }
+
+    /// The most to read at once. Emptying the buffer twice over would drain the sender's queue, and leave the buffer with
+    /// room until the next read.
+    pub fn read_limit(&self) -> usize {
+        2 * self.receive_buffer.unwrap_or(LARGE_BUFFER_BYTES)
     }
 
     /// Notes a message, and when its transaction committed. Both times are the server's.
@@ -120,12 +140,14 @@ impl Pace {
         if is_socket_empty && queued <= JITTER {
             self.drained_at = now;
         }
-        if now - self.drained_at > self.drain_interval {
-            return Duration::ZERO;
-        }
         // Only a quarter of the lag, so that a delay which holds Postgres back cannot feed on itself.
         let delay = (self.lag / 4).max(self.for_rate).min(self.most).max(self.least);
-        delay.saturating_sub(queued)
+        self.wants_small_buffer &= queued <= 2 * delay;
+        self.receive_buffer = self.receive_buffer.map(|size| match self.wants_small_buffer {
+            true => (size - SHRINK_BYTES.min(bytes / 4)).max(SMALL_BUFFER_BYTES),
+            false => LARGE_BUFFER_BYTES,
+        });
+        if now - self.drained_at > self.drain_interval { Duration::ZERO } else { delay.saturating_sub(queued) }
     }
 
     fn count(&mut self, bytes: usize, now: Instant) {
@@ -134,6 +156,7 @@ impl Pace {
         if elapsed >= RATE_WINDOW {
             let rate = total as f64 / elapsed.as_secs_f64();
             self.for_rate = self.most_when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
+            self.wants_small_buffer = SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
             self.window = (now, 0);
         }
     }
@@ -197,6 +220,25 @@ mod tests {
         assert_eq!(pause_after(200_000, 200), ms(4));
         assert_eq!(pause_after(5_000_000, 300), options.busy_pace);
         assert_eq!(pause_after(100, 1000), options.pace);
+    }
+
+    #[test]
+    fn the_buffer_shrinks_in_steps_for_a_steady_stream_and_grows_at_once_when_it_falls_behind() {
+        let start = Instant::now();
+        let mut stream = Stream(Pace::new(&StreamOptions::for_cores(2), NetworkPath::NearbyTcp, start), start);
+        let mut buffer_after = |sent, read, bytes| {
+            stream.pause_after(sent, 0, read, bytes, true);
+            stream.0.receive_buffer().unwrap()
+        };
+        let steady = Vec::from_iter((0..20).map(|nth| buffer_after(20 * nth, 20 * nth, 190_000)));
+        assert_eq!((steady[0], steady[19]), (LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES));
+        assert!(steady.windows(2).all(|pair| pair[0] - pair[1] <= SHRINK_BYTES));
+        assert_eq!(buffer_after(385, 490, 190_000), LARGE_BUFFER_BYTES, "it was queued for 105 ms");
+        for bytes in [2000, 800_000] {
+            let from = 1000 + bytes as u64;
+            let sizes = (0..20).map(|nth| buffer_after(from + 20 * nth, from + 20 * nth, bytes));
+            assert_eq!(sizes.last(), Some(LARGE_BUFFER_BYTES), "{bytes} bytes in each 20 ms");
+        }
     }
 
     #[test]

@@ -17,9 +17,7 @@ use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
-/// A few milliseconds of the fastest stream, and so well within the delay that the reader keeps.
-const BATCH_BYTES: usize = 200 << 10;
-const QUEUED_BATCHES: usize = 16;
+const QUEUED_BATCHES: usize = 8;
 /// The longest that an acknowledgement waits to be sent.
 const TICK: Duration = Duration::from_millis(50);
 
@@ -51,9 +49,10 @@ impl Default for StreamOptions {
 
 impl StreamOptions {
     /// Each read costs the same few hundred microseconds, so a machine with few cores makes fewer when it is busy.
+    /// Its 40 ms are twice what the small receive buffer holds of 25,000 changes a second.
     pub fn for_cores(cores: usize) -> Self {
         let usual = Self::default();
-        Self { busy_pace: usual.busy_pace * [4, 4, 4, 2, 1][cores.min(4)], ..usual }
+        Self { busy_pace: usual.busy_pace * [5, 5, 5, 2, 1][cores.min(4)], ..usual }
     }
 }
 
@@ -83,15 +82,13 @@ impl Stream {
         let round_trip =
             net::within(replication.options.query_timeout, replication.connection.round_trip()).await?;
         let route = NetworkPath::new(replication.connection.is_tcp(), round_trip);
-        if let Some(bytes) = route.receive_buffer() {
-            replication.connection.limit_receive_buffer(bytes)?;
-        }
         let acknowledger = Acknowledger::default();
         let mut reader = Reader {
             sender_pid: Row::first(&rows)?.get(0)?,
             connection: replication.connection,
             connect_options: replication.options,
             pace: Pace::new(&options, route, Instant::now()),
+            receive_buffer: None,
             options,
             slot,
             acknowledger: acknowledger.clone(),
@@ -103,6 +100,7 @@ impl Stream {
             reported_at: Instant::now(),
             heard_at: Instant::now(),
         };
+        reader.size_receive_buffer()?;
         net::within(reader.connect_options.query_timeout, reader.begin(command)).await?;
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
         std::thread::Builder::new().name("postgres-stream".into()).spawn(move || {
@@ -142,6 +140,8 @@ struct Reader {
     /// When the transaction that is being received committed.
     transaction: Option<SystemTime>,
     pace: Pace,
+    /// The size that the socket was last given.
+    receive_buffer: Option<usize>,
     /// Postgres has asked for a status update.
     reply_due: bool,
     reported: Lsn,
@@ -191,6 +191,7 @@ impl Reader {
             }
             if batch.is_empty() {
                 std::thread::sleep(read_at.saturating_duration_since(Instant::now()));
+                self.size_receive_buffer()?;
             }
             tokio::select! {
                 biased;
@@ -207,7 +208,7 @@ impl Reader {
                     let next = Vec::with_capacity(batch.len());
                     permit.send(Ok(std::mem::replace(&mut batch, next)));
                 }
-                received = self.connection.receive(), if batch.is_empty() => {
+                received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
                     self.heard_at = Instant::now();
                     let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
                     read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
@@ -216,14 +217,23 @@ impl Reader {
         }
     }
 
+    fn size_receive_buffer(&mut self) -> Result<()> {
+        let wanted = self.pace.receive_buffer();
+        match (std::mem::replace(&mut self.receive_buffer, wanted), wanted) {
+            (earlier, Some(bytes)) if earlier != wanted => self.connection.limit_receive_buffer(bytes),
+            _ => Ok(()),
+        }
+    }
+
     /// Adds what the socket holds to the `bytes` just received. Returns the total, and whether that emptied it.
     fn fill(&mut self, mut bytes: usize, batch: &mut Vec<Message>) -> Result<(usize, bool)> {
         loop {
             self.parse_received(batch)?;
-            if bytes >= BATCH_BYTES || matches!(batch.last(), Some(Message::Unprintable { .. })) {
+            let room = self.pace.read_limit().saturating_sub(bytes);
+            if room == 0 || matches!(batch.last(), Some(Message::Unprintable { .. })) {
                 return Ok((bytes, false));
             }
-            match self.connection.receive_waiting()? {
+            match self.connection.receive_waiting(room)? {
                 0 => return Ok((bytes, true)),
                 more => bytes += more,
             }
@@ -324,7 +334,9 @@ impl Reader {
         let working =
             net::within(limit / 4, async { Source::connect(&self.connect_options).await?.query(&sql).await });
         // Bytes may have come meanwhile, or while this process was paused.
-        if working.await.is_ok_and(|rows| !rows.is_empty()) || self.connection.receive_waiting()? > 0 {
+        if working.await.is_ok_and(|rows| !rows.is_empty())
+            || self.connection.receive_waiting(self.pace.read_limit())? > 0
+        {
             self.heard_at = Instant::now();
             return Ok(());
         }

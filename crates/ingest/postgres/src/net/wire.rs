@@ -5,7 +5,7 @@
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::FutureExt;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -214,18 +214,22 @@ impl Connection {
 
     /// Waits for bytes, and returns how many came. Cancel-safe.
     pub async fn receive(&mut self) -> Result<usize> {
+        self.receive_up_to(usize::MAX).await
+    }
+
+    pub async fn receive_up_to(&mut self, limit: usize) -> Result<usize> {
         if self.received.capacity() - self.received.len() < BUFFER_BYTES / 16 {
             self.received.reserve(BUFFER_BYTES.max(self.received.len()));
         }
-        match self.socket.read_buf(&mut self.received).await? {
+        match self.socket.read_buf(&mut (&mut self.received).limit(limit)).await? {
             0 => Err(Error::Connection("the server closed the connection".into())),
             count => Ok(count),
         }
     }
 
-    /// As `receive`, but 0 if no bytes are waiting.
-    pub fn receive_waiting(&mut self) -> Result<usize> {
-        tokio::task::unconstrained(self.receive()).now_or_never().unwrap_or(Ok(0))
+    /// As `receive_up_to`, but 0 if no bytes are waiting.
+    pub fn receive_waiting(&mut self, limit: usize) -> Result<usize> {
+        tokio::task::unconstrained(self.receive_up_to(limit)).now_or_never().unwrap_or(Ok(0))
     }
 }
 
