@@ -147,7 +147,11 @@ impl Pace {
             true => (size - SHRINK_BYTES.min(bytes / 4)).max(SMALL_BUFFER_BYTES),
             false => LARGE_BUFFER_BYTES,
         });
-        if now - self.drained_at > self.drain_interval { Duration::ZERO } else { delay.saturating_sub(queued) }
+        if now - self.drained_at > self.drain_interval {
+            Duration::ZERO
+        } else {
+            delay.saturating_sub(queued)
+        }
     }
 
     fn count(&mut self, bytes: usize, now: Instant) {
@@ -156,7 +160,8 @@ impl Pace {
         if elapsed >= RATE_WINDOW {
             let rate = total as f64 / elapsed.as_secs_f64();
             self.for_rate = self.most_when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
-            self.wants_small_buffer = SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
+            self.wants_small_buffer =
+                SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
             self.window = (now, 0);
         }
     }
@@ -225,7 +230,8 @@ mod tests {
     #[test]
     fn the_buffer_shrinks_in_steps_for_a_steady_stream_and_grows_at_once_when_it_falls_behind() {
         let start = Instant::now();
-        let mut stream = Stream(Pace::new(&StreamOptions::for_cores(2), NetworkPath::NearbyTcp, start), start);
+        let mut stream =
+            Stream(Pace::new(&StreamOptions::for_cores(2), NetworkPath::NearbyTcp, start), start);
         let mut buffer_after = |sent, read, bytes| {
             stream.pause_after(sent, 0, read, bytes, true);
             stream.0.receive_buffer().unwrap()

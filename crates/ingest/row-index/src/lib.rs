@@ -19,6 +19,7 @@ mod tree;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use bucketsync_disk::{Dir, Pinned};
@@ -258,6 +259,7 @@ impl RowIndex {
     /// Each key's value. It takes a fraction of the time of asking for one after another, since waits for memory and for
     /// the disk overlap.
     pub fn get_many(&self, keys: &[Key]) -> Result<Vec<Value>, IndexError> {
+        self.tree.lookups.fetch_add(keys.len() as u64, Ordering::Relaxed);
         let mut answers = vec![None; keys.len()];
         for on_miss in [OnMiss::Prefetch, OnMiss::Wait] {
             self.look_up(keys, on_miss, &mut answers)?;

@@ -1,5 +1,9 @@
 //! Reads several layers as one, and chooses which runs to rewrite as one.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
 use super::IndexError;
 use super::block::Entries;
 use super::run::Listing;
@@ -10,6 +14,8 @@ use crate::key::Key;
 const GROWTH: u64 = 3;
 /// The same for new keys, as in a first copy. Merging those frees nothing.
 const GROWTH_BY_NEW_KEYS: u64 = 7;
+/// About 28 million rows. Each run adds a probe to a lookup, and a buffer of 256 kB to a merge.
+const MOST_UNMERGED_RUNS: usize = 160;
 /// Runs below this count as this, so that many small ones do not pile up.
 const LEAST_WEIGHT: u64 = 1 << 20;
 /// A removal is small, but frees about this much further down.
@@ -21,18 +27,15 @@ pub type Blocks = Box<dyn Iterator<Item = Result<Vec<u8>, IndexError>> + Send>;
 struct Cursor {
     blocks: Blocks,
     entries: Entries<Vec<u8>>,
-    /// `None` before the start and after the end.
-    key: Option<Key>,
 }
 
 impl Cursor {
-    fn advance(&mut self) -> Result<(), IndexError> {
+    fn advance(&mut self) -> Result<Option<Key>, IndexError> {
         loop {
-            self.key = self.entries.advance()?;
-            if self.key.is_some() {
-                return Ok(());
+            if let Some(key) = self.entries.advance()? {
+                return Ok(Some(key));
             }
-            let Some(block) = self.blocks.next() else { return Ok(()) };
+            let Some(block) = self.blocks.next() else { return Ok(None) };
             self.entries = Entries::new(block?)?;
         }
     }
@@ -42,28 +45,38 @@ impl Cursor {
 pub struct Merged {
     /// Newest first.
     cursors: Vec<Cursor>,
+    /// The key that each cursor is at, with the cursor's place. A key is `None` before the start.
+    heads: BinaryHeap<Reverse<(Option<Key>, usize)>>,
     last: Option<Key>,
 }
 
 impl Merged {
     pub fn new(newest_first: impl IntoIterator<Item = Blocks>) -> Self {
-        let cursor = |blocks| Cursor { blocks, entries: Entries::default(), key: None };
-        Self { cursors: newest_first.into_iter().map(cursor).collect(), last: None }
+        let cursor = |blocks| Cursor { blocks, entries: Entries::default() };
+        let cursors: Vec<_> = newest_first.into_iter().map(cursor).collect();
+        Self { heads: (0..cursors.len()).map(|layer| Reverse((None, layer))).collect(), cursors, last: None }
     }
 
     pub fn next(&mut self) -> Result<Option<(Key, &[u8])>, IndexError> {
-        let mut least: Option<(Key, usize)> = None;
-        for (layer, cursor) in self.cursors.iter_mut().enumerate() {
-            if cursor.key == self.last {
-                cursor.advance()?;
+        while let Some(mut head) = self.heads.peek_mut() {
+            let Reverse((key, layer)) = *head;
+            if key != self.last {
+                self.last = key;
+                return Ok(key.map(|key| (key, self.cursors[layer].entries.value())));
             }
-            if let Some(key) = cursor.key.filter(|key| least.is_none_or(|(least, _)| *key < least)) {
-                least = Some((key, layer));
+            match self.cursors[layer].advance()? {
+                None => _ = PeekMut::pop(head),
+                next => *head = Reverse((next, layer)),
             }
         }
-        self.last = least.map(|(key, _)| key);
-        Ok(least.map(|(key, layer)| (key, self.cursors[layer].entries.value())))
+        Ok(None)
     }
+}
+
+/// Whether merges can wait after a buffer like this, as during a first copy: its keys replace nothing, and few lookups
+/// have to pass the runs' filters. The index is then written once during the copy, and once after it.
+pub fn can_wait(newest: &Listing, lookups: u64, runs: usize) -> bool {
+    newest.new_keys * 4 > newest.keys * 3 && lookups * 4 < newest.keys && runs < MOST_UNMERGED_RUNS
 }
 
 /// How many of these runs, counted from the newest, are due to be merged. `includes_oldest` says that nothing lies under

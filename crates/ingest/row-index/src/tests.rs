@@ -339,3 +339,25 @@ fn a_batch_of_lookups_gives_each_key_its_newest_value_in_any_order() {
         assert_eq!(*value, *expected, "{id}");
     }
 }
+
+#[test]
+fn merges_wait_while_keys_are_new_and_seldom_looked_up() {
+    let runs_after = |spills: u32, step: u32, looks_up: bool| {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options { buffer_bytes: 1, has_threads: false };
+        let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
+        for ids in (0..spills).map(|nth| nth * step..nth * step + 10_000) {
+            if looks_up {
+                index.get_many(&ids.clone().map(|id| key(1, id)).collect_vec()).unwrap();
+            }
+            put(&index, ids, b"value");
+        }
+        let runs = index.tree.layers.read().runs.len();
+        put(&index, 0..10_000, b"newer");
+        assert_eq!(contents(&index).1.len() as u32, (spills - 1) * step + 10_000);
+        (runs, index.tree.layers.read().runs.len())
+    };
+    assert_eq!(runs_after(60, 10_000, false), (60, 1), "a first copy, and then updates");
+    assert!(runs_after(20, 10_000, true).0 < 10, "inserts");
+    assert!(runs_after(20, 0, false).0 < 10, "updates on a follower");
+}

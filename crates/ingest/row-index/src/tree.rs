@@ -31,6 +31,8 @@ pub struct Tree {
     /// The log entry that the manifest reaches.
     durable: AtomicU64,
     next_number: AtomicU64,
+    /// How many keys have been looked up since the last spill.
+    pub lookups: AtomicU64,
     /// The newest run of each merge in progress. Held while the manifest changes.
     merges: Mutex<Vec<u64>>,
     merge_ended: Condvar,
@@ -52,6 +54,7 @@ impl Tree {
             options,
             durable: index.into(),
             next_number,
+            lookups: 0.into(),
             merges: Mutex::default(),
             merge_ended: Condvar::new(),
             cancels_merges: false.into(),
@@ -105,11 +108,7 @@ impl Tree {
                     std::hint::black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
                     entries.iter().try_for_each(|(key, value)| run.put(*key, value))?;
                 }
-                let (older, sample) = (self.runs(), entries.iter().step_by(SAMPLE_STEP));
-                let is_new = |signature: &Signature| !older.iter().any(|run| run.may_hold(*signature));
-                run.note_new_keys(
-                    (sample.map(|(key, _)| key.signature()).filter(is_new).count() * SAMPLE_STEP) as u64,
-                );
+                run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key)));
                 Ok(())
             };
             let run =
@@ -121,11 +120,24 @@ impl Tree {
                 !is_oldest || is_still_oldest,
                 "a run that has dropped its removals would lie above others"
             );
+            let lookups = self.lookups.swap(0, Ordering::Relaxed);
+            let can_wait =
+                run.as_ref().is_some_and(|run| merge::can_wait(&run.listing, lookups, self.runs().len()));
             let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
             self.commit(index, runs, |layers| layers.frozen = None)?;
-            self.merge_if_due(merges)
+            if can_wait { Ok(()) } else { self.merge_if_due(merges) }
         };
         _ = spill().map_err(|error| self.fail(error));
+    }
+
+    /// About how many of these keys are in no run. Many filters together match many keys falsely, so keys that cannot exist
+    /// are probed too, to show how many.
+    fn count_new(&self, keys: impl ExactSizeIterator<Item = Key> + Clone) -> u64 {
+        let (runs, sample) = (self.runs(), keys.clone().step_by(SAMPLE_STEP));
+        let is_new = |signature: &Signature| !runs.iter().any(|run| run.may_hold(*signature));
+        let new = sample.clone().map(Key::signature).filter(is_new).count();
+        let absent = sample.map(|key| Key::from_bits(!key.bits()).signature()).filter(is_new).count();
+        keys.len() as u64 * new as u64 / absent.max(1) as u64
     }
 
     /// Replaces everything with one run, which `fill` writes. No buffer may be frozen.
