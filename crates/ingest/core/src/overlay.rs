@@ -118,8 +118,8 @@ impl Overlay {
 
         if self.newer.values.bytes() >= GENERATION_BYTES && self.older.last_entry <= applied {
             self.evicted_through = self.older.last_entry;
-            let next =
-                Generation { values: self.newer.values.successor(), last_entry: self.newer.last_entry };
+            let values = self.newer.values.successor(std::mem::take(&mut self.older.values));
+            let next = Generation { values, last_entry: self.newer.last_entry };
             self.older = std::mem::replace(&mut self.newer, next);
         }
         changes

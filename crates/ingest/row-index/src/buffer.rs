@@ -36,10 +36,15 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    /// An empty buffer with room for as much as this one holds.
-    pub fn successor(&self) -> Self {
-        let slots = vec![Slot::default(); (self.len * 7 / 4).max(LEAST_SLOTS)];
-        Self { slots, items: Vec::with_capacity(self.items.len() * 9 / 8), ..Self::default() }
+    /// An empty buffer with room for as much as this one holds. It takes over the memory of `spare`, unless that is far
+    /// too much.
+    pub fn successor(&self, spare: Self) -> Self {
+        let Self { mut slots, mut items, .. } = spare;
+        refit(&mut items, self.items.len() * 9 / 8);
+        let slot_count = (self.len * 7 / 4).max(LEAST_SLOTS);
+        refit(&mut slots, slot_count);
+        slots.resize(slot_count, Slot::default());
+        Self { slots, items, ..Self::default() }
     }
 
     fn hash(&self, key: Key) -> u32 {
@@ -156,6 +161,13 @@ impl Buffer {
     }
 }
 
+fn refit<T>(vector: &mut Vec<T>, room: usize) {
+    match (room * 7 / 8..=2 * room).contains(&vector.capacity()) {
+        true => vector.clear(),
+        false => *vector = Vec::with_capacity(room),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -177,7 +189,8 @@ mod tests {
             }
             prop_assert_eq!(buffer.len(), map.len());
             prop_assert_eq!(buffer.sorted(&Key::ALL), Vec::from_iter(map.iter().map(|(key, value)| (*key, &**value))));
-            prop_assert!(buffer.successor().get(Key::from_bits(0)).is_none());
+            let reused = buffer.successor(Buffer::default()).successor(buffer);
+            prop_assert!(map.keys().all(|&key| reused.get(key).is_none()) && reused.sorted(&Key::ALL).is_empty());
         }
     }
 }

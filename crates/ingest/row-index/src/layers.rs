@@ -14,15 +14,18 @@ pub struct Layers {
     pub applied: u64,
     pub active: Buffer,
     pub frozen: Option<Arc<Buffer>>,
+    /// The frozen buffer once it is a run, until the next is frozen. It spares lookups a read, and the next buffer new pages.
+    pub spilled: Option<Arc<Buffer>>,
     /// Newest first.
     pub runs: Arc<[Arc<Run>]>,
 }
 
 impl Layers {
     pub fn of_runs(applied: u64, runs: Arc<[Arc<Run>]>) -> Self {
-        Self { applied, active: Buffer::default(), frozen: None, runs }
+        Self { applied, active: Buffer::default(), frozen: None, spilled: None, runs }
     }
 
+    /// Those that no run holds.
     pub fn buffers(&self) -> impl Iterator<Item = &Buffer> {
         std::iter::once(&self.active).chain(self.frozen.as_deref())
     }

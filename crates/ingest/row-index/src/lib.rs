@@ -185,6 +185,8 @@ impl RowIndex {
         if self.durable() != self.applied() {
             self.tree.spill(self.tree.freeze());
         }
+        // A node that is quiet, or is erasing, should not keep it.
+        self.tree.layers.write().spilled = None;
         self.tree.check()
     }
 
@@ -279,7 +281,7 @@ impl RowIndex {
             return Ok(());
         }
         let layers = self.tree.layers.read();
-        for buffer in layers.buffers() {
+        for buffer in layers.buffers().chain(layers.spilled.as_deref()) {
             buffer.warm(open.iter().map(|&place| keys[place]));
             open.retain(|&place| {
                 answers[place] = buffer.get(keys[place]).map(Value::from_slice);

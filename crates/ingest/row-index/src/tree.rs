@@ -89,7 +89,8 @@ impl Tree {
             layers.applied,
             self.durable()
         );
-        let successor = layers.active.successor();
+        let spare = layers.spilled.take().and_then(Arc::into_inner);
+        let successor = layers.active.successor(spare.unwrap_or_default());
         let frozen = Arc::new(std::mem::replace(&mut layers.active, successor));
         layers.frozen = Some(frozen.clone());
         Frozen(frozen, layers.applied)
@@ -124,7 +125,7 @@ impl Tree {
             let can_wait =
                 run.as_ref().is_some_and(|run| merge::can_wait(&run.listing, lookups, self.runs().len()));
             let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
-            self.commit(index, runs, |layers| layers.frozen = None)?;
+            self.commit(index, runs, |layers| layers.spilled = layers.frozen.take())?;
             if can_wait { Ok(()) } else { self.merge_if_due(merges) }
         };
         _ = spill().map_err(|error| self.fail(error));
@@ -151,7 +152,7 @@ impl Tree {
         let _merges = self.cancel_merges();
         self.commit(index, [run].into(), |layers| {
             assert!(layers.frozen.is_none(), "a frozen buffer would outlive what replaces it");
-            (layers.applied, layers.active) = (index, Buffer::default())
+            (layers.applied, layers.active, layers.spilled) = (index, Buffer::default(), None)
         })
     }
 
