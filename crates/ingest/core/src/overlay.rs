@@ -7,12 +7,16 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::{IndexError, RowIndex};
 use bucketsync_row_index::Key;
 use bucketsync_row_index::{Buffer, Changes, Value};
 
-/// A write stays until this much has followed it, which is about 50,000 rows: more than workers are usually ahead.
+/// A write stays until this much has followed it, and until workers' reads include it. That is about 1,000 rows, so the
+/// overlay usually fits the processor's cache.
+const LEAST_GENERATION_BYTES: usize = 128 << 10;
+/// After this much it goes anyway, and older reads are done again.
 const GENERATION_BYTES: usize = 4 << 20;
 
 /// Counts the entries of one term, from 1.
@@ -63,16 +67,31 @@ pub struct Overlay {
     /// The keys that the open entry has written.
     open: Vec<Key>,
     open_bytes: usize,
+    /// The last entry that every read which the open entry has used is known to include.
+    oldest_read: AtomicU64,
 }
 
 impl Overlay {
     pub fn new(index: Arc<RowIndex>) -> Self {
         let (newer, older, open) = Default::default();
-        Self { index, newer, older, evicted_through: 0, open, open_bytes: 0 }
+        Self {
+            index,
+            newer,
+            older,
+            evicted_through: 0,
+            open,
+            open_bytes: 0,
+            oldest_read: EntryNumber::MAX.into(),
+        }
     }
 
     /// Empty if there is no value.
     pub fn get(&self, probe: Probe) -> Result<Value, IndexError> {
+        if let Some((_, applied)) = probe.found
+            && applied < self.oldest_read.load(Ordering::Relaxed)
+        {
+            self.oldest_read.store(applied, Ordering::Relaxed);
+        }
         let written = self.newer.values.get(probe.key).or_else(|| self.older.values.get(probe.key));
         match (written, probe.found) {
             (Some(value), _) => Ok(Value::from_slice(value)),
@@ -116,7 +135,10 @@ impl Overlay {
         self.open_bytes = 0;
         self.newer.last_entry += 1;
 
-        if self.newer.values.bytes() >= GENERATION_BYTES && self.older.last_entry <= applied {
+        let oldest_read = std::mem::replace(self.oldest_read.get_mut(), EntryNumber::MAX);
+        let limit =
+            if self.older.last_entry <= oldest_read { LEAST_GENERATION_BYTES } else { GENERATION_BYTES };
+        if self.newer.values.bytes() >= limit && self.older.last_entry <= applied {
             self.evicted_through = self.older.last_entry;
             let values = self.newer.values.successor(std::mem::take(&mut self.older.values));
             let next = Generation { values, last_entry: self.newer.last_entry };
@@ -130,6 +152,23 @@ impl Overlay {
 mod tests {
     use super::*;
     use bucketsync_row_index::TableId;
+
+    #[test]
+    fn a_write_goes_soon_but_not_while_workers_still_bring_reads_from_before_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut overlay = Overlay::new(RowIndex::open(directory.path()).unwrap());
+        let mut evicted_after = |entry: EntryNumber, read_at| {
+            let key = Key::record(TableId(1), 0, &[Some(&entry.to_string())]);
+            overlay.get(Probe::found(key, Value::default(), read_at)).unwrap();
+            overlay.put(key, &vec![0; LEAST_GENERATION_BYTES]);
+            overlay.seal(entry - 1);
+            overlay.evicted_through
+        };
+        assert_eq!(
+            [evicted_after(1, 0), evicted_after(2, 0), evicted_after(3, 0), evicted_after(4, 2)],
+            [0, 0, 0, 1]
+        );
+    }
 
     #[test]
     fn a_read_from_before_a_write_is_not_believed_even_after_the_write_is_evicted() {
