@@ -36,6 +36,10 @@ const ENTRY_BYTES: usize = 1 << 20;
 /// waits tens of milliseconds at most.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
 const IN_FLIGHT_ENTRIES: usize = 16;
+/// An entry costs every node a round of packets and thread switches, whatever its size. One with this much in it shows
+/// that the stream is busy, and may take several checkpoint intervals to fill.
+const BUSY_ENTRY_BYTES: usize = 128 << 10;
+const BUSY_INTERVALS: u32 = 4;
 /// An entry that only moves the source position is in no hurry.
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -470,7 +474,8 @@ impl Writer {
             self.progress.unpublished || !self.awaiting_checkpoint.is_empty() || self.new_holds().is_some();
         let is_pressing = wants_checkpoint && self.clearance() == Clearance::Publish;
         if is_pressing || !self.awaiting_commit.is_empty() || self.state_changed {
-            return Some(self.sealed_at + self.checkpoint_interval);
+            let intervals = if self.batch.size() >= BUSY_ENTRY_BYTES { BUSY_INTERVALS } else { 1 };
+            return Some(self.sealed_at + self.checkpoint_interval * intervals);
         }
         (self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
             .then(|| self.sealed_at + QUIET_INTERVAL)
