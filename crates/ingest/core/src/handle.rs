@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -29,13 +30,17 @@ pub fn run(
     cancel: CancellationToken,
 ) -> (Handle, impl Future<Output = Result<(), IndexError>> + Send + 'static) {
     // Only a copy's sockets can fill a thread, and each idle one is woken whenever another has two things to do.
+    // Where there would be one, the ordered stage does its work, and is spared 500 thread switches a second.
     let io_threads = surroundings.options.copy_connections;
     let (handle, term) = run_here(surroundings);
     let term = async move || cancel.run_until_cancelled(term).await.unwrap_or(Ok(()));
     let (running, ended) = oneshot::channel::<()>();
     let thread = std::thread::Builder::new().name("ingest".into()).spawn(move || {
         let _running = running;
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let mut runtime = match io_threads {
+            1 => Builder::new_current_thread(),
+            _ => Builder::new_multi_thread(),
+        };
         let runtime = runtime.worker_threads(io_threads).thread_name("ingest-worker").enable_all().build();
         runtime.expect("ingest's runtime starts").block_on(term())
     });
