@@ -85,6 +85,30 @@ fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
 }
 
 #[test]
+fn a_test_that_a_token_passes_by_lacking_a_claim_is_warned_of() {
+    let warns =
+        |config: &str| compile(config).warnings().iter().any(|it| it.message.contains("lacks the claim"));
+    for (filter, in_edition_2, in_edition_3) in [
+        ("auth.parameter('role') != 'guest'", false, true),
+        ("owner = auth.user_id() OR lower(auth.parameter('role')) <> 'guest'", false, true),
+        ("NOT auth.parameter('role') = 'guest'", true, true),
+        ("NOT (auth.parameter('role') = 'guest' OR auth.parameter('role') = 'trial')", true, true),
+        ("auth.parameter('level') NOT BETWEEN 1 AND 3", true, true),
+        ("auth.parameter('role') IN ('staff', 'admin')", false, false),
+        ("auth.parameter('role') NOT IN ('guest', 'trial')", false, false),
+        ("auth.parameter('role') IS DISTINCT FROM 'guest'", false, false),
+        ("auth.parameter('role') IS NOT NULL AND lower(auth.parameter('role')) != 'guest'", false, false),
+        ("ifnull(auth.parameter('role'), 'guest') != 'guest'", false, false),
+        ("NOT auth.parameter('banned')", false, false),
+        ("auth.user_id() != 'guest' AND s != 'a'", false, false),
+    ] {
+        let found = [2, 3].map(|edition| warns(&config(edition, &format!("SELECT * FROM t WHERE {filter}"))));
+        assert_eq!(found, [in_edition_2, in_edition_3], "{filter}");
+    }
+    assert!(warns(&definition("SELECT WHERE NOT request.jwt() ->> 'role' = 'guest'", "SELECT * FROM t")));
+}
+
+#[test]
 fn rows_with_no_id_are_refused() {
     for (query, words) in [
         ("SELECT * FROM links", "public.links has no column `id`"),

@@ -5,6 +5,7 @@
 //! is said of a column that is not known.
 
 mod differences;
+mod missing_claims;
 mod mistakes;
 mod synced;
 mod ties;
@@ -125,7 +126,11 @@ fn review_query<'q, 't>(
         mistakes::check_columns(query, typing, report);
     }
     differences::check_query(query, typing, report);
-    branches.iter().for_each(|branch| ties::check(query, branch, &typing.within(branch), report));
+    for branch in branches {
+        let typing = typing.within(branch);
+        ties::check(query, branch, &typing, report);
+        missing_claims::check(branch, &typing, report);
+    }
     selected
 }
 
