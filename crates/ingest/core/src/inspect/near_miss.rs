@@ -79,7 +79,7 @@ impl Inspector {
             }
         }
         let mut search = Search { plan: &plan, request, wanted, known: Lookups::new(), rows: 0 };
-        let mut missed = search.resolve(true)?.1;
+        let (mut nearly, mut missed) = search.resolve(true)?;
         if missed.is_empty() {
             return Ok(Vec::new());
         }
@@ -93,12 +93,10 @@ impl Inspector {
                     search.read(&*snapshot, &readers, table, lookup, &keys).await?;
                 }
             }
-            missed = search.resolve(true)?.1;
+            (nearly, missed) = search.resolve(true)?;
         }
-        let mut found = search.resolve(false)?.0;
-        if found.is_empty() {
-            found = search.resolve(true)?.0;
-        }
+        let granting = search.resolve(false)?.0;
+        let found = if granting.is_empty() { nearly } else { granting };
         Ok(found.into_iter().map(|it| search.describe(it)).sorted().dedup().collect())
     }
 }
