@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bucketsync_config::{self as config, Config, Invalid};
 use bucketsync_ingest as ingest;
-use bucketsync_postgres::Replication;
+use bucketsync_postgres::{Replication, Source};
 use bucketsync_rules::{Diagnostic, Plan, Severity};
 use clap::Args;
 use serde::Serialize;
@@ -48,7 +48,10 @@ struct Findings(Vec<Finding>);
 
 impl Findings {
     fn plain(&mut self, severity: Severity, origin: &str, message: String, fix: Option<String>) {
-        let severity = word(severity);
+        self.push(word(severity), origin, message, fix);
+    }
+
+    fn push(&mut self, severity: &'static str, origin: &str, message: String, fix: Option<String>) {
         let help = fix.as_ref().map_or(String::new(), |fix| format!("\n  = help: {fix}"));
         let rendered = format!("{severity}: {origin}: {message}{help}");
         self.0.push(Finding { severity, origin: origin.into(), line: None, message, fix, rendered });
@@ -198,6 +201,15 @@ async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, fin
             }
             None => findings.plain(severity, "source", message, Some(fix)),
         }
+    }
+    // It is advice, so a role that may not read the setting loses only that.
+    if let Ok(source) = Source::connect(&config.source.connection).await
+        && let Ok(true) = source.keeps_unlimited_wal().await
+    {
+        let message =
+            "max_slot_wal_keep_size is not set, so WAL can fill Postgres's disk while bucketsync is stopped";
+        let fix = "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; or what the disk can spare, and reload Postgres";
+        findings.push("notice", "source", message.into(), Some(fix.into()));
     }
 }
 

@@ -58,6 +58,16 @@ fn validate_points_at_the_line_and_gives_the_fix_for_what_the_source_lacks() {
 }
 
 #[tokio::test]
+async fn validate_says_when_a_stopped_cluster_could_fill_the_sources_disk() {
+    let (cluster, mut postgres) = start(1).await;
+    let findings = || printed(run(&["validate"], &cluster.config_path()));
+    assert_has(&findings(), "notice: source: max_slot_wal_keep_size is not set");
+    postgres.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'").unwrap();
+    postgres.restart().unwrap();
+    assert!(!findings().contains("max_slot_wal_keep_size"));
+}
+
+#[tokio::test]
 async fn a_development_token_is_one_that_the_node_accepts() {
     let (cluster, postgres) = start(1).await;
     let token = printed(run(&["token", "ada"], &cluster.config_path()));

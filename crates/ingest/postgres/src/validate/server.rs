@@ -37,6 +37,14 @@ pub(super) async fn check(source: &Source, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
+impl Source {
+    /// Whether the server keeps any amount of WAL for a slot that nobody reads, as it does by default.
+    pub async fn keeps_unlimited_wal(&self) -> Result<bool> {
+        let rows = self.query("SELECT 1 WHERE current_setting('max_slot_wal_keep_size') = '-1'").await?;
+        Ok(!rows.is_empty())
+    }
+}
+
 impl Report {
     fn check_server(&mut self, server: &Server) {
         let restart = |setting: &str| format!("ALTER SYSTEM SET {setting}; then restart Postgres");
