@@ -10,6 +10,10 @@ use super::client::Remote;
 use super::output::{Progress, count};
 use crate::admin::erase::{EraseRequest, Erasure, NodeErasure};
 
+/// Replicas come and go with the load, so the cluster cannot tell one that is down from one that is gone.
+const ABSENT_REPLICAS: &str =
+    "A read replica that is down is not listed. It keeps its files until it starts, or you delete its disk.";
+
 #[derive(Args)]
 pub struct Erase {
     /// Of the deleted rows' ids, remove only this one, as tablets see it. Only the buckets that held it are then sent again
@@ -59,5 +63,13 @@ fn describe(Erasure { done, nodes }: &Erasure, promise: &str) -> String {
     };
     let buckets = count(nodes.iter().map(|node| node.buckets).max().unwrap_or(0));
     let cost = format!("Buckets that an offline tablet may download again: {buckets}");
-    nodes.iter().map(line).chain([cost]).chain(done.then(|| promise.into())).collect::<Vec<_>>().join("\n")
+    let absent = (nodes.len() > 1).then(|| ABSENT_REPLICAS.into());
+    nodes
+        .iter()
+        .map(line)
+        .chain(absent)
+        .chain([cost])
+        .chain(done.then(|| promise.into()))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
