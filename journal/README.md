@@ -50,6 +50,7 @@ day. [The manual](../README.md#manual) describes today's.
 | [A deploy may not trade a table for a typing mistake](a-misspelt-table.md) | Current |
 | [A way back from a deploy](a-way-back-from-a-deploy.md) | Current |
 | [Who gains from a deploy](who-gains-from-a-deploy.md) | Current |
+| [Generating the client schema](generating-the-client-schema.md) | Current |
 
 ## The store and compaction
 
