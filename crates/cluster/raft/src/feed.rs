@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use crate::Error;
 use crate::leases::{Leases, Pins};
 use crate::log::Log;
+use crate::pace::Pace;
 use crate::peer::{Peers, Pull, Pulled};
 use crate::phase::{Lifecycle, Phase};
 use crate::raft::Payload;
@@ -27,11 +28,12 @@ pub struct Feeder {
     pins: Arc<Pins>,
     peers: Arc<Peers>,
     downstream: Leases<()>,
+    pace: Pace,
 }
 
 impl Feeder {
     pub fn new(log: Arc<Log>, lifecycle: Arc<Lifecycle>, pins: Arc<Pins>, peers: Arc<Peers>) -> Self {
-        Self { log, lifecycle, pins, peers, downstream: Leases::default() }
+        Self { log, lifecycle, pins, peers, downstream: Leases::default(), pace: Pace::default() }
     }
 
     /// The read replicas that this node feeds.
@@ -61,8 +63,13 @@ impl Feeder {
         Ok(path)
     }
 
+    /// Sends the entries before `end` without delay, since a read barrier is waiting for them.
+    pub fn hurry(&self, end: u64) {
+        self.pace.release(end);
+    }
+
     pub async fn answer(&self, pull: Pull) -> Result<Pulled, Error> {
-        self.path_for(&pull)?;
+        let is_voter = self.path_for(&pull)?.is_empty();
         let downstream = self.downstream();
         let is_new = !downstream.contains(&pull.caller);
         if is_new && downstream.len() >= FAN_OUT && !pull.even_if_full {
@@ -73,12 +80,19 @@ impl Feeder {
         self.pins.renew(&pull.caller, pull.from, lease);
 
         if !is_new {
-            let mut log = self.log.watch();
-            let _ =
-                timeout(LONG_POLL, until(&mut log, |log| (log.committed > pull.from).then_some(()))).await;
+            let news = async {
+                if is_voter {
+                    self.pace.turn(pull.from).await;
+                }
+                until(&mut self.log.watch(), |log| (log.committed > pull.from).then_some(())).await;
+            };
+            let _ = timeout(LONG_POLL, news).await;
         }
-        let mut entries =
-            self.log.read(pull.from..self.log.progress().committed).await.map_err(Error::unavailable)?;
+        let end = self.log.progress().committed;
+        if pull.from < end {
+            self.pace.release(end);
+        }
+        let mut entries = self.log.read(pull.from..end).await.map_err(Error::unavailable)?;
         for entry in &mut entries {
             if let Payload::Normal(data) = &mut entry.payload {
                 data.drop_voter_part();

@@ -17,7 +17,7 @@
 //! | `succession`, `placement` | Their decisions: when to stand, and whom to copy or follow |
 //! | `membership` | Changes of voters |
 //! | `survey`, `report` | What other nodes say of themselves, and what this one says |
-//! | `barrier`, `feed`, `copy`, `trim`, `stall`, `gossip` | Reads, loads, and moving and dropping entries |
+//! | `barrier`, `feed`, `pace`, `copy`, `trim`, `stall`, `gossip` | Reads, loads, and moving and dropping entries |
 //! | `phase`, `voter`, `roster` | The present phase, the Raft instance of a voter, and whom it may talk to |
 //! | `storage`, `apply` | The log and the machine |
 //! | `identity`, `touch`, `witness`, `peer`, `raft` | Names, liveness and adapters |
@@ -40,6 +40,7 @@ mod leases;
 mod machine;
 mod membership;
 mod options;
+mod pace;
 mod peer;
 mod phase;
 mod placement;

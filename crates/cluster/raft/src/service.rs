@@ -116,7 +116,7 @@ impl Connection {
                 caller.inspect(|caller| leadership.note_caller(caller));
                 let point =
                     if may_relay { barrier.relay_point().await } else { barrier.confirm_point().await };
-                point.map(Reply::ReadPoint)
+                point.inspect(|point| feeder.hurry(point.end)).map(Reply::ReadPoint)
             }
             Request::Gossip { caller, loads } => {
                 leadership.note_caller(&caller);
