@@ -8,11 +8,15 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig, SignatureScheme};
+use tokio::io::BufReader;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Socket;
 
 const NAME: &str = "bucketsync";
+/// By itself, rustls reads 4 kB with each system call, and writes 64 kB. Each call can cost a packet.
+const READ_BYTES: usize = 128 << 10;
+const WRITE_BYTES: usize = 1 << 20;
 
 /// A value that only the two ends of one session know.
 pub type Binding = [u8; 32];
@@ -50,13 +54,16 @@ impl Tls {
     }
 
     pub async fn connect(&self, socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Binding)> {
-        let stream = self.connector.connect(NAME.try_into().map_err(io::Error::other)?, socket).await?;
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
+        let mut stream = self.connector.connect(NAME.try_into().map_err(io::Error::other)?, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let binding = binding(stream.get_ref().1)?;
         Ok((Box::new(stream), binding))
     }
 
     pub async fn accept(&self, socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Binding)> {
-        let stream = self.acceptor.accept(socket).await?;
+        let mut stream = self.acceptor.accept(BufReader::with_capacity(READ_BYTES, socket)).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let binding = binding(stream.get_ref().1)?;
         Ok((Box::new(stream), binding))
     }
