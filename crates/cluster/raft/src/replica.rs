@@ -89,7 +89,8 @@ impl Replica {
         let is_choosy = feeders[0].is_good_feeder(&late)
             && self.history.refusals.fetch_add(1, Relaxed) < SURVEYS_FOR_ROOM;
         feeders.retain(|peer| !is_choosy || peer.is_good_feeder(&late));
-        for even_if_full in [false, !is_choosy] {
+        let passes: &[bool] = if is_choosy { &[false] } else { &[false, true] };
+        for &even_if_full in passes {
             for &Peer { name: feeder, .. } in &feeders {
                 let Ok(first) = self.call(feeder, pull(even_if_full)).await else { continue };
                 self.history.refusals.store(0, Relaxed);
@@ -133,17 +134,18 @@ impl Replica {
 
     async fn copy(&self, name: &str, peers: &[Peer<'_>]) -> io::Result<()> {
         let trusts_relays = !self.history.relay_has_failed.load(Relaxed);
-        let Some(source) = placement::sources(name, peers, trusts_relays).into_iter().next() else {
+        let sources = placement::sources(name, peers, trusts_relays);
+        if sources.is_empty() {
             self.lifecycle.wait_for("a peer with room to send a copy of the data".to_owned());
             sleep(4 * RETRY).await;
-            return Ok(());
-        };
-        match self.importer.fetch(source.name, Contents::SharedOnly).await? {
-            Fetched::Busy => {}
-            outcome => self
-                .history
-                .relay_has_failed
-                .store(outcome == Fetched::Failed && source.path.is_none(), Relaxed),
+        }
+        for source in sources {
+            let outcome = self.importer.fetch(source.name, Contents::SharedOnly).await?;
+            if outcome != Fetched::Declined {
+                let is_relay = source.path.is_none();
+                self.history.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);
+                break;
+            }
         }
         Ok(())
     }

@@ -3,17 +3,23 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_disk::{Dir, File, Mode};
 use bucketsync_log::Workers;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{Listed, MAX_PIECE_BYTES, Piece, Relay, Wanted, checksum};
 
-/// A file is synced after this many pieces, so that the disk writes while the network reads.
-const PIECES_PER_SYNC: u64 = 32;
+/// A sync starts once this many pieces wait for one, so that the disk writes while the network reads.
+const PIECES_PER_SYNC: usize = 8;
+/// With this many waiting, the network waits for the disk. They fill the page cache, and must keep the disk busy through a
+/// pause of the sender's: 256 MB last a default cloud volume two seconds.
+const MOST_UNSYNCED_PIECES: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -52,6 +58,7 @@ pub struct Download {
     /// The pieces that have been written, counted from the start with no gap.
     done: usize,
     done_bytes: watch::Sender<u64>,
+    disk_wait: Duration,
 }
 
 impl Drop for Download {
@@ -98,12 +105,18 @@ impl Download {
             is_open,
             done: 0,
             done_bytes: watch::Sender::new(0),
+            disk_wait: Duration::ZERO,
         })
     }
 
     /// The bytes that are in place, and the bytes in all.
     pub fn progress(&self) -> (u64, u64) {
         (*self.done_bytes.borrow(), self.files.iter().map(|file| file.bytes).sum())
+    }
+
+    /// For how long nothing was fetched because the disk was behind.
+    pub fn disk_wait(&self) -> Duration {
+        self.disk_wait
     }
 
     pub fn relay(&self) -> Relay {
@@ -120,7 +133,7 @@ impl Download {
     where
         F: Future<Output = Result<Piece, E>>,
     {
-        let Self { files, pace, done, done_bytes, .. } = self;
+        let Self { files, pace, done, done_bytes, disk_wait, .. } = self;
         let step = u64::from(pace.piece_bytes);
         // Even an empty file has one piece, so that it is synced.
         let pieces_of = |(file, staged): (u32, &Staged)| {
@@ -132,31 +145,36 @@ impl Download {
         let remaining: Vec<Wanted> = (0..).zip(files.iter()).flat_map(pieces_of).skip(*done).collect();
         let copies =
             remaining.into_iter().map(|wanted| copy(&files[wanted.file as usize], wanted, workers, &fetch));
-        let (mut copied, mut syncing) = (stream::iter(copies).buffered(pace.depth), None);
+        let mut copied = stream::iter(copies).buffered(pace.depth);
 
-        let mut outcome = Ok(());
-        while let Some(piece) = copied.next().await {
-            let wanted = match piece {
-                Ok(wanted) => wanted,
-                Err(interruption) => {
-                    outcome = Err(interruption);
-                    break;
-                }
-            };
-            *done += 1;
-            done_bytes.send_modify(|bytes| *bytes += u64::from(wanted.bytes));
-            let (staged, end) = (&files[wanted.file as usize], wanted.offset + u64::from(wanted.bytes));
-            if end == staged.bytes || end % (PIECES_PER_SYNC * step) == 0 {
-                let file = staged.file.clone();
-                if let Some(earlier) = syncing.replace(workers.run(move || Ok(file.sync()?))) {
-                    earlier.await.map_err(Interruption::Local)?;
-                }
+        // Each piece that no sync has begun on, by its file.
+        let (mut unsynced, mut syncing, mut outcome) = (Vec::new(), FuturesUnordered::new(), None);
+        loop {
+            if syncing.is_empty() && unsynced.len() >= if outcome.is_some() { 1 } else { PIECES_PER_SYNC } {
+                unsynced.dedup();
+                let due: Vec<_> = unsynced.drain(..).map(|at: usize| files[at].file.clone()).collect();
+                syncing.push(workers.run(move || Ok(due.iter().try_for_each(|file| file.sync())?)));
+            }
+            let (wants_more, since) =
+                (outcome.is_none() && unsynced.len() < MOST_UNSYNCED_PIECES, Instant::now());
+            tokio::select! {
+                biased;
+                Some(synced) = syncing.next() => synced.map_err(Interruption::Local)?,
+                piece = copied.next(), if wants_more => match piece {
+                    Some(Ok(wanted)) => {
+                        *done += 1;
+                        done_bytes.send_modify(|bytes| *bytes += u64::from(wanted.bytes));
+                        unsynced.push(wanted.file as usize);
+                    }
+                    Some(Err(interruption)) => outcome = Some(Err(interruption)),
+                    None => outcome = Some(Ok(())),
+                },
+                else => return outcome.expect("pieces that hold the network up are being synced"),
+            }
+            if !wants_more {
+                *disk_wait += since.elapsed();
             }
         }
-        if let Some(last) = syncing {
-            last.await.map_err(Interruption::Local)?;
-        }
-        outcome
     }
 }
 

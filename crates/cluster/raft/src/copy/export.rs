@@ -29,8 +29,6 @@ const KEEP_TIME: Duration = Duration::from_secs(120);
 /// How long a voter's copy waits for this node to replay its log.
 const REPLAY_TIME: Duration = Duration::from_secs(10);
 
-pub const BUSY: &str = "the peer is busy with other copies";
-
 enum Files {
     Own(Arc<Export>),
     Relayed(Arc<Relay>),
@@ -105,7 +103,7 @@ impl Exporter {
 
     fn make_room(&self, caller: &str) -> Result<(), Error> {
         if self.active.current().keys().filter(|other| *other != caller).count() >= MAX_COPIES {
-            return Err(Error::unavailable(BUSY));
+            return Err(Error::unavailable("the peer is busy with other copies"));
         }
         self.active.renew(caller, (), IDLE_TIME);
         Ok(())

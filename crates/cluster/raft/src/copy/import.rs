@@ -8,7 +8,7 @@ use bucketsync_transfer::{Download, Interruption, Pace, Piece, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::export::{BUSY, Exporter};
+use super::export::Exporter;
 use crate::host::Workers;
 use crate::identity::NodeIdentity;
 use crate::log::{Contents, Manifest};
@@ -20,7 +20,7 @@ use crate::touch::Touch;
 use crate::{Error, Tuning};
 
 const RETRY: Duration = Duration::from_millis(500);
-const BUSY_RETRY: Duration = Duration::from_millis(50);
+const DECLINED_RETRY: Duration = Duration::from_millis(100);
 /// A sender that is cut off is waited for as long as the copy has taken so far, since starting again from another
 /// would cost that much, but for no longer than this.
 const MAX_PATIENCE: Duration = Duration::from_secs(60);
@@ -28,8 +28,8 @@ const MAX_PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fetched {
     Copied,
-    /// The peer has no room for another receiver. Nothing has changed.
-    Busy,
+    /// The peer offered no copy, as when it has no room for another receiver. Nothing has changed.
+    Declined,
     Failed,
 }
 
@@ -49,16 +49,21 @@ pub struct Importer {
 impl Importer {
     /// Replaces the machine and the log with a copy from `source`. An error is a failure of the local log.
     pub async fn fetch(&self, source: &str, contents: Contents) -> io::Result<Fetched> {
-        self.lifecycle.wait_for(format!("a copy of the data from {source}"));
         self.touch.set(false);
         let (_staging, caller) = (self.staging.lock().await, self.identity.label());
-        let copied = match self.download(source, &caller, contents).await {
-            Ok(manifest) => self.import(manifest).await?,
-            Err(Error::Unavailable(why)) if why == BUSY => {
+        let offer = match self.ask_for_offer(source, &caller, contents).await {
+            Ok(offer) => offer,
+            Err(error) => {
+                self.lifecycle
+                    .wait_for(format!("a copy of the data, which {source} does not offer: {error}"));
                 self.peers.hang_up(source, TrafficClass::Copy);
-                sleep(BUSY_RETRY).await;
-                return Ok(Fetched::Busy);
+                sleep(DECLINED_RETRY).await;
+                return Ok(Fetched::Declined);
             }
+        };
+        self.lifecycle.wait_for(format!("a copy of the data from {source}"));
+        let copied = match self.download(source, &caller, offer, contents).await {
+            Ok(manifest) => self.import(manifest).await?,
             Err(error) => Err(error),
         };
         let _ =
@@ -74,14 +79,24 @@ impl Importer {
         Ok(if copied.is_ok() { Fetched::Copied } else { Fetched::Failed })
     }
 
-    /// Stages the files of an export, and returns the manifest of the log that follows them.
-    async fn download(&self, source: &str, caller: &str, contents: Contents) -> Result<Manifest, Error> {
+    async fn ask_for_offer(&self, source: &str, caller: &str, contents: Contents) -> Result<Offer, Error> {
         let request =
             Request::StartCopy { caller: caller.to_owned(), with_voter_part: contents == Contents::Whole };
-        let Reply::Offer(offer) = self.peers.call(source, TrafficClass::Copy, request).await? else {
-            return Err(unexpected_reply());
-        };
-        let Offer { id, files, base, lineage } = (*offer).clone();
+        match self.peers.call(source, TrafficClass::Copy, request).await? {
+            Reply::Offer(offer) => Ok(*offer),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    /// Stages the files of an export, and returns the manifest of the log that follows them.
+    async fn download(
+        &self,
+        source: &str,
+        caller: &str,
+        offer: Offer,
+        contents: Contents,
+    ) -> Result<Manifest, Error> {
+        let Offer { id, files, base, lineage } = offer.clone();
         let manifest = Manifest { base: base.try_into().map_err(Error::unavailable)?, lineage, contents };
         let fetch = async |wanted| {
             let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
@@ -98,7 +113,7 @@ impl Importer {
         let failure = match self.workers.run(prepare).await {
             Ok(download) => {
                 let is_for_replicas = contents == Contents::SharedOnly;
-                let _relay = is_for_replicas.then(|| self.exporter.relay(download.relay(), *offer));
+                let _relay = is_for_replicas.then(|| self.exporter.relay(download.relay(), offer));
                 match self.persist(download, source, fetch).await {
                     Ok(()) => return Ok(manifest),
                     Err(Interruption::Sender(error)) => return Err(error),
@@ -132,7 +147,12 @@ impl Importer {
                     tracing::info!(source, done, total, %error, "the copy was cut, and will resume");
                     sleep(RETRY).await;
                 }
-                outcome => return outcome,
+                Ok(()) => {
+                    let (took, disk_wait) = (began.elapsed(), download.disk_wait());
+                    tracing::info!(source, bytes = total, ?took, ?disk_wait, "the copy has arrived");
+                    return Ok(());
+                }
+                failure => return failure,
             }
         }
     }
