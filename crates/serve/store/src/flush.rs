@@ -196,8 +196,11 @@ fn note_grants(
 ) {
     /// Whoever is granted more at once is left to the regrouping.
     const MOST_GRANTS: usize = 256;
+    if tail.ops.len() > MOST_GRANTS {
+        return;
+    }
     let mut granted = Vec::new();
-    for op in tail.ops.iter().filter(|op| !op.entry.is_remove() && tail.ops.len() <= MOST_GRANTS) {
+    for op in tail.ops.iter().filter(|op| !op.entry.is_remove()) {
         let tuple = Row::decode(memtable.row(op)).map_or("", |row| row.data);
         visit_granted(version.seed, tuple, |affinity, _| granted.push(affinity));
     }

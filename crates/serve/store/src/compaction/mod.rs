@@ -140,6 +140,8 @@ impl Compactor {
         let gives_way =
             is_waited_for && self.giving_way_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAVE;
         let pressure = if is_waited_for && !gives_way { Pressure::ReadersWait } else { pressure };
+        let is_bulk_load = version.timeline.catalog.is_none() || version.placement.is_moving_all();
+        let pressure = if pressure == Pressure::None && is_bulk_load { Pressure::BulkLoad } else { pressure };
         if let Some(chosen) = next_merge(&figures, pressure) {
             self.merge(parts, chosen, &policy, &mut Report::default())?;
             return Ok(if chosen.first_run == 0 { Work::FreedRoom } else { Work::Some });

@@ -27,6 +27,11 @@ const QUICK_MERGE_BYTES: u64 = 12 << 20;
 /// Unless a lane has more runs than this, or one part in [`OVERDUE_WASTE_SHARE`] of the store is waste.
 const OVERDUE_RUNS: usize = 12;
 const OVERDUE_WASTE_SHARE: u64 = 3;
+/// In a bulk load, a run waits until the newer ones are this many times its size. Fieldline's first copy is 170 flushes, so
+/// each op is then merged once and not four times.
+const BULK_GROWTH: u64 = 15;
+/// Each run is an open file, and half a megabyte of a merge's memory.
+const MOST_BULK_RUNS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effort {
@@ -137,11 +142,12 @@ impl LaneFigures {
 
     /// The oldest run that those after it have outgrown. Merging from there keeps each run larger than all newer ones
     /// together, so both the runs to read and the times that an op is copied grow with the logarithm of the lane's size.
-    fn outgrown_run(&self, most_merged_bytes: u64) -> Option<usize> {
+    fn outgrown_run(&self, growth: u64, most_merged_bytes: u64) -> Option<usize> {
         let mut newer = self.bytes();
         self.run_bytes.iter().enumerate().position(|(at, &bytes)| {
             newer -= bytes;
-            let is_due = newer >= bytes && (bytes >= SMALL_RUN_BYTES || self.run_bytes.len() - at >= 3);
+            let is_due =
+                newer >= growth * bytes && (bytes >= SMALL_RUN_BYTES || self.run_bytes.len() - at >= 3);
             is_due && bytes + newer <= most_merged_bytes
         })
     }
@@ -150,12 +156,15 @@ impl LaneFigures {
 /// How many fewer runs the lane will have once compaction has caught up.
 pub(crate) fn excess_runs(lane: &Lane) -> u64 {
     let figures = LaneFigures { run_bytes: lane.runs.iter().map(|run| run.file.len).collect(), waste: 0 };
-    figures.outgrown_run(u64::MAX).map_or(0, |first| (lane.runs.len() - first - 1) as u64)
+    figures.outgrown_run(1, u64::MAX).map_or(0, |first| (lane.runs.len() - first - 1) as u64)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pressure {
     None,
+    /// The whole store is being written, and each bucket once. Runs may pile up, since that costs readers little: nobody
+    /// reads before a first copy has ended, and a moved bucket is in one run.
+    BulkLoad,
     /// Waste may grow a little further.
     ReadersWait,
     /// Only quick merges start, until the others are overdue.
@@ -172,8 +181,13 @@ pub(crate) fn next_merge(lanes: &[LaneFigures; LANES], pressure: Pressure) -> Op
         || lanes.iter().any(|lane| lane.run_bytes.len() > OVERDUE_RUNS);
     let gives_way = pressure == Pressure::TabletsQueue && !is_overdue;
     let most_bytes = if gives_way { QUICK_MERGE_BYTES } else { u64::MAX };
-    let by_size =
-        (0..LANES).filter_map(|lane| Some(Merge { lane, first_run: lanes[lane].outgrown_run(most_bytes)? }));
+    let growth = |lane: &LaneFigures| match pressure {
+        Pressure::BulkLoad if lane.run_bytes.len() <= MOST_BULK_RUNS => BULK_GROWTH,
+        _ => 1,
+    };
+    let by_size = lanes.iter().enumerate().filter_map(|(lane, figures)| {
+        Some(Merge { lane, first_run: figures.outgrown_run(growth(figures), most_bytes)? })
+    });
     let by_size = by_size.max_by_key(|merge| lanes[merge.lane].run_bytes.len());
     if gives_way
         || by_size.is_some_and(|merge| lanes[merge.lane].run_bytes.len() > MANY_RUNS) && !is_disk_tight
@@ -215,6 +229,26 @@ mod tests {
             most_runs = most_runs.max(lanes[0].run_bytes.len());
         }
         assert!(most_runs <= 10 && copied <= 6 * 1024 * MB, "{most_runs} runs, {} MB", copied / MB);
+    }
+
+    #[test]
+    fn a_bulk_load_copies_each_byte_about_once_and_keeps_its_runs_bounded() {
+        let load = |sizes: &mut dyn Iterator<Item = u64>| {
+            let (mut lanes, mut copied) = (store(&[(&[], 0)]), 0);
+            for bytes in sizes {
+                lanes[0].run_bytes.push(bytes);
+                while let Some(Merge { first_run, .. }) = next_merge(&lanes, Pressure::BulkLoad) {
+                    let merged = lanes[0].run_bytes.drain(first_run..).sum();
+                    lanes[0].run_bytes.push(merged);
+                    copied += merged;
+                }
+                assert!(lanes[0].run_bytes.len() <= MOST_BULK_RUNS);
+            }
+            copied as f64 / lanes[0].bytes() as f64
+        };
+        assert!(load(&mut std::iter::repeat_n(MB, 200)) <= 1.0);
+        assert!(load(&mut std::iter::repeat_n(MB, 5000)) <= 3.0);
+        assert!(load(&mut (0..200).map(|nth| (MB as f64 * 0.93f64.powi(nth)) as u64 + 1)) <= 3.0);
     }
 
     #[test]

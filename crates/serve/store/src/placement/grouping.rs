@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 
+use super::directory::Directory;
 use super::homes::tally;
 use super::table::{LOW_BITS, Table};
 use crate::key::{Affinity, Group, LANES};
@@ -90,6 +91,7 @@ impl AffinityCounts {
 
 pub struct Grouping {
     nodes: Vec<Node>,
+    directory: Directory,
     groups: Vec<Option<std::num::NonZero<u32>>>,
     /// Groups keep their numbers from this table where they can, so that their buckets stay where they are.
     previous: Option<Arc<Table>>,
@@ -127,7 +129,18 @@ impl Grouping {
         let previous_groups = previous.iter().flat_map(|table| table.groups()).collect();
         let (groups, open) = (vec![None; nodes.len()], HashMap::default());
         let (pass, is_waiting) = (Pass::Outer, vec![false; nodes.len()]);
-        Self { nodes, groups, previous, previous_groups, open, last_new: LANES as u32 - 1, pass, is_waiting }
+        let directory = Directory::of(nodes.iter().map(|node| node.affinity()));
+        Self {
+            nodes,
+            directory,
+            groups,
+            previous,
+            previous_groups,
+            open,
+            last_new: LANES as u32 - 1,
+            pass,
+            is_waiting,
+        }
     }
 
     /// Returns whether all readers have to be given again.
@@ -153,8 +166,9 @@ impl Grouping {
 
     /// Places a reader's lookups, and the buckets that they grant.
     pub fn reader(&mut self, reader: Affinity, granted: &[Affinity]) {
-        let index_of =
-            |affinity: &Affinity| self.nodes.binary_search_by_key(affinity, |node| node.affinity()).ok();
+        let index_of = |affinity: &Affinity| {
+            self.directory.candidates(*affinity).find(|at| self.nodes[*at].affinity() == *affinity)
+        };
         let all = [reader].into_iter().chain(granted.iter().copied());
         let members: Vec<_> =
             all.filter_map(|each| index_of(&each)).filter(|at| self.nodes[*at].can_be_grouped()).collect();

@@ -11,6 +11,7 @@
 //! Placement only saves reads. Whatever it guesses, every bucket is where its key says.
 
 mod adoption;
+mod directory;
 mod grouping;
 mod homes;
 mod moves;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::adoption::Adoption;
+use self::moves::Mover;
 pub(crate) use self::readings::{Readings, SessionReading, visit_granted};
 use self::regrouping::Regrouping;
 pub(crate) use self::table::Table;
@@ -64,8 +66,17 @@ impl Placement {
         self.current.as_ref().map_or_else(unplaced, |table| table.key(affinity))
     }
 
+    /// Whether every bucket that has a group is being moved, as after a first copy.
+    pub fn is_moving_all(&self) -> bool {
+        self.current.is_none() && self.next.is_some()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.current.iter().chain(self.next.iter().map(|(table, _)| table))
+    }
+
     pub fn files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
-        self.current.iter().chain(self.next.iter().map(|(table, _)| table)).map(|table| &table.file)
+        self.tables().map(|table| &table.file)
     }
 }
 
@@ -74,6 +85,7 @@ impl Placement {
 pub(crate) struct Regrouper {
     regrouping: Option<Regrouping>,
     adoption: Option<Adoption>,
+    mover: Mover,
     is_wanted: bool,
 }
 
@@ -87,7 +99,7 @@ impl Regrouper {
     pub fn step(&mut self, parts: Parts, is_hurried: bool) -> Result<bool> {
         let version = parts.tree.version();
         if version.placement.next.is_some() {
-            return moves::step(parts).map(|()| true);
+            return self.mover.step(parts).map(|()| true);
         }
         if self.regrouping.is_none()
             && self.adoption.is_none()

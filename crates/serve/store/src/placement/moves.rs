@@ -19,6 +19,7 @@ use crate::disk::run_writer::LaneWriter;
 use crate::disk::scan::Scan;
 use crate::error::Result;
 use crate::key::{Key, LANES};
+use crate::version::Version;
 
 /// Of a small move. Each may take a read, and merges wait for the step.
 const MOST_KEYS: usize = 1 << 15;
@@ -31,32 +32,66 @@ struct MovingBuckets {
     stored_bytes: [u64; LANES],
 }
 
-pub fn step(parts: Parts) -> Result<()> {
-    let (began, mut batch) = (parts.tree.version(), MovingBuckets::default());
-    let (next, from) = began.placement.next.clone().expect("a move is under way");
-    let changed = next.keys_changed_from(began.placement.current.as_deref()).filter(|key| *key >= from);
-    let mut keys: Vec<_> = changed.collect();
-    // Each step adds a run to every lane, so a small move is made in one. A large one is made a lane at a time.
-    let lane =
-        keys.iter().map(|key| key.lane()).min().filter(|_| keys.len() > MOST_KEYS.min(next.len() / LANES));
-    let mut end = lane.filter(|lane| lane + 1 < LANES).map(|lane| Key::first_of_lane(lane + 1));
-    keys.retain(|key| end.is_none_or(|end| *key < end));
-    keys.sort_unstable();
+/// The part of a move that is made next. Finding it takes a pass over both tables, so it is kept from step to step.
+struct Stage {
+    /// The current keys of the buckets that are still to move, in order.
+    keys: Vec<Key>,
+    /// Where the next stage begins, if there is one.
+    end: Option<Key>,
+}
+
+impl Stage {
+    /// Each step adds a run to every lane, so a small move is one stage. A large one is made a lane at a time.
+    fn at(from: Key, current: Option<&Table>, next: &Table) -> Self {
+        let changed = || next.keys_changed_from(current).filter(|key| *key >= from);
+        let (count, lane) =
+            changed().fold((0, LANES), |(count, lane), key| (count + 1, key.lane().min(lane)));
+        let is_large = count > MOST_KEYS.min(next.len() / LANES);
+        let end = (is_large && lane + 1 < LANES).then(|| Key::first_of_lane(lane + 1));
+        let mut keys: Vec<_> = changed().filter(|key| end.is_none_or(|end| *key < end)).collect();
+        keys.sort_unstable();
+        Self { keys, end }
+    }
+}
+
+#[derive(Default)]
+pub struct Mover {
+    /// What is left of a stage that the last step did not finish.
+    stage: Option<Stage>,
+}
+
+impl Mover {
+    pub fn step(&mut self, parts: Parts) -> Result<()> {
+        let began = parts.tree.version();
+        let (next, from) = began.placement.next.clone().expect("a move is under way");
+        let stage = self.stage.take();
+        let mut stage = stage.unwrap_or_else(|| Stage::at(from, began.placement.current.as_deref(), &next));
+        assert!(stage.keys.first().is_none_or(|first| *first >= from), "no bucket is moved twice");
+        let moved = move_some(parts, &began, next, &stage)?;
+        stage.keys.drain(..moved);
+        self.stage = Some(stage).filter(|stage| !stage.keys.is_empty());
+        Ok(())
+    }
+}
+
+/// Returns how many of the stage's keys it has moved.
+fn move_some(parts: Parts, began: &Version, next: Arc<Table>, stage: &Stage) -> Result<usize> {
+    let (mut end, mut batch) = (stage.end, MovingBuckets::default());
     // A step holds about as much as a memtable does.
     let most_bytes = parts.options.flush_bytes as u64 / 2;
-    for keys in by_lane(&keys) {
+    for keys in by_lane(&stage.keys) {
         let runs = &began.lanes[keys[0].lane()].runs;
         if let Some(key) = batch.collect(&next, runs, keys, Urgency::Background, most_bytes)? {
             end = Some(key);
             break;
         }
     }
-    keys.retain(|key| end.is_none_or(|end| *key < end));
+    let keys = &stage.keys[..stage.keys.partition_point(|key| end.is_none_or(|end| *key < end))];
 
     // A flush would add to these buckets under their old keys, so none may run from here on.
     let _flusher = parts.flusher.lock();
     let version = parts.tree.version();
-    for keys in by_lane(&keys) {
+    for keys in by_lane(keys) {
         let lane = keys[0].lane();
         let flushed_since = &version.lanes[lane].runs[began.lanes[lane].runs.len()..];
         batch.collect(&next, flushed_since, keys, Urgency::Flush, u64::MAX)?;
@@ -73,7 +108,7 @@ pub fn step(parts: Parts) -> Result<()> {
     let moved = lanes.finish()?;
     parts.tree.install(|version| {
         version.add_runs(moved);
-        for last in by_lane(&keys).map(|keys| keys[keys.len() - 1]) {
+        for last in by_lane(keys).map(|keys| keys[keys.len() - 1]) {
             let lane = &mut version.lanes[last.lane()];
             lane.stale_bytes += batch.stored_bytes[last.lane()];
             lane.last_moved = lane.last_moved.max(Some(last));
@@ -83,7 +118,7 @@ pub fn step(parts: Parts) -> Result<()> {
             None => version.placement = Placement { current: Some(next), next: None },
         }
     });
-    Ok(())
+    Ok(keys.len())
 }
 
 fn by_lane(keys: &[Key]) -> impl Iterator<Item = &[Key]> {

@@ -1,10 +1,10 @@
 //! Each placed affinity's group: eight bytes for each, in memory as on the disk.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::directory::Directory;
 use crate::disk::files::{DataFile, Files};
 use crate::error::Result;
 use crate::key::{AFFINITY_BITS, Affinity, Group, Key};
@@ -12,19 +12,11 @@ use crate::key::{AFFINITY_BITS, Affinity, Group, Key};
 /// The bits of a word below its affinity.
 pub const LOW_BITS: u32 = 64 - AFFINITY_BITS;
 
-/// One cache line on average, so a lookup takes two misses.
-const WORDS_PER_SHARE: usize = 8;
-
-fn share_of(affinity: Affinity, shares: usize) -> usize {
-    ((u128::from(affinity.0) * shares as u128) >> AFFINITY_BITS) as usize
-}
-
 pub struct Table {
     pub file: Arc<DataFile>,
     /// Words of `affinity | group`, in order.
     words: Bytes,
-    /// Where the words of each equal share of all affinities begin, and where the last end.
-    directory: Vec<u32>,
+    directory: Directory,
 }
 
 impl Table {
@@ -58,24 +50,14 @@ impl Table {
     }
 
     pub fn open(file: DataFile) -> Result<Arc<Self>> {
-        let mut table = Self { words: file.read_whole()?, file: file.into(), directory: Vec::new() };
-        let len = table.words.len() / 8;
-        let mut counts = vec![0; len / WORDS_PER_SHARE + 2];
-        let shares = counts.len() - 1;
-        (0..len).for_each(|index| counts[share_of(Affinity(table.word(index) >> LOW_BITS), shares) + 1] += 1);
-        (1..counts.len()).for_each(|share| counts[share] += counts[share - 1]);
-        table.directory = counts;
-        Ok(Arc::new(table))
-    }
-
-    /// The words among which the affinity would be.
-    fn share(&self, affinity: Affinity) -> Range<usize> {
-        let share = share_of(affinity, self.directory.len() - 1);
-        self.directory[share] as usize..self.directory[share + 1] as usize
+        let words = file.read_whole()?;
+        let affinities =
+            words.as_chunks().0.iter().map(|word| Affinity(u64::from_le_bytes(*word) >> LOW_BITS));
+        Ok(Arc::new(Self { directory: Directory::of(affinities), words, file: file.into() }))
     }
 
     pub fn warm(&self, affinities: &[Affinity]) {
-        let starts = affinities.iter().map(|affinity| self.share(*affinity).start * 8);
+        let starts = affinities.iter().map(|affinity| self.directory.candidates(*affinity).start * 8);
         std::hint::black_box(
             starts.filter_map(|start| self.words.get(start)).fold(0, |all, byte| all | byte),
         );
@@ -99,8 +81,11 @@ impl Table {
     }
 
     pub fn group(&self, affinity: Affinity) -> Option<Group> {
-        let word =
-            self.share(affinity).map(|index| self.word(index)).find(|word| word >> LOW_BITS == affinity.0)?;
+        let word = self
+            .directory
+            .candidates(affinity)
+            .map(|index| self.word(index))
+            .find(|word| word >> LOW_BITS == affinity.0)?;
         Some(Group(word as u32 % Group::COUNT))
     }
 
