@@ -73,7 +73,7 @@ export class Pages {
   }
 
   /**
-   * Returns its number.
+   * Adds a page, and returns its number.
    * @param {Uint8Array} page
    */
   write(page) {
@@ -83,7 +83,7 @@ export class Pages {
   }
 
   /**
-   * Returns the first page of the chain.
+   * Writes bytes to a chain of overflow pages, and returns the first of them.
    * @param {Uint8Array} bytes
    */
   writeOverflow(bytes) {

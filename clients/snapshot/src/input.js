@@ -1,7 +1,7 @@
 // Reads stretches of a given length from bytes that arrive in chunks of any.
 
 export class Input {
-  /** Never changed in place, so a stretch of it stays good. */
+  /** The bytes at hand. They are never changed in place, so a stretch of them stays good. */
   bytes = new Uint8Array(0);
   /** The next byte to read. */
   at = 0;

@@ -83,7 +83,7 @@ export class Transfer {
   async #connect() {
     const { connector, schema, params, includeDefaultStreams, subscriptions } = this.options;
     const { signal } = this.#connection;
-    // Each time, since a download also ends when its token does.
+    // Fetch credentials for each connection, since a download also ends when its token does.
     const credentials = await connector.fetchCredentials();
     if (!credentials) throw new Refused(401, 'nobody is signed in');
     const resume = this.#id && this.#received > 0 ? { id: this.#id, offset: this.#received } : undefined;
@@ -115,7 +115,7 @@ export class Transfer {
   }
 
   /**
-   * Fails if the step takes longer, or if the app aborts the download.
+   * Runs one step. Fails if that takes longer than its time limit, or if the app aborts the download.
    * @template T
    * @param {number} limitMs
    * @param {Promise<T>} step

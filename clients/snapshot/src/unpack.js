@@ -17,11 +17,11 @@ import { AppTables, Oplog } from './tables.js';
 export const PACKED_VERSION = 1;
 const MAGIC_BYTES = 16;
 const BATCH_BYTES = 256 * PAGE_BYTES;
-/** The rest of the work is to write the indexes by bucket. */
+/** The share of the work that is reading rows. The rest is to write the indexes by bucket. */
 const ROWS_FRACTION = 0.9;
 
 /**
- * Returns the size of the database.
+ * Saves the snapshot as a database, and returns the database's size.
  * @param {Input} input
  * @param {Save} save
  */

@@ -39,7 +39,7 @@ impl fmt::Display for Diagnostic {
 /// A config that cannot be used.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Invalid {
-    /// At least one.
+    /// The reasons why it cannot be used. There is at least one.
     pub errors: Vec<Diagnostic>,
     pub notices: Vec<Diagnostic>,
     /// What could be read, with defaults for the rest. It is fit only for finding more errors.

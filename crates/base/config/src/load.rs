@@ -17,7 +17,7 @@ use crate::{Config, Diagnostic, Invalid};
 
 const PATH_VARIABLE: &str = "POWERSYNC_CONFIG_PATH";
 const TEXT_VARIABLE: &str = "POWERSYNC_CONFIG_B64";
-/// The second is the older name.
+/// The variables that can hold the sync config's text. The second is the older name.
 const SYNC_TEXT_VARIABLES: [&str; 2] = ["POWERSYNC_SYNC_CONFIG_B64", "POWERSYNC_SYNC_RULES_B64"];
 const DEFAULT_PATH: &str = "service.yaml";
 const MAX_FILE_BYTES: u64 = 4 << 20;
@@ -27,7 +27,7 @@ pub type Environment = HashMap<String, String>;
 #[derive(Clone, Debug)]
 pub struct Loaded {
     pub config: Config,
-    /// Worth showing, but no reason to stop.
+    /// Findings that are worth showing, but are no reason to stop.
     pub notices: Vec<Diagnostic>,
 }
 

@@ -9,10 +9,10 @@ use serde_saphyr::{Location, NonFiniteFloatPolicy, Spanned, Tagged};
 
 pub struct Node {
     pub value: Value,
-    /// Such as `!env`.
+    /// The node's YAML tag, such as `!env`.
     pub tag: Option<String>,
     pub at: Location,
-    /// Differs from `at` for an alias.
+    /// Where the value is written. For a YAML alias that is its anchor, and not `at`.
     defined: Location,
 }
 

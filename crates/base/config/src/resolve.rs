@@ -13,12 +13,13 @@ use crate::{
 };
 
 const DEFAULT_MAX_BUCKETS: usize = 10_000;
-/// The cloud form has no `sync_config` key. Its tools keep this file beside it.
+/// The sync config of a file in PowerSync Cloud's form, which has no `sync_config` key. It lies beside that file.
 const CLOUD_SYNC_CONFIG: &str = "sync-config.yaml";
 const MAX_COUNT: u64 = 100_000_000;
 
 impl Reader<'_> {
-    /// `sync_text` is a sync config from the environment, which wins over the file's.
+    /// Turns the file's sections into settings. `sync_text` is a sync config from the environment, which wins over the
+    /// file's.
     pub fn config(&mut self, file: File, sync_text: Option<(String, String)>) -> Config {
         self.is_cloud = self.choice(&file._type, &[("self-hosted", false), ("cloud", true)]).unwrap_or(false);
         if let (Some(_), Some(old)) = (&file.sync_config, &file.sync_rules) {
@@ -100,7 +101,8 @@ impl Reader<'_> {
         auth
     }
 
-    /// `None` if a member has an error, which would otherwise be reported again as a missing member.
+    /// Returns the key as JSON, or `None` if a member has an error, which would otherwise be reported again as a
+    /// missing member.
     fn jwk(&mut self, key: &file::Jwk) -> Option<Secret> {
         let file::Jwk { kty, kid, alg, r#use, k, n, e, crv, x, y, key_ops } = key;
         let (names, errors) =

@@ -11,7 +11,8 @@ pub struct Config {
     pub port: u16,
     /// Where `/metrics` is also served, with no token.
     pub metrics_port: Option<u16>,
-    /// Absent if the sync config is only ever set by `bucketsync deploy`.
+    /// The config that this node offers at its start. Absent if the sync config is only ever set by
+    /// `bucketsync deploy`.
     pub sync_config: Option<SyncConfig>,
     pub client_auth: ClientAuth,
     pub admin_tokens: AdminTokens,
@@ -31,11 +32,11 @@ pub struct Source {
     pub slot_name_prefix: String,
 }
 
-/// The admin routes are closed while both lists are empty.
+/// The tokens of the admin routes. Those routes are closed while both lists are empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AdminTokens {
     pub full: Vec<Secret>,
-    /// These can change nothing, and see no row.
+    /// Tokens that can change nothing, and see no row.
     pub read_only: Vec<Secret>,
 }
 
@@ -48,7 +49,7 @@ pub struct TlsIdentity {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncConfig {
-    /// What to call it in a message.
+    /// What messages call the sync config, such as its file's path.
     pub origin: String,
     pub text: String,
     /// Whether a node refuses to start if this does not compile. Otherwise it serves the active config.
@@ -58,7 +59,7 @@ pub struct SyncConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientAuth {
     pub audience: Vec<String>,
-    /// Each is the JSON of one JWK.
+    /// The keys in `jwks.keys`, each as the JSON of one JWK.
     pub keys: Vec<Secret>,
     pub jwks_uris: Vec<String>,
     /// Addresses or CIDR ranges that a JWKS URL may not resolve to, or the word `local`.
@@ -69,7 +70,7 @@ pub struct ClientAuth {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// Absent means as many as the process may open.
+    /// The most sync streams on this node. Absent means as many as the process may open.
     pub max_connections: Option<usize>,
     pub max_buckets: usize,
     pub max_parameter_results: usize,
@@ -94,7 +95,7 @@ pub enum LogFormat {
 /// Settings that PowerSync Service lacks. An absent one leaves the default of the part that it tunes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
-    /// What the whole node may take.
+    /// The memory budget of the whole node.
     pub memory_bytes: Option<u64>,
     pub page_cache_bytes: Option<u64>,
     pub compaction_enabled: bool,

@@ -6,7 +6,7 @@ use crate::node::{Node, Value};
 use crate::reader::Reader;
 
 pub trait Shape: Sized {
-    /// `None` after an error.
+    /// Converts a YAML node. If that fails, it reports the error to `reader` and returns `None`.
     fn read(node: Node, reader: &mut Reader<'_>) -> Option<Self>;
 }
 
@@ -27,7 +27,7 @@ pub struct Placed<T> {
 pub struct OneOrMany(pub Vec<Scalar>);
 
 impl Shape for Scalar {
-    /// Also takes the `{secret: VALUE}` that PowerSync Cloud writes around secrets.
+    /// Reads plain text, or the `{secret: VALUE}` that PowerSync Cloud writes around secrets.
     fn read(Node { value, tag, at, .. }: Node, reader: &mut Reader<'_>) -> Option<Self> {
         match value {
             Value::Text(text) if text.starts_with(['“', '‘', '„']) && text.ends_with(['”', '’', '“']) => {

@@ -102,7 +102,7 @@ impl Dir {
         at(&from, self.disk.rename(&from, &self.join(to)))
     }
 
-    /// Makes the names durable.
+    /// Makes the creation, renaming and removal of the directory's files durable.
     pub fn sync(&self) -> Result<()> {
         synced(&self.path, at(&self.path, self.disk.open_dir(&self.path))?.sync())
     }

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 pub struct Error {
     pub path: PathBuf,
     pub cause: io::Error,
-    /// The disk may have dropped writes, and a later sync would not say so. Only reopening the files tells
-    /// what they hold. After any other failure, the call may be tried again.
+    /// Whether it was a sync that failed. The disk may then have dropped writes, and a later sync would not say so.
+    /// Only reopening the files tells what they hold. After any other failure, the call may be tried again.
     pub is_sync: bool,
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, io};
 use crate::error::{at, synced};
 use crate::{Dir, FileHandle, Result};
 
-/// A default cloud volume takes 8 ms to write this much.
+/// A bulk write is synced in pieces of this size. A default cloud volume takes 8 ms to write this much.
 const BULK_SYNC_BYTES: u64 = 1 << 20;
 
 /// An open file. It has no cursor, so threads can share it, and it stays readable after it is removed.
@@ -19,7 +19,7 @@ impl File {
         Self { path, handle }
     }
 
-    /// Where it was when it was opened.
+    /// The path that the file had when it was opened.
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -28,12 +28,12 @@ impl File {
         at(&self.path, self.handle.size())
     }
 
-    /// Exactly `len` bytes, or `UnexpectedEof`.
+    /// Reads exactly `len` bytes, or fails with `UnexpectedEof`.
     pub fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         at(&self.path, self.handle.read_at(offset, len))
     }
 
-    /// As [`File::read_at`], but `None` rather than a wait for the disk, or an error.
+    /// Reads as [`File::read_at`] does, but only from the page cache. Returns `None` instead of waiting or failing.
     pub fn read_cached(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
         self.handle.read_cached(offset, len)
     }
@@ -47,13 +47,13 @@ impl File {
         self.read_at(0, self.size()? as usize)
     }
 
-    /// A write that fails may have written any part.
+    /// Writes all of `bytes`. If that fails, any part of them may have been written.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         at(&self.path, self.handle.write_at(offset, bytes))
     }
 
-    /// For a large file that is written from front to back. It is synced a piece at a time, since a disk serves writes in
-    /// order, and one sync of it all would keep the log's syncs and the tablets' reads waiting.
+    /// Writes part of a large file that is written from front to back. The file is synced a piece at a time, since a
+    /// disk serves writes in order, and one sync of it all would keep the log's syncs and the tablets' reads waiting.
     pub fn write_bulk_at(&self, mut offset: u64, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
             let room = BULK_SYNC_BYTES - offset % BULK_SYNC_BYTES;

@@ -21,11 +21,11 @@ pub use file::{Appender, File, Pinned, Reader};
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// It must exist.
+    /// Opens a file that must exist.
     Read,
-    /// It is created if need be, and keeps its contents.
+    /// Creates the file if need be, and keeps its contents.
     Write,
-    /// It must not exist.
+    /// Creates a file that must not exist yet.
     New,
 }
 
@@ -54,9 +54,9 @@ pub trait DirHandle {
 /// An open file, which stays readable after it is removed.
 pub trait FileHandle: Send + Sync {
     fn size(&self) -> io::Result<u64>;
-    /// Exactly `len` bytes, or `UnexpectedEof`.
+    /// Reads exactly `len` bytes, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
-    /// As `read_at`, but `None` rather than a wait for the disk, or an error.
+    /// Reads as `read_at` does, but only from the page cache. Returns `None` instead of waiting or failing.
     fn read_cached(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
         self.read_at(offset, len).ok()
     }

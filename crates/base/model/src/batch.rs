@@ -18,14 +18,15 @@ const REMOVE: u8 = 2;
 /// A change to something other than a bucket's ops. It takes effect with the next checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    /// Serve by this config. Nothing is served before the first one.
+    /// Makes this the config that nodes serve by. Nothing is served before the first one.
     Activate(Catalog),
     /// From now on, exactly these definitions are held.
     Hold(Holds),
     /// Forget every bucket with this name prefix. No later op may name one.
     DropBuckets { prefix: String },
-    /// Ids and data are now ahead of anything published before the cold start with this number. The previous such
-    /// claim ends at once, so a leader that cannot publish can still withdraw it.
+    /// Declares that op ids and data are now ahead of anything that was published before the cold start with this
+    /// number. The previous such declaration ends at once, without a checkpoint, so a leader that cannot publish can
+    /// still withdraw it.
     #[serde(rename = "Vouch")] // Its stored name.
     ConfirmIncarnation {
         incarnation: u64,
@@ -33,14 +34,15 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lost_before: Option<OpId>,
     },
-    /// This checkpoint holds every write that a client was assigned a write checkpoint for, up to this number.
+    /// Declares that the checkpoint holds the writes behind every write checkpoint that was assigned, up to this
+    /// number.
     RaiseWriteFloor(WriteFloor),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
-    /// Ops are numbered from the id after this one. It is the previous batch's [`Batch::last_id`], or the
-    /// start of a later [block](OpId::BLOCK).
+    /// The id just before the batch's first op. It is the previous batch's [`Batch::last_id`], or the start of a later
+    /// [block](OpId::BLOCK).
     pub after: OpId,
     pub op_count: u32,
     /// Whether the batch ends with a checkpoint, which takes an id of its own.
@@ -114,7 +116,7 @@ pub struct BatchBuilder {
 }
 
 impl BatchBuilder {
-    /// See [`Batch::after`].
+    /// Begins a batch whose first op has the id that follows `after`. See [`Batch::after`].
     pub fn new(after: OpId) -> Self {
         Self { after, op_count: 0, events: Vec::new(), ops: Vec::new() }
     }

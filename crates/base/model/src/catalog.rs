@@ -11,14 +11,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub u64);
 
-/// What every node serves by. The replicated log decides it, never a node's own file.
+/// The active sync config, and the names of its buckets. The replicated log decides it, never a node's own file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// Rises by one with each deploy.
+    /// The config's version, which rises by one with each deploy.
     pub version: u64,
     /// The sync config's text.
     pub config: String,
-    /// Which reading of the config language it was deployed with. The first release stored none, which is 0.
+    /// The revision of the config language that the config was deployed under. The first release stored none, which is
+    /// 0.
     #[serde(default)]
     pub language_revision: u32,
     /// The name prefix of each of its definitions, lookups included.

@@ -5,7 +5,7 @@ pub use uuid::Uuid;
 const MAX_VARINT_LEN: usize = 10;
 pub const UUID_LEN: usize = 36;
 
-/// The bytes ended early, or hold something that no writer produces.
+/// A failure to decode: the bytes ended early, or hold something that no writer produces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
 pub struct Malformed(pub &'static str);
@@ -19,7 +19,7 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
-/// Only the spelling that [`uuid_text`] gives back.
+/// Parses a UUID, but only in the spelling that [`uuid_text`] gives back.
 #[inline]
 pub fn parse_uuid(text: &[u8]) -> Option<Uuid> {
     let text: &[u8; UUID_LEN] = text.try_into().ok()?;

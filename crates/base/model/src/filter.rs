@@ -2,11 +2,11 @@
 
 use crate::codec::{Malformed, Reader, put_varint};
 
-/// About one key in 250 is then a false match.
+/// At this density, about one absent key in 250 is a false match.
 const KEYS_PER_WORD: u64 = 4;
 const BITS_SET: u32 = 5;
 
-/// Worked out once, for all the filters that a lookup passes.
+/// What a filter needs to know of a key. It is worked out once, for all the filters that a search tries.
 #[derive(Clone, Copy)]
 pub struct Signature {
     place: u32,
@@ -20,7 +20,7 @@ impl Signature {
     }
 }
 
-/// One with no words matches every key.
+/// Says whether a set of keys may have a given key. A filter with no words matches every key.
 #[derive(Default)]
 pub struct Filter(Vec<u64>);
 

@@ -36,9 +36,9 @@ impl Era {
 pub struct OpId(pub u64);
 
 impl OpId {
-    /// Before every op.
+    /// The id that comes before every op.
     pub const ZERO: Self = Self(0);
-    /// No op or checkpoint has a higher id. A history that reaches it publishes nothing more.
+    /// The highest id that an op or a checkpoint can have. A history that reaches it publishes nothing more.
     pub const MAX: Self = Self((1 << (ERA_BITS + OFFSET_BITS)) - 1);
 
     /// Ids are reserved in blocks of this many, and the sequence may skip to the start of any later block.
@@ -73,7 +73,7 @@ impl OpId {
     }
 }
 
-/// `ERA.OFFSET`. The offset always has nine digits, so that a later id also reads as a higher decimal.
+/// Prints `ERA.OFFSET`. The offset always has nine digits, so that a later id also reads as a higher decimal.
 impl fmt::Display for OpId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{:09}", self.era().0, self.0 - self.era().start().0)

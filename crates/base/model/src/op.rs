@@ -11,7 +11,7 @@ pub struct Row<'a> {
     pub object_type: &'a str,
     pub object_id: &'a str,
     pub subkey: &'a str,
-    /// JSON text. Empty in a REMOVE.
+    /// The row's columns, as JSON text. Empty in a REMOVE.
     pub data: &'a str,
 }
 
@@ -20,7 +20,7 @@ impl<'a> Row<'a> {
         [self.object_type, self.object_id, self.subkey, self.data]
     }
 
-    /// XXH3-64 of each field in turn, seeded with the result so far, starting from 0.
+    /// The row's digest: XXH3-64 of each field in turn, seeded with the result so far, starting from 0.
     pub fn digest(&self) -> Digest {
         Digest(self.fields().iter().fold(0, |seed, field| xxh3_64_with_seed(field.as_bytes(), seed)))
     }
@@ -53,17 +53,18 @@ impl<'a> Row<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replaced {
     pub id: OpId,
-    /// Its [`Row::digest`].
+    /// The [`Row::digest`] of the superseded row.
     pub digest: Digest,
-    /// Its [`Row::size`].
+    /// The [`Row::size`] of the superseded row.
     pub size: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// `replaces` is the live PUT of the same key in the same bucket, if there is one.
+    /// Writes the row. `replaces` is the live PUT of the same key in the same bucket, if there is one.
     Put { replaces: Option<Replaced> },
-    /// `born` is the PUT that last brought the key into the bucket. A tablet from before it never had the row.
+    /// Deletes the row. `born` is the PUT that last brought the key into the bucket. A tablet from before it never had
+    /// the row.
     Remove { replaces: Replaced, born: OpId },
 }
 
@@ -83,7 +84,7 @@ pub struct Op<'a> {
     pub bucket: &'a str,
     pub change: Change,
     pub digest: Digest,
-    /// For [`Row::decode`].
+    /// The encoded row, which [`Row::decode`] reads.
     pub row: &'a [u8],
 }
 
@@ -95,7 +96,7 @@ pub enum WireOp<'a> {
         checksum: Checksum,
         row: Row<'a>,
     },
-    /// `row.data` is not sent.
+    /// Only the row's key is sent, and not `row.data`.
     Remove {
         id: WireId,
         checksum: Checksum,

@@ -19,10 +19,10 @@ use crate::codec::Malformed;
 
 pub const WRITE_CHECKPOINT_PREFIX: &str = "!write";
 
-/// Clients hold a number in a signed 64-bit integer.
+/// The highest write checkpoint, since clients hold one in a signed 64-bit integer.
 pub const LAST_WRITE_CHECKPOINT: u64 = i64::MAX as u64;
 
-/// No number below this was ever assigned. Other services count from 1, and stay far below it.
+/// The cluster never assigns a write checkpoint below this. Other services count from 1, and stay far below it.
 const LEAST_ASSIGNED: u64 = 1 << 40;
 
 /// The bucket whose one live row holds a client's [`WriteCheckpoint`], as text in its `data`.
@@ -30,7 +30,8 @@ pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
     format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([user_id, client_id]))
 }
 
-/// The newest assigned number. A checkpoint that has it holds every write for which any client was assigned one.
+/// The newest write checkpoint that the cluster has assigned. A checkpoint that has it holds every write for which any
+/// client was assigned one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteFloor(pub Option<u64>);
 
@@ -46,19 +47,19 @@ impl WriteFloor {
     }
 }
 
-/// What is asked of a client's record. It is carried out after all that the source has committed so far.
+/// A request about one client's write checkpoint. It takes effect after all that the source has committed so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteRequest {
     /// The client wants a new number.
     Assign,
-    /// The client brings its own.
+    /// The client has chosen this number itself.
     Choose(u64),
     /// The client has a stream open, and may await a number of which we have no record. It is assigned one, unless it
     /// has a record after all.
     Enroll,
 }
 
-/// A client's record.
+/// The write checkpoint that is stored for one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteCheckpoint {
     Assigned(u64),
@@ -84,7 +85,7 @@ impl WriteCheckpoint {
         }
     }
 
-    /// What the client's checkpoints carry.
+    /// The number that the client's checkpoints carry.
     pub fn carried(self, floor: WriteFloor) -> u64 {
         match self {
             Self::Assigned(number) => number.max(floor.number()),

@@ -12,14 +12,14 @@ use crate::node::{Node, Question};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A node's values, by the name that an operator knows. None is a secret.
+/// A node's settings, each under the name that an operator knows it by. None is a secret.
 type Values = BTreeMap<String, String>;
 
 /// The settings that should be the same on every node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct SharedSettings {
-    /// Only voters read the source, so these may differ on a read replica.
+    /// The settings for the source. Only voters read it, so they may differ on a read replica.
     source: Values,
     serving: Values,
 }
@@ -64,7 +64,8 @@ fn sorted(items: impl Iterator<Item = String>) -> String {
     items.join(", ")
 }
 
-/// One problem for each setting that has several values. Each node comes with its name, and whether it votes.
+/// Returns one problem for each setting on which the nodes disagree. Each node comes with its name, and whether it
+/// votes.
 pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedSettings)>) -> Vec<String> {
     let mut holders = BTreeMap::<&str, BTreeMap<&str, Vec<&str>>>::new();
     for (node, is_voter, settings) in nodes {

@@ -16,7 +16,7 @@ use super::routes::{Answer, Refused, Shared, ask_ingest};
 use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(5);
-/// A larger request is left out of the sample, which then fits in 4 MiB.
+/// The largest request of a tablet's that a dry run samples. The whole sample then fits in 4 MiB.
 const SAMPLED_ASKER_BYTES: usize = 32 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +76,7 @@ pub async fn dry_run(State(node): Shared, Json(request): Json<DeployRequest>) ->
 /// The lowest hashes of tablets' ids, each with that tablet's request.
 type Sample = Vec<(u64, Option<Asker>)>;
 
-/// One node's part of the sample.
+/// Samples the tablets that this node has served, for a dry run.
 pub async fn sample_tablets(node: Arc<Node>) -> Sample {
     let parse = |json: &str| serde_json::from_str(json).ok().filter(|_| json.len() <= SAMPLED_ASKER_BYTES);
     blocking(move || {

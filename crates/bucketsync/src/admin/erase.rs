@@ -27,9 +27,9 @@ use crate::node::{Node, Question};
 const POLL: Duration = Duration::from_millis(100);
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 const ANSWER_LIMIT: Duration = Duration::from_secs(30);
-/// A node rewrites all of its files.
+/// How long a node may take to erase, which rewrites all of its files.
 const ERASE_LIMIT: Duration = Duration::from_secs(4 * 3600);
-/// About 100,000 UUIDs. They go to each node in one message.
+/// The most bytes of ids in one erasure, which is about 100,000 UUIDs. The ids go to each node in one message.
 const MAX_ID_BYTES: usize = 4 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub struct EraseRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct Erasure {
-    /// Every node has finished.
+    /// Whether every node has finished.
     pub done: bool,
     pub nodes: Vec<NodeErasure>,
 }
@@ -49,9 +49,9 @@ pub struct Erasure {
 #[derive(Serialize, Deserialize)]
 pub struct NodeErasure {
     pub name: String,
-    /// Why it may still hold deleted data. Absent if it holds none.
+    /// Why the node may still hold deleted data. Absent if it holds none.
     pub problem: Option<String>,
-    /// In how many buckets it forgot a deletion. A tablet that had not synced one downloads that bucket again.
+    /// In how many buckets the node forgot a deletion. A tablet that had not synced one downloads that bucket again.
     #[serde(default)]
     pub buckets: u64,
 }
@@ -136,11 +136,12 @@ async fn settle(node: &Node) -> Result<OpId, Refused> {
     }
 }
 
-/// The leader's status shows what it has decided, which may not be published yet. So once it has no leftovers, a later
-/// heartbeat must be published in the same term.
+/// Decides when the source's deletions have all been published. The leader's status shows what it has decided, which
+/// may not be published yet. So once the leader has no old rows left to clear away, a later heartbeat must be published
+/// in the same term.
 #[derive(Default)]
 struct Settling {
-    /// The term in which there were none, and a time after that.
+    /// The term in which the leader had nothing left to clear away, and a time after that was seen.
     clear: Option<(u64, Duration)>,
 }
 
@@ -148,12 +149,13 @@ struct Settling {
 enum Verdict {
     Settled,
     Waits(String),
-    /// Only an operator can help.
+    /// Waiting will not help, and an operator must act.
     Fails(String),
 }
 
 impl Settling {
-    /// The status is as of some time between `asked` and `answered`, which count from the start of the erasure.
+    /// Judges one status of the leader's. That status is as of some time between `asked` and `answered`, which count
+    /// from the start of the erasure.
     fn judge(&mut self, source: &Status, asked: Duration, answered: Duration) -> Verdict {
         let is_fresh_as_of =
             |time| source.staleness_ms.is_some_and(|age| Duration::from_millis(age + 1) + time < asked);

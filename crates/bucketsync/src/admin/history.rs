@@ -16,12 +16,12 @@ use crate::node::Node;
 
 const KEPT: usize = 300;
 const SECOND: Duration = Duration::from_secs(1);
-/// How long a node's sample counts. It may miss one turn.
+/// How long a node's sample counts towards the cluster's. This lets a node miss one report.
 const LIFETIME: Duration = Duration::from_millis(2500);
 /// Rates and percentiles cover this many seconds. Compaction and connections come in bursts.
 const WINDOW: usize = 5;
 
-/// Rates are per second. A figure that is not known is absent.
+/// One second's figures for the status page's charts. Rates are per second. A figure that is not known is absent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Sample {
@@ -41,13 +41,13 @@ pub struct Sample {
 
 #[derive(Default)]
 pub struct SampleHistory {
-    /// Of the whole cluster.
+    /// The whole cluster's recent samples.
     samples: Mutex<VecDeque<Sample>>,
     latest: Mutex<Latest>,
 }
 
 impl SampleHistory {
-    /// Oldest first.
+    /// The whole cluster's recent samples, oldest first.
     pub fn samples(&self) -> Vec<Sample> {
         self.samples.lock().iter().copied().collect()
     }
@@ -66,7 +66,8 @@ struct Latest {
 }
 
 impl Latest {
-    /// A new leader gives no sum until every node has had time to report.
+    /// Takes a node's sample, and returns the cluster's. A new leader returns none until every node has had time to
+    /// report.
     fn exchange(&mut self, name: String, sample: Sample, now: Instant) -> Option<Sample> {
         self.by_node.retain(|_, (at, _)| now - *at < LIFETIME);
         if self.by_node.is_empty() {
@@ -136,7 +137,7 @@ fn sample(then: &Reading, now: &Reading) -> Sample {
     }
 }
 
-/// Of the samples between two readings, interpolated within a bucket as Prometheus does.
+/// A percentile of what a histogram gained between two readings, interpolated within a bucket as Prometheus does.
 fn percentile(then: &Histogram, now: &Histogram, share: f64) -> Option<f64> {
     let rank = Some(now.count.saturating_sub(then.count) as f64 * share).filter(|rank| *rank > 0.0)?;
     let (mut lower, mut below) = (0.0, 0.0);
@@ -150,7 +151,8 @@ fn percentile(then: &Histogram, now: &Histogram, share: f64) -> Option<f64> {
     Some(lower)
 }
 
-/// What nodes share between them is added up, and what each does for itself shows the highest.
+/// Makes the cluster's sample from the nodes'. Work that the nodes divide between them is added up. For work that each
+/// does in full, the highest figure is taken.
 fn combine(samples: &[Sample]) -> Sample {
     let sum = |field: fn(&Sample) -> Option<f32>| samples.iter().filter_map(field).reduce(|a, b| a + b);
     let max = |field: fn(&Sample) -> Option<f32>| samples.iter().filter_map(field).reduce(f32::max);

@@ -19,7 +19,7 @@ use tracing::info;
 use super::{access, deploy, erase, explain, metrics, status, verify};
 use crate::node::{self, Node, Reloaded, blocking};
 
-/// A sync config of 4 MiB, escaped as JSON.
+/// The largest body of an admin request: room for a sync config of 4 MiB, escaped as JSON.
 const MAX_BODY_BYTES: usize = 8 << 20;
 const INGEST_LIMIT: Duration = Duration::from_secs(90);
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
@@ -120,7 +120,7 @@ impl IntoResponse for Refused {
     }
 }
 
-/// For a request that is quick unless the source hangs.
+/// Asks the leader's ingest, with a time limit. Use it for requests that are quick unless the source hangs.
 pub async fn ask_ingest(node: &Node, request: ingest::Request) -> Result<Reply, Refused> {
     let late =
         |_| Refused::unavailable("the leader did not answer in time; `status` shows how the source is");
@@ -174,7 +174,8 @@ pub struct ChecksumQuery {
 #[derive(Serialize, Deserialize)]
 pub struct ChecksumReply {
     pub checkpoint: OpId,
-    /// Absent if that part of the bucket's history has been folded on this node.
+    /// The bucket's checksum at that checkpoint. Absent if that part of the bucket's history has been folded on this
+    /// node.
     pub checksum: Option<Checksum>,
 }
 

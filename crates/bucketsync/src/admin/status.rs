@@ -20,20 +20,21 @@ use super::routes::Shared;
 use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(1);
-/// Above the 1.5 s that ingest's heartbeat allows, and the length of an election.
+/// A node that is further behind the source than this has a problem. Ingest's heartbeat alone accounts for up to 1.5 s,
+/// and an election for some more.
 const STALE_SECONDS: f64 = 5.0;
 const BIGGEST_KEPT: usize = 8;
-/// Finding the biggest buckets visits every head.
+/// How long a ranking of the biggest buckets is reused, since making one visits every head.
 const BIGGEST_REFRESH: Duration = Duration::from_secs(5);
 
 /// One node, as it sees itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub version: String,
-    /// Absent from a node of 0.1.0.
+    /// The commit that the node was built from. A node of 0.1.0 does not say.
     pub commit: Option<String>,
     pub ready: bool,
-    /// Why it serves no tablet, if it serves none.
+    /// Why the node serves no tablet, if it serves none.
     pub not_ready: Option<String>,
     pub checkpoint: OpId,
     pub cluster: NodeStatus,
@@ -68,9 +69,9 @@ impl Report {
 pub struct Member {
     pub name: String,
     pub voter: bool,
-    /// Log entries by which it trails the most advanced node.
+    /// Log entries by which this node trails the most advanced node.
     pub lag: Option<u64>,
-    /// Absent if it did not answer.
+    /// The node's own report. Absent if it did not answer.
     pub report: Option<Report>,
 }
 
@@ -84,10 +85,10 @@ pub struct Status {
     /// What does no harm yet, apart from the source's own warnings.
     #[serde(default)]
     pub warnings: Vec<String>,
-    /// Absent if no leader answers.
+    /// The leader's report on the source. Absent if no leader answers.
     pub source: Option<ingest::Status>,
     pub nodes: Vec<Member>,
-    /// Of the whole cluster.
+    /// The whole cluster's recent samples, for the status page's charts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub history: Vec<Sample>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -97,7 +98,7 @@ pub struct Status {
 #[derive(Serialize, Deserialize)]
 pub struct Rankings {
     biggest: Vec<BucketStats>,
-    /// With their ops a second.
+    /// The busiest buckets, each with its ops a second.
     busiest: Vec<(String, f64)>,
 }
 

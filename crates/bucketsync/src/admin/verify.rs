@@ -17,7 +17,7 @@ use super::routes::{Answer, Refused, Shared};
 use crate::node::{Node, Question, TOTALS_LEASE, blocking, scrub_index};
 
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
-/// A node reads all of its files.
+/// How long a node may take over its audit, which reads all of its files.
 const AUDIT_LIMIT: Duration = Duration::from_secs(3600);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct VerifyRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct Verdict {
-    /// No difference is left, the source has no problem, and every node was checked.
+    /// Whether no difference is left, the source has no problem, and every node was checked.
     pub passed: bool,
     pub source: VerifyReport,
     pub nodes: Vec<NodeVerdict>,
@@ -37,7 +37,7 @@ pub struct Verdict {
 #[derive(Serialize, Deserialize)]
 pub struct NodeVerdict {
     pub name: String,
-    /// Empty if it matches.
+    /// How the node differs, or why it could not be checked. Empty if it matches.
     pub problems: Vec<String>,
 }
 
@@ -76,7 +76,7 @@ async fn verify(node: &Arc<Node>, names: &[String], repair: bool) -> Result<Verd
     Ok(Verdict { passed: rows_match && nodes.iter().all(|node| node.problems.is_empty()), source, nodes })
 }
 
-/// One node's half.
+/// Checks this node's files, and adds up its buckets at `checkpoint`, for comparison with the source's totals.
 pub async fn audit(node: &Node, checkpoint: OpId) -> Result<Vec<DefinitionTotal>, Refusal> {
     let unavailable = |error: &dyn ToString| Refusal::Unavailable(error.to_string());
     node.cluster.barrier().await.map_err(|error| unavailable(&error))?;

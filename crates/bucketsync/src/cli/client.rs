@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::output;
 use crate::admin::{Problem, Status};
 
-/// Only ever a variable, since any user of the machine can read a command line.
+/// The admin token comes only from this variable, since any user of the machine can read a command line.
 const TOKEN_VARIABLE: &str = "BUCKETSYNC_ADMIN_TOKEN";
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
-/// For questions. A change takes as long as it takes.
+/// How long to wait for the answer to a question. A request that changes something has no limit.
 const ANSWER_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
@@ -50,7 +50,7 @@ impl Remote {
         self.connect_with(token)
     }
 
-    /// The readiness probe, which takes no token.
+    /// Calls the readiness probe, which takes no token.
     pub async fn probe(&self) -> Result<Probe> {
         let Client { http, url, .. } = self.connect_with(String::new())?;
         let response = http.get(url.join("probes/readiness")?).timeout(ANSWER_LIMIT).send().await;

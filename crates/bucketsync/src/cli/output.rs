@@ -12,7 +12,7 @@ use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressS
 
 pub const POLL: Duration = Duration::from_millis(200);
 
-/// Control characters are shown escaped, since user agents and row ids come from strangers.
+/// Prints a line. Control characters are shown escaped, since user agents and row ids come from strangers.
 pub fn print(text: impl Display) -> Result<()> {
     let mut shown = String::new();
     for character in text.to_string().trim_end().chars() {
@@ -25,7 +25,7 @@ pub fn print(text: impl Display) -> Result<()> {
     print_verbatim(&(shown + "\n"))
 }
 
-/// A reader that has gone, as `head` does, is no error.
+/// Prints text as it is. It is no error if the reader has gone, as `head` does.
 pub fn print_verbatim(text: &str) -> Result<()> {
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -33,7 +33,7 @@ pub fn print_verbatim(text: &str) -> Result<()> {
     }
 }
 
-/// Ends with a newline.
+/// Lays out rows in columns under these headings. The text ends with a newline.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
     table.load_preset(NOTHING).set_header(headings).add_rows(rows);
@@ -77,7 +77,7 @@ impl Progress {
         progress
     }
 
-    /// `done` is how much has been done, and of how much.
+    /// Shows a bar if `done` gives the work done and its total, and otherwise a spinner.
     pub fn show(&self, done: Option<(u64, u64)>) {
         let template = match done {
             Some(_) => "{spinner} {msg} {bar:30} {human_pos}/{human_len} ({elapsed})",

@@ -96,7 +96,7 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
     }
 }
 
-/// The connection task's hold on the calls. Dropping it fails those that are left.
+/// Held by a connection's task. Dropping it fails the calls that are still waiting.
 struct CallsGuard<Reply> {
     name: String,
     calls: Arc<Mutex<Calls<Reply>>>,

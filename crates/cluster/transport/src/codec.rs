@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 /// Room for a log entry of 64 MiB that does not compress, and for what travels with it.
 pub const MAX_MESSAGE_BYTES: usize = 68 << 20;
 
-/// Far deeper than any message, and far short of the stack.
+/// The deepest nesting that is decoded. No message comes near it, and it cannot overflow the stack.
 const MAX_DEPTH: usize = 32;
 
 /// A message, or why it cannot be decoded.
@@ -56,7 +56,7 @@ pub(crate) fn append_message(call: u64, message: &impl Serialize, out: &mut Vec<
     frame::append(out, |out| out.write_all(&call.to_le_bytes()).and_then(|()| write(message, out)))
 }
 
-/// A keepalive is an empty frame.
+/// Appends a keepalive, which is an empty frame.
 pub(crate) fn append_keepalive(out: &mut Vec<u8>) -> io::Result<()> {
     frame::append(out, |_| Ok(()))
 }

@@ -18,7 +18,8 @@ use crate::tls::{Binding, Tls};
 use crate::{Socket, TrafficClass};
 
 const MAGIC: &[u8; 10] = b"bucketsync";
-/// Changes only if a release cannot talk to the one before it. New fields and messages need no new version.
+/// The handshake's version. It changes only if a release cannot talk to the one before it. New fields and messages need
+/// no new version.
 const VERSION: u8 = 3;
 const CLASSES: [TrafficClass; 4] =
     [TrafficClass::Control, TrafficClass::Log, TrafficClass::Ask, TrafficClass::Copy];
@@ -28,7 +29,7 @@ type Greeting = [u8; MAGIC.len() + 3 + 32];
 type Proof = [u8; 32];
 
 pub struct Credentials {
-    /// The same key twice, unless the secret is being changed.
+    /// The keys of the secret and of the previous one. They are the same unless the secret is being changed.
     keys: [hmac::Key; 2],
     tls: Option<Tls>,
 }

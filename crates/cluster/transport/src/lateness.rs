@@ -10,11 +10,12 @@ use tokio::time::Instant;
 
 /// The silence after which a punctual peer counts as dead, and the silence after which any peer does.
 pub const PATIENCE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(6));
-/// A lost packet costs one delay, and a run of losses several.
+/// How many times its worst recent delay a peer may stay silent. A lost packet costs one such delay, and a run of
+/// losses several.
 const DELAYS_TOLERATED: u32 = 5;
 /// Lateness is forgotten by half in this time.
 const HALF_LIFE: Duration = Duration::from_secs(4);
-/// The least round trip is that of the last one or two of these, since routes change.
+/// Routes change, so the least round trip is taken over only the last one or two periods of this length.
 const ROUTE_TIME: Duration = Duration::from_secs(300);
 /// Round trips that are older than this say nothing of the present queue.
 const ROUND_TRIP_LIFE: Duration = Duration::from_secs(2);
@@ -30,7 +31,7 @@ pub struct Timing {
 struct RoundTrips {
     smoothed: Duration,
     latest_at: Instant,
-    /// In the earlier period and in the present one.
+    /// The least round trip of the previous period, and that of the present one.
     least: [Duration; 2],
     period_began: Instant,
 }
@@ -42,7 +43,7 @@ impl RoundTrips {
 }
 
 impl Timing {
-    /// Something came this much later than it would have on an idle link from an idle peer.
+    /// Notes that something came this much later than it would have on an idle link from an idle peer.
     pub fn note_delay(&mut self, delay: Duration, now: Instant) {
         if delay > self.lateness(now) {
             self.peak = Some((delay.min(PATIENCE.1 / 2), now));
@@ -82,10 +83,10 @@ impl Timing {
     }
 }
 
-/// When this node itself was not running. It could not have heard anyone then.
+/// The times in which this node itself was not running. It could not have heard anyone then.
 pub struct Stalls {
     ticked: Instant,
-    /// The latest ones, oldest first.
+    /// The start and end of each of the latest stalls, oldest first.
     spans: VecDeque<(Instant, Instant)>,
 }
 

@@ -83,7 +83,7 @@ impl Liveness {
         stretch(&self.signs(name).lock(), limit)
     }
 
-    /// For a call that the peer answers at once.
+    /// Notes the round trip of a call that has just been answered. Use it only for calls that the peer answers at once.
     pub fn note_round_trip(&self, name: &str, sent: Instant) {
         let time = self.awake_since(sent);
         self.signs(name).lock().timing.note_round_trip(time, Instant::now());
@@ -101,11 +101,11 @@ fn stretch(signs: &Signs, limit: Duration) -> Duration {
     limit + 2 * (signs.timing.patience(Instant::now()) - PATIENCE.0)
 }
 
-/// One connection's part: it reports what it hears, and learns when to give up.
+/// Tells [`Liveness`] what one connection hears, and tells the connection when to give up.
 pub struct Listener {
     liveness: Arc<Liveness>,
     class: TrafficClass,
-    /// The connection's own, until its peer's name is known.
+    /// The peer's signs of life. Until the peer's name is known, they are this connection's alone.
     signs: Mutex<Arc<Mutex<Signs>>>,
 }
 
@@ -122,7 +122,7 @@ impl Listener {
         *self.signs.lock() = self.liveness.signs(name);
     }
 
-    /// Bytes have come, after a wait that began at `since`.
+    /// Notes that bytes have come, after a wait that began at `since`.
     pub fn hear(&self, since: Instant) {
         let (now, signs) = (Instant::now(), self.signs.lock());
         let mut signs = signs.lock();

@@ -45,7 +45,8 @@ fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
     Ok(Box::new(stream))
 }
 
-/// A sandbox may refuse either option, and the connection works without them.
+/// Marks a peer's packets as more urgent than tablets'. A sandbox may refuse either option, and the connection works
+/// without them.
 #[cfg(target_os = "linux")]
 fn put_ahead_of_downloads(stream: &TcpStream) {
     /// `TC_PRIO_INTERACTIVE`, the highest that needs no privilege. This machine's queue sends such packets first, if it

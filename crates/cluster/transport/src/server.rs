@@ -12,7 +12,7 @@ use crate::{Endpoint, Liveness, Message, Socket, Spawner, TrafficClass, link};
 
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
-/// Calls in progress on one connection.
+/// The most calls that may be in progress on one connection.
 const MAX_CALLS: usize = 1 << 16;
 
 /// Answers the calls of one connection, concurrently.

@@ -287,7 +287,7 @@ impl Trace<'_> {
         push_keys(&mut key, values.iter().map(|value| self.eval(value, path))).ok()?.then_some(key)
     }
 
-    /// For values that make no key.
+    /// Says which of these values is NULL, and so keeps them from making a key.
     fn null_in(&self, values: &[Expr<Slot>], path: &Path) -> String {
         let unfit = values.iter().find(|value| self.key(std::slice::from_ref(value), path).is_none());
         format!(

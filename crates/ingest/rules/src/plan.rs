@@ -20,7 +20,7 @@ pub struct Plan {
     pub(crate) options: ValueOptions,
     pub(crate) warnings: Vec<Diagnostic>,
     pub(crate) definitions: Vec<Definition>,
-    /// In the config's order. A bucket definition is a default stream.
+    /// The streams by name, in the config's order. A bucket definition is a default stream.
     pub(crate) streams: IndexMap<String, Stream>,
     /// What streams read from the token and the connection's parameters.
     pub(crate) inputs: Vec<Input>,
@@ -75,7 +75,8 @@ impl Plan {
         self.options
     }
 
-    /// No two have the same fingerprint. A "definition index" is a position in this list.
+    /// The plan's definitions, no two of which have the same fingerprint. A "definition index" is a position in this
+    /// list.
     pub fn definitions(&self) -> &[Definition] {
         &self.definitions
     }
@@ -102,7 +103,8 @@ pub enum DefinitionKind {
 /// A family of buckets that differ only in their parameters.
 #[derive(Clone, Debug)]
 pub struct Definition {
-    /// For people. It holds only ASCII letters, digits, `_`, `-` and `.`, and is not part of the fingerprint.
+    /// The definition's name, for people. It holds only ASCII letters, digits, `_`, `-` and `.`, and is not part of the
+    /// fingerprint.
     pub name: String,
     pub kind: DefinitionKind,
     pub fingerprint: Fingerprint,
@@ -120,7 +122,7 @@ pub struct Stream {
     pub connection_inputs: Vec<usize>,
     /// What it reads from a subscription's parameters.
     pub subscription_inputs: Vec<Input>,
-    /// Their values for the default subscription, which has no parameters.
+    /// Those inputs' values for the default subscription, which has no parameters.
     pub default_values: Vec<InputValue>,
 }
 

@@ -29,7 +29,7 @@ pub struct Asker {
     pub parameters: JsonObject,
     /// Whether it takes the streams that need no subscription.
     pub defaults: bool,
-    /// Each with its parameters, and any priority of its own.
+    /// The streams that the client subscribes to, each with its parameters, and any priority of its own.
     pub subscriptions: Vec<(String, JsonObject, Option<u8>)>,
 }
 
@@ -48,9 +48,9 @@ impl Asker {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Querier {
     include_defaults: bool,
-    /// For each of the plan's inputs. One that no active stream reads is NULL.
+    /// The value of each of the plan's inputs. One that no active stream reads is NULL.
     pub(crate) connection_values: Box<[InputValue]>,
-    /// Sorted by stream, then by index.
+    /// The request's subscriptions, sorted by stream and then by index.
     subscriptions: Box<[Subscribed]>,
 }
 
@@ -209,7 +209,7 @@ impl Querier {
         statuses.collect()
     }
 
-    /// In the order of [`Querier::streams`].
+    /// The streams that this request syncs, in the order of [`Querier::streams`].
     pub(crate) fn active<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = Active<'a>> {
         let (mut rest, mut listed) = (&self.subscriptions[..], 0);
         plan.streams.iter().zip(0..).filter_map(move |((name, stream), position)| {

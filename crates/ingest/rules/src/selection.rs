@@ -60,7 +60,7 @@ pub struct Selection {
     pub table: TablePattern,
     /// JSON arrays. The rest is evaluated once for each combination of their elements.
     pub expansions: Vec<Expr<Field>>,
-    /// All must hold.
+    /// The conditions on the row, all of which must hold.
     pub filters: Vec<Expr<Field>>,
     /// The bucket's parameters. A row with a NULL among them is in no bucket.
     pub keys: Vec<Expr<Field>>,
@@ -77,7 +77,8 @@ pub enum Shape {
     Tuple(Vec<Expr<Field>>),
 }
 
-/// Of two members with one name, the later replaces the earlier, unless it is [`Member::OtherColumns`].
+/// One item of a `SELECT` list. Of two members with one name, the later replaces the earlier, unless it is
+/// [`Member::OtherColumns`].
 #[derive(Clone, Debug)]
 pub enum Member {
     /// `*` in edition 3.

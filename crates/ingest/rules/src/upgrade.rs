@@ -29,7 +29,8 @@ pub struct ChangedDefinition {
 }
 
 impl Upgrade {
-    /// `None` if the config has the current reading already, or has none at all.
+    /// Compiles a stored config both ways. Returns `None` if the config has the current reading already, or has none at
+    /// all.
     pub fn of(catalog: &Catalog) -> Option<Self> {
         if catalog.language_revision != Revision::Original as u32 {
             return None;

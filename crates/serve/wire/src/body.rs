@@ -40,7 +40,7 @@ fn recycle(mut buffer: Vec<u8>) {
 pub struct EncodedLines {
     bytes: Bytes,
     plain_len: u32,
-    /// Of the plain bytes. Only gzip needs it.
+    /// The CRC of the plain bytes. Only gzip needs it.
     crc: u32,
     kind: (Format, Encoding),
     effort: Effort,
@@ -57,7 +57,7 @@ impl EncodedLines {
         block
     }
 
-    /// Takes any bytes, for a response that is not made of lines.
+    /// Encodes any bytes, for a response that is not made of lines.
     pub fn of(plain: &[u8], format: Format, encoding: Encoding) -> Self {
         Self::compress(plain, (format, encoding), Effort::Quick, |out| {
             compress::append_records(encoding, plain, out)
@@ -98,7 +98,7 @@ impl EncodedLines {
         self.bytes.is_empty()
     }
 
-    /// Leaves a block that only says what the bytes are, for one who keeps them elsewhere.
+    /// Takes the encoded bytes out, for a caller that stores them elsewhere. What is left only describes them.
     pub fn take_bytes(&mut self) -> Bytes {
         mem::take(&mut self.bytes)
     }
@@ -108,7 +108,7 @@ impl EncodedLines {
         Self { bytes, ..self.clone() }
     }
 
-    /// What [`EncodedLines::of`] was given.
+    /// Gives back the plain bytes that [`EncodedLines::of`] was given.
     pub fn decode(&self) -> io::Result<Vec<u8>> {
         let mut plain = vec![0; self.plain_len()];
         let (header, bytes) = (compress::header(self.kind.1), &self.bytes[..]);
@@ -131,7 +131,7 @@ impl EncodedLines {
 pub struct Body {
     format: Format,
     encoding: Encoding,
-    /// For whatever is compressed from now on.
+    /// How hard to compress the lines that come from now on.
     pub effort: Effort,
     /// What is pending is `chunks`, then `tail`, then `plain`.
     chunks: Vec<Bytes>,
@@ -139,7 +139,7 @@ pub struct Body {
     tail: Vec<u8>,
     /// Adjacent private lines, which will be compressed together.
     plain: Vec<u8>,
-    /// Of all plain bytes so far, for gzip's trailer.
+    /// The CRC of all plain bytes so far, for gzip's trailer.
     crc: Hasher,
     plain_total: u64,
 }

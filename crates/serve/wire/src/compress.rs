@@ -48,7 +48,7 @@ pub fn append(encoding: Encoding, effort: Effort, plain: &[u8], out: &mut Vec<u8
     }
 }
 
-/// As [`append`], quickly, for bytes that are not lines.
+/// Appends `plain` as [`append`] does, but always quickly, and tuned for bytes that are not lines.
 pub fn append_records(encoding: Encoding, plain: &[u8], out: &mut Vec<u8>) {
     if encoding == Encoding::Gzip && plain.len() >= WORTH_COMPRESSING {
         DEFLATE_RECORDS.with_borrow_mut(|deflater| deflater.piece(Effort::Quick).compress(plain, out));
@@ -57,7 +57,7 @@ pub fn append_records(encoding: Encoding, plain: &[u8], out: &mut Vec<u8>) {
     }
 }
 
-/// RFC 1951, section 3.2.4.
+/// Appends `plain` as uncompressed deflate (RFC 1951, section 3.2.4).
 pub fn stored_block(plain: &[u8], out: &mut Vec<u8>) {
     let len = plain.len() as u16;
     out.reserve(5 + plain.len());

@@ -17,7 +17,7 @@ pub(crate) use key;
 /// An object that is being written. Each method appends one field.
 pub trait Document {
     fn text(&mut self, key: Key, value: &str);
-    /// A string of ASCII letters and digits, which needs no escaping.
+    /// Appends a string of ASCII letters and digits, which needs no escaping.
     fn word(&mut self, key: Key, value: impl AsRef<[u8]>);
     fn integer(&mut self, key: Key, value: i64);
     fn boolean(&mut self, key: Key, value: bool);
@@ -25,7 +25,7 @@ pub trait Document {
     fn objects<T>(&mut self, key: Key, items: &[T], fields: impl FnMut(&mut Self, &T));
     fn texts(&mut self, key: Key, items: &[&str]);
 
-    /// A number as a string, since JavaScript's numbers stop at 2^53.
+    /// Appends a number as a string, since JavaScript's numbers stop at 2^53.
     #[inline(always)]
     fn decimal(&mut self, key: Key, value: u64) {
         self.word(key, itoa::Buffer::new().format(value));

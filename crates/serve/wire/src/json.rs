@@ -101,7 +101,8 @@ fn escape(out: &mut Vec<u8>, text: &str) {
     }
 }
 
-/// JSON allows Unicode's other line breaks in a string, but a client that uses Swift's `lines` ends the line there.
+/// Escapes Unicode's other line breaks. JSON allows them in a string, but a client that uses Swift's `lines` ends the
+/// line there.
 fn escape_line_breaks(out: &mut Vec<u8>, text: &str) {
     let mut done = 0;
     // These are their first bytes in UTF-8.
@@ -119,9 +120,9 @@ fn escape_by_number(out: &mut Vec<u8>, character: char) {
     write!(out, "\\u{:04x}", u32::from(character)).expect("a vector takes any write");
 }
 
-/// Row data is JSON inside a string, so about one byte in ten is a quote, and searching for the next one
-/// mispredicts a branch each time. This finds all of a stride's at once. For each it writes a backslash, and
-/// then copies a fixed amount again one place further on.
+/// Escapes text a stride at a time. Row data is JSON inside a string, so about one byte in ten is a quote, and
+/// searching for the next one mispredicts a branch each time. This finds all of a stride's at once. For each it writes
+/// a backslash, and then copies a fixed amount again one place further on.
 fn escape_by_strides(out: &mut Vec<u8>, text: &[u8]) {
     let (mut padded, mut escaped) = ([b' '; 2 * STRIDE], [0; 4 * STRIDE]);
     for start in (0..text.len()).step_by(STRIDE) {
@@ -151,7 +152,7 @@ fn escape_by_strides(out: &mut Vec<u8>, text: &[u8]) {
     }
 }
 
-/// Row data is valid JSON and seldom holds a bare control character, but ids and names may.
+/// Escapes text that has control characters. Row data is valid JSON and seldom holds one, but ids and names may.
 #[cold]
 fn escape_one_by_one(out: &mut Vec<u8>, text: &[u8]) {
     for &byte in text {

@@ -31,7 +31,7 @@ pub enum Format {
 }
 
 impl Format {
-    /// Clients compare this exactly, so it takes no `charset`.
+    /// The response's `Content-Type`. Clients compare it exactly, so it takes no `charset`.
     pub const fn content_type(self) -> &'static str {
         match self {
             Self::Ndjson => "application/x-ndjson",

@@ -35,7 +35,7 @@ pub enum Line<'a> {
         last_op_id: WireId,
         priority: u8,
     },
-    /// In seconds. Also the keepalive.
+    /// The seconds that the token has left. It is also the keepalive.
     TokenExpiresIn(i32),
 }
 
@@ -57,7 +57,7 @@ pub struct BucketEntry<'a> {
     pub count: u64,
     pub priority: Option<u8>,
     pub subscriptions: &'a [Reason],
-    /// Only for a request with `live_digest`.
+    /// The count and digest of the bucket's live rows, if the request has `live_digest`.
     pub live: Option<LiveRows>,
 }
 
@@ -70,9 +70,9 @@ pub struct LiveRows {
 /// Why a tablet gets a bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Reason {
-    /// An index into the checkpoint's `streams`.
+    /// A default stream grants it. This is an index into the checkpoint's `streams`.
     Default(u32),
-    /// An index into the request's subscriptions.
+    /// A subscription grants it. This is an index into the request's subscriptions.
     Subscription(u32),
 }
 
@@ -164,7 +164,7 @@ impl Line<'_> {
         }
     }
 
-    /// Enough for most lines, so that the buffer grows once.
+    /// A guess at the line's size. It is enough for most lines, so that the buffer grows once.
     fn size_hint(&self) -> usize {
         256 + match self {
             Self::Checkpoint { buckets, .. } | Self::CheckpointDiff { updated: buckets, .. } => {

@@ -1,9 +1,10 @@
 //! Tests many bytes at once, without a branch for each.
 
-/// One byte for each bit of a mask.
+/// How many bytes are tested at once: one for each bit of a mask.
 pub const STRIDE: usize = 64;
 
-/// One bit for each byte. The tests become vector instructions, and a multiplication gathers eight results.
+/// Returns one bit for each byte, which is set if the byte passes `test`. The tests become vector instructions, and a
+/// multiplication gathers eight results.
 #[inline(always)]
 pub fn mask(stride: &[u8; STRIDE], test: impl Fn(u8) -> bool) -> u64 {
     let mut flags = [0; STRIDE];

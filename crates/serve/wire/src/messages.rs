@@ -11,18 +11,20 @@ use crate::Effort;
 use crate::compress::stored_block;
 use crate::deflate::{Deflater, MAX_BLOCK_BYTES};
 
-/// The id is inside the compressed frame, so these messages suit only this stream. It is every client's first.
+/// The id of every client's first RSocket stream. The id is inside the compressed frame, so these messages suit only
+/// that stream.
 pub const FIRST_STREAM_ID: u32 = 1;
 
-/// SDKs give up after 30 s without a whole message, and this takes 20 s at 10 kB/s. A longer line goes as fragments, which
-/// are no smaller than they must be, since the JavaScript SDKs copy all of a line so far for each.
+/// The largest WebSocket message. SDKs give up after 30 s without a whole message, and this takes 20 s at 10 kB/s. A
+/// longer line goes as fragments, which are no smaller than they must be, since the JavaScript SDKs copy all of a line
+/// so far for each.
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
 
 /// A fragment ends once it has less room than this.
 const LEAST_ROOM: usize = 64 << 10;
 /// What ends each compressed message, and is left out.
 const FLUSH_MARK: [u8; 4] = [0, 0, 0xff, 0xff];
-/// The stream, then the type PAYLOAD with the flag NEXT.
+/// An RSocket frame's header: the stream's id, and then the type PAYLOAD with the flag NEXT.
 const HEADER: [u8; 6] = [0, 0, 0, FIRST_STREAM_ID as u8, 0x0A << 2, 0x20];
 /// In the header's last byte: more fragments of this line follow.
 const FOLLOWS: u8 = 0x80;
@@ -41,7 +43,7 @@ pub fn take_message(chunk: &mut Bytes) -> Message {
     Message { bytes: chunk.split_to(word as usize / 2), ends_line: word % 2 == 1 }
 }
 
-/// `plain` is whole BSON lines.
+/// Appends `plain`, which must be whole BSON lines, as compressed messages.
 pub fn append(deflater: &mut Deflater, effort: Effort, mut plain: &[u8], out: &mut Vec<u8>) {
     let first_line = |plain: &[u8]| plain.first_chunk().map(|&len| u32::from_le_bytes(len) as usize);
     let is_short = |len: &usize| HEADER.len() + len <= MAX_MESSAGE_BYTES / 2;
@@ -65,7 +67,7 @@ pub fn append(deflater: &mut Deflater, effort: Effort, mut plain: &[u8], out: &m
     }
 }
 
-/// `write` returns whether its message ends a line.
+/// Appends one message, whose contents `write` appends. `write` returns whether its message ends a line.
 fn append_message(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) {
     let start = out.len();
     out.extend_from_slice(&[0; 4]);

@@ -22,7 +22,7 @@ pub struct StreamRequest {
     pub parameters: Map<String, Value>,
     #[serde(deserialize_with = "null_as_default")]
     pub streams: Streams,
-    /// For operators only.
+    /// What the app says of itself. Only operators see it.
     #[serde(deserialize_with = "null_as_default")]
     pub app_metadata: BTreeMap<String, Value>,
     /// Our extension: asks for [`LiveRows`](crate::LiveRows) in each bucket entry.
@@ -40,7 +40,7 @@ pub struct BucketPosition {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default)]
 pub struct Streams {
-    /// Also sync the `auto_subscribe` streams and all bucket definitions.
+    /// Whether also to sync the `auto_subscribe` streams and all bucket definitions.
     #[serde(deserialize_with = "null_as_true")]
     pub include_defaults: bool,
     #[serde(deserialize_with = "null_as_default")]

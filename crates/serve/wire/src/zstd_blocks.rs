@@ -16,10 +16,10 @@ use zstd::zstd_safe::zstd_sys::{
 
 use crate::Effort;
 
-/// 256 KiB, which holds an ordinary line. The client keeps this much for as long as the stream lasts.
+/// The window is 256 KiB, which holds an ordinary line. The client keeps this much for as long as the stream lasts.
 const WINDOW_LOG: u8 = 18;
 
-/// The magic number; no size, checksum or dictionary; the window.
+/// A frame's header: the magic number, flags for no size, checksum or dictionary, and the window.
 pub const FRAME_HEADER: [u8; 6] = [0x28, 0xb5, 0x2f, 0xfd, 0, (WINDOW_LOG - 10) << 3];
 /// An empty raw block that is marked as the last.
 pub const FRAME_END: [u8; 3] = [LAST_BLOCK, 0, 0];

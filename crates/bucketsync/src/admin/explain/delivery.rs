@@ -28,7 +28,8 @@ pub fn to(node: &Node, row: &RowReport, connection: &Connection, config_version:
     work_out(node, row, connection, config_version).unwrap_or(Delivery::Unknown)
 }
 
-/// A connection had a bucket at its last checkpoint if it still gets it through lookup rows that were there by then.
+/// Works out whether the row reached this connection's device. A connection had a bucket at its last checkpoint if it
+/// still gets it through lookup rows that were there by then.
 fn work_out(node: &Node, row: &RowReport, connection: &Connection, config_version: u64) -> Result<Delivery> {
     let (asker, checkpoint) =
         connection.request.as_ref().zip(connection.last_checkpoint).context("not known")?;

@@ -24,7 +24,7 @@ use crate::node::{Node, Question, blocking};
 const PEER_LIMIT: Duration = Duration::from_secs(2);
 const MAX_CONNECTIONS: usize = 20;
 
-/// It takes a user, a row, or both.
+/// A question about a user, a row, or both.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExplainRequest {
@@ -40,7 +40,7 @@ pub struct ExplainRequest {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Explanation {
-    /// Present if both a user and a row were given.
+    /// Whether the user gets the row. Present if both were given.
     pub verdict: Option<Finding>,
     /// Whatever else bears on the answer: the conditions that fail, what each device was sent, and what was assumed.
     pub notes: Vec<String>,
@@ -57,10 +57,10 @@ pub struct Grant {
     pub live_bytes: u64,
     pub priority: u32,
     pub stream: String,
-    /// The query that grants it, and its line in the sync config.
+    /// The query that grants the bucket, and its line in the sync config.
     pub query: String,
     pub line: usize,
-    /// The lookups that led to it, each as `[key] -> [result]`.
+    /// The lookups that led to the bucket, each as `[key] -> [result]`.
     pub through: Vec<String>,
 }
 
@@ -74,11 +74,11 @@ pub struct Connection {
     pub duration_ms: u64,
     pub bytes_sent: u64,
     pub last_checkpoint: Option<OpId>,
-    /// The sync config of that checkpoint.
+    /// The version of the sync config at that checkpoint.
     pub config_version: u64,
-    /// Its claims, parameters and subscriptions, unless they are not known.
+    /// The connection's claims, parameters and subscriptions, unless they are not known.
     pub request: Option<Asker>,
-    /// Absent while it is open.
+    /// Why the connection ended. Absent while it is open.
     pub ended: Option<String>,
     pub detail: Option<String>,
 }
@@ -135,7 +135,7 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     Ok(Json(Explanation { buckets: Some(grants), connections: Some(connections), ..explanation }))
 }
 
-/// One node's, open ones first and then the newest.
+/// A user's connections to this node: the open ones first, and then the newest of the others.
 pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
     let (mut found, name) = (node.server.connections(user), node.cluster.status().name);
     found.sort_by_key(|it| it.ended.is_some());
@@ -160,10 +160,10 @@ pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
 struct User {
     basis: Basis,
     askers: Vec<Asker>,
-    /// Those that hold the row first, and then the largest.
+    /// The user's buckets: those that hold the row first, and then the largest.
     grants: Vec<Grant>,
     connections: Vec<Connection>,
-    /// Present if a row was given.
+    /// What bears on whether the user gets the row, if a row was given.
     facts: Option<Facts>,
 }
 

@@ -40,13 +40,13 @@ impl Basis {
 }
 
 pub struct Facts {
-    /// A bucket of the row's that the user gets.
+    /// A bucket that holds the row, and that the user gets.
     pub through: Option<String>,
-    /// If there is none, why not.
+    /// Why the user gets none of the row's buckets, if that is so.
     pub denials: BTreeSet<String>,
-    /// The ways in which the source's rows come close to granting one, or why they are not known.
+    /// The ways in which the source's rows come close to granting one of those buckets, or why they are not known.
     pub near_misses: Result<Vec<NearMiss>, String>,
-    /// By client id.
+    /// Whether the row has reached each of the user's devices, by client id.
     pub deliveries: Vec<(String, Delivery)>,
     /// Whether one of the user's buckets is held.
     pub is_held: bool,
@@ -157,7 +157,8 @@ fn first_few(notes: impl Iterator<Item = String>, kind: &str) -> Vec<String> {
     notes
 }
 
-/// A user or key is taken exactly as it is given, since spaces can be part of one. More often they were pasted with it.
+/// Returns a note for each user or key with a space at either end. Such a space can be part of the value, so it is
+/// kept, but more often it was pasted by mistake.
 pub fn stray_spaces(request: &ExplainRequest) -> Vec<String> {
     let given =
         request.user.iter().map(|user| ("user", user)).chain(request.key.iter().map(|key| ("key", key)));
@@ -180,7 +181,7 @@ fn why_in_no_bucket(row: &RowReport) -> String {
     format!("The row is in no bucket: {why}.")
 }
 
-/// `is_alone` if there will be no verdict.
+/// What is worth saying of the row itself. `is_alone` means that no user was given, so no verdict will follow.
 pub fn row_notes(row: &RowReport, is_alone: bool) -> Vec<String> {
     let mut notes = Vec::from_iter((is_alone && row.buckets.is_empty()).then(|| why_in_no_bucket(row)));
     let held: BTreeSet<_> = row.buckets.iter().map(|held| &held.bucket).collect();

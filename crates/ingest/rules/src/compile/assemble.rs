@@ -94,7 +94,7 @@ fn each_branch(
 
 #[derive(Default)]
 struct Shared {
-    /// By canonical form.
+    /// The definitions so far, by their canonical form.
     definitions: IndexMap<String, Definition>,
     inputs: IndexSet<Input>,
 }

@@ -13,7 +13,7 @@ use super::report::{Checked, Problem, Report, Span};
 use crate::expr::{Expr, Function, Literal, is_true};
 
 const MAX_BRANCHES: usize = 256;
-/// Each is a nested loop, and a level of recursion, when the plan runs.
+/// The most tables and arrays in one branch. Each is a nested loop, and a level of recursion, when the plan runs.
 const MAX_SOURCES: usize = 32;
 
 #[derive(Clone, Debug, Default)]

@@ -31,7 +31,7 @@ pub struct Entry {
 }
 
 pub enum Body {
-    /// With no parameter queries, there is one bucket for everyone.
+    /// A bucket definition. With no parameter queries, there is one bucket for everyone.
     Buckets {
         parameters: Vec<Sql>,
         data: Vec<Sql>,
@@ -211,7 +211,7 @@ impl Reader<'_, '_> {
         None
     }
 
-    /// One query or a list of them. Nothing if any is wrong, so that it causes no further errors.
+    /// Reads one query or a list of them. Returns nothing if any is wrong, so that it causes no further errors.
     fn queries(&mut self, field: Field) -> Option<Vec<Sql>> {
         let Some((key, node)) = field else { return Some(Vec::new()) };
         let nodes = match &node.value {

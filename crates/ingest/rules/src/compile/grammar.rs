@@ -87,7 +87,8 @@ impl Dialect for Grammar {
         character.is_alphanumeric() || character == '_' || character == '$'
     }
 
-    /// Otherwise a mistake after one of these makes the parser retry it as a column, and blame the next word.
+    /// The keywords that cannot name a column. Without this, a mistake after one of them makes the parser retry it as a
+    /// column, and blame the next word.
     fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
         matches!(keyword, Keyword::NOT | Keyword::CASE | Keyword::CAST | Keyword::ARRAY | Keyword::EXISTS)
     }

@@ -74,7 +74,7 @@ pub struct Lowerer<'a, 'r, 't> {
     /// Each `json_each` whose `key` is read. Its elements are then pairs, so the query is lowered again.
     pub keyed_arrays: BTreeSet<SourceId>,
     pub notes: Vec<(Form, Test)>,
-    /// Of the expression being lowered.
+    /// How deeply the expression that is being lowered is nested.
     pub depth: usize,
     /// The depth of the current test, if only `AND` and `OR` join it to its `WHERE`.
     pub test_depth: Option<usize>,

@@ -118,7 +118,7 @@ impl Condition {
         }
     }
 
-    /// From its first part to its last.
+    /// The condition's text, from its first part to its last.
     pub fn span(&self) -> Option<Span> {
         match self {
             Self::All(parts) | Self::Any(parts) => {

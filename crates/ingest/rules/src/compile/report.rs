@@ -11,11 +11,11 @@ pub type Span = Range<usize>;
 
 pub type Checked<T> = Result<T, Problem>;
 
-/// Of each severity.
+/// The most diagnostics of each severity that are kept.
 const MAX_DIAGNOSTICS: usize = 1000;
 
-/// In [`Expr::weight`](crate::expr::Expr::weight)s, for the whole config. Subqueries in `FROM`, `with` and `OR`
-/// all copy expressions, so a short config can stand for an enormous one.
+/// The most work that compiling a config may take, in [`Expr::weight`](crate::expr::Expr::weight)s. Subqueries in
+/// `FROM`, `with` and `OR` all copy expressions, so a short config can stand for an enormous one.
 const MAX_WORK: usize = 2_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -74,7 +74,7 @@ struct Router<'a, R> {
 struct Producer {
     source: SourceId,
     step: usize,
-    /// For a lookup.
+    /// The part of the branch that is looked up, if this is a lookup.
     part: Option<Part>,
     results: IndexSet<Scalar>,
 }

@@ -16,7 +16,8 @@ use crate::encode::{push_string, push_value};
 pub const MALFORMED: Failure = "the text is not valid JSON";
 const NOT_AN_ARRAY: Failure = "the value is not a JSON array";
 const BAD_PATH: Failure = "the JSON path is not valid";
-/// Each level is parsed again, so this bounds both the stack and the work for each byte.
+/// The deepest JSON that is written anew. Each level is parsed again, so this bounds both the stack and the work for
+/// each byte.
 const MAX_RESPELT_DEPTH: usize = 32;
 
 pub fn is_valid(json: &str) -> bool {
@@ -283,7 +284,7 @@ fn walk_path<'a>(
     Ok(())
 }
 
-/// Of two members with one key the last counts, as in Postgres.
+/// Takes one step of a path. Of two members with one key the last counts, as in Postgres.
 fn child<'a>(parent: &'a str, step: Step) -> Result<Option<&'a str>, Failure> {
     let (wanted_key, wanted_index) = match step {
         Step::Key(key) => (Some(key), key.parse::<u32>().ok().map(i64::from)),

@@ -159,7 +159,8 @@ impl<'a> Binder<'a> {
         Object { object_type: object_type.to_owned(), id, members: members.collect() }
     }
 
-    /// In `SELECT *, '***' AS ssn`, a column that is no longer called `ssn` would otherwise go out unmasked.
+    /// Keeps `*` from selecting a masked column that has been renamed. In `SELECT *, '***' AS ssn`, a column that is no
+    /// longer called `ssn` would otherwise go out unmasked.
     fn hide_masked_columns(&mut self, members: &[Member]) {
         for &Renamed { from, column, .. } in self.renamed {
             let name = self.columns[column];
@@ -178,7 +179,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// `None` if the value is left out, for want of a column that it is made from.
+    /// Binds a selected value. Returns `None` if the value is left out, for want of a column that it is made from.
     fn member(&mut self, name: &str, value: &Expr<Field>) -> Option<Bound> {
         let mut masks = Vec::new();
         find_masks(value, &mut masks);

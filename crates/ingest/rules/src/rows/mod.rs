@@ -22,7 +22,7 @@ const MAX_COMBINATIONS: usize = 100_000;
 #[derive(Debug)]
 pub struct BoundTable {
     definitions: Vec<usize>,
-    /// For each of `definitions`.
+    /// The queries of each of `definitions`.
     selections: Vec<Vec<BoundSelection>>,
     objects: IndexSet<Object>,
     reads: Vec<bool>,
@@ -81,9 +81,9 @@ pub struct Output<'a> {
     pub definition: usize,
     /// A canonical JSON array: the end of the bucket's name.
     pub parameters: &'a str,
-    /// Empty for a lookup.
+    /// The client's table for the row. Empty for a lookup.
     pub object_type: &'a str,
-    /// Empty for a lookup.
+    /// The row's `id`. Empty for a lookup.
     pub object_id: &'a str,
     /// Numbers this row's outputs that agree in all the fields above. Nearly always 0.
     pub discriminator: u32,
@@ -103,7 +103,7 @@ pub struct EvalError {
 pub struct Scratch {
     /// Every range below points into this.
     text: String,
-    /// For each of [`BoundTable::objects`], once this row has needed it.
+    /// The JSON of each of [`BoundTable::objects`], once this row has needed it.
     objects: Vec<Option<Payload>>,
     /// The parameters and payload of the current definition's outputs.
     outputs: Vec<(Range<usize>, Payload)>,
@@ -179,7 +179,7 @@ impl BoundTable {
         &self.definitions
     }
 
-    /// One flag for each column. A column that is not read may be given as NULL.
+    /// For each column, whether a query reads it. A column that is not read may be given as NULL.
     pub fn reads(&self) -> &[bool] {
         &self.reads
     }
@@ -294,7 +294,7 @@ impl Bound {
 }
 
 impl BoundSelection {
-    /// For a row that it gave nothing for, with no failure.
+    /// Says why the query gave nothing for this row, although nothing failed.
     fn why_empty(&self, row: &Row) -> String {
         let (outer, inner) = self.levels.split_first().expect("there is always an outer level");
         let fails = |filter: &&Bound| !filter.eval(row, &[]).is_ok_and(|value| is_true(&value));

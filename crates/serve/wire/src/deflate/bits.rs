@@ -3,7 +3,7 @@
 use super::huffman::Code;
 
 pub struct Bits<'a> {
-    /// It must have eight bytes more than are written.
+    /// Where the bits go. It must be eight bytes longer than all that is written.
     output: &'a mut [u8],
     whole_bytes: usize,
     partial: u64,
@@ -15,7 +15,7 @@ impl<'a> Bits<'a> {
         Self { output, whole_bytes: 0, partial: 0, partial_bits: 0 }
     }
 
-    /// `value` fits in `bits`, which is at most 56.
+    /// Writes `value` in `bits` bits. It must fit in them, and they may be at most 56.
     #[inline(always)]
     pub fn put(&mut self, value: u64, bits: u32) {
         let (word, bits) = (self.partial | value << self.partial_bits, self.partial_bits + bits);

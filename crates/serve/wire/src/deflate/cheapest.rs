@@ -9,7 +9,7 @@ use super::matches::WINDOW;
 use super::tokens::{Buffer, MAX_LENGTH, MIN_LENGTH, Token, Tokens, distance_symbol};
 
 const HASH_BITS: u32 = 15;
-/// Earlier places that are tried for each place.
+/// How many earlier places are tried as a match for each place.
 const CANDIDATES: usize = 24;
 /// A match this long is as good as certain to be taken, so nothing is sought inside it, except near its ends.
 const LONG_MATCH: usize = 16;
@@ -22,7 +22,7 @@ struct Match {
     distance: u16,
 }
 
-/// In bits.
+/// What each symbol is expected to cost, in bits.
 struct Prices {
     literals: [u32; 256],
     lengths: [u32; MAX_LENGTH + 1],
@@ -30,9 +30,9 @@ struct Prices {
 }
 
 pub struct Search {
-    /// By the hash of [`MIN_LENGTH`] bytes: one more than where they were last seen.
+    /// For each hash of [`MIN_LENGTH`] bytes, the place where it was last seen, plus one.
     latest: Vec<u32>,
-    /// By place in the window: the same, as it was before that place.
+    /// For each place in the window, the place before it that had the same hash, plus one.
     earlier: Vec<u32>,
     /// For each place of the block in turn, ever longer and farther matches. `ends` says where each place's stop.
     matches: Vec<Match>,
@@ -49,7 +49,7 @@ impl Search {
         }
     }
 
-    /// Spells `plain` from `start` on, which is one block. The blocks of a piece come in order.
+    /// Turns one block, which is `plain` from `start` on, into tokens. The blocks of a piece come in order.
     pub fn spell<'a>(&mut self, plain: &[u8], start: usize, buffer: &'a mut Buffer) -> &'a [Token] {
         self.list_matches(plain, start);
         let (block, mut prices) = (&plain[start..], Prices::guess());
@@ -80,7 +80,7 @@ impl Search {
         }
     }
 
-    /// Returns the length of the longest.
+    /// Lists the matches for the place `at`, and returns the length of the longest.
     fn list_at(&mut self, plain: &[u8], at: usize, mut candidate: u32) -> usize {
         let (ahead, mut longest) = (&plain[at..plain.len().min(at + MAX_LENGTH)], MIN_LENGTH - 1);
         for _ in 0..CANDIDATES {
@@ -100,7 +100,8 @@ impl Search {
         longest
     }
 
-    /// Works back from the end, so that the price of all that follows a place is known when it is reached.
+    /// Finds the cheapest tokens for the block. It works back from the end, so that the price of all that follows a
+    /// place is known when it is reached.
     fn cheapest<'a>(&self, block: &[u8], prices: &Prices, mut tokens: Tokens<'a>) -> &'a [Token] {
         let (mut to_end, mut choices) = (vec![0; block.len() + 1], vec![Match::default(); block.len()]);
         for at in (0..block.len()).rev() {
@@ -133,7 +134,7 @@ impl Search {
 }
 
 impl Prices {
-    /// What rows tend to give: digits are most of what is left as literals.
+    /// Prices for a first pass. In rows, most of what is left as literals is digits.
     fn guess() -> Self {
         let literal = |byte: usize| if (byte as u8).is_ascii_hexdigit() { 5 } else { 7 };
         let length = |length: usize| 7 + length_symbol(length.saturating_sub(3)).1;

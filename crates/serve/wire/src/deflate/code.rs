@@ -32,13 +32,13 @@ static FIXED: LazyLock<(Spellings, Code)> = LazyLock::new(|| {
 });
 
 pub struct BlockCode {
-    /// Of the literals and lengths.
+    /// The codes of the literals and lengths.
     pub symbols: [Code; LITERAL_AND_LENGTH_SYMBOLS],
     pub distances: [Code; DISTANCE_SYMBOLS],
 }
 
 impl BlockCode {
-    /// It counts one token in `one_in`.
+    /// Makes the codes that suit these tokens, from a count of one token in `one_in`.
     pub fn made_for(tokens: &[Token], one_in: usize) -> Self {
         let mut counts = [0; KINDS];
         for sample in tokens.chunks(64).step_by(one_in) {
@@ -84,7 +84,7 @@ fn spellings(symbols: &[Code], distances: &[Code]) -> Spellings {
     spellings
 }
 
-/// A block in the code that suits it, and then an empty stored one, which ends on a byte.
+/// Writes the tokens as a block in the code that suits them, and then an empty stored block, which ends on a byte.
 pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -> &'a [u8] {
     let (fixed, fixed_end) = &*FIXED;
     if tokens.len() >= MAY_SUIT_EITHER_CODE.start {
@@ -106,7 +106,7 @@ pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -
     &output[..len]
 }
 
-/// Returns the length of all that `out` then holds.
+/// Writes the tokens and the end of the block. Returns the length of all that `out` then holds.
 #[inline(always)]
 fn write_tokens(tokens: &[Token], spellings: &Spellings, end: Code, mut out: Bits<'_>) -> usize {
     // Each token shifts those before it down. The result is of use only if it has at most 56 bits.
@@ -136,7 +136,8 @@ fn write_tokens(tokens: &[Token], spellings: &Spellings, end: Code, mut out: Bit
     out.written().len()
 }
 
-/// Section 3.2.7: the lengths of both codes, in a third code that also has a symbol for a run of zeros.
+/// Writes a block's header (section 3.2.7): the lengths of both codes, in a third code that also has a symbol for a run
+/// of zeros.
 #[inline(always)]
 fn write_header(symbols: &[Code], distances: &[Code], out: &mut Bits<'_>) {
     const ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];

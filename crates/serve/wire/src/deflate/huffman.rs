@@ -7,7 +7,8 @@ pub struct Code {
     pub bits: u8,
 }
 
-/// The code is complete, as decoders demand, so it has at least two symbols.
+/// Makes a Huffman code for these counts, with no symbol over `max_bits`. The code is complete, as decoders demand, so
+/// it has at least two symbols.
 pub fn codes<const N: usize>(counts: [u32; N], max_bits: u8) -> [Code; N] {
     const SYMBOL_BITS: u32 = 9;
     // The symbols in use, the rarest first. Each is its count and then its number.

@@ -7,7 +7,7 @@ use super::tokens::{MAX_BLOCK_BYTES, MIN_LENGTH, Token, Tokens};
 use crate::mask::{STRIDE, mask};
 
 pub const WINDOW: usize = 32 << 10;
-/// A shorter match saves a few bits, and costs a mispredicted branch.
+/// How many bytes are hashed to find a match. A shorter match would save a few bits, and cost a mispredicted branch.
 const HASHED_BYTES: usize = 6;
 const HASH_BITS: u32 = 13;
 /// A match often runs a byte or two into the next word by chance. That word is still looked up.
@@ -18,9 +18,9 @@ const LONGEST_WORD: usize = 56;
 const MARGIN: usize = 8;
 
 pub struct Matcher {
-    /// The last of the bytes, from zero up, after which a word starts.
+    /// A word starts after any byte up to this one.
     pub last_break: u8,
-    /// By the hash of [`HASHED_BYTES`] bytes: the low bits of where they were last seen.
+    /// For each hash of [`HASHED_BYTES`] bytes, the low bits of the place where it was last seen.
     seen: Box<[u16; 1 << HASH_BITS]>,
     /// One bit for each byte of the block, set where a word starts.
     starts: Box<[u8; MAX_BLOCK_BYTES / 8 + 8]>,
@@ -31,7 +31,7 @@ impl Matcher {
         Self { last_break: b',', seen: super::zeroed(), starts: super::zeroed() }
     }
 
-    /// Spells `plain` from `start` on, which is one block. The blocks of a piece come in order.
+    /// Turns one block, which is `plain` from `start` on, into tokens. The blocks of a piece come in order.
     pub fn spell<'a>(&mut self, plain: &[u8], start: usize, mut tokens: Tokens<'a>) -> &'a [Token] {
         if start == 0 {
             // A slot that is still empty then makes as good a guess as any other.
@@ -67,7 +67,8 @@ impl Matcher {
         tokens.finish()
     }
 
-    /// A word starts after a space, a quote, a comma or a control byte, and after each character that is not ASCII.
+    /// Marks where words start: after a space, a quote, a comma or a control byte, and after each character that is not
+    /// ASCII.
     fn mark_starts(&mut self, text: &[u8]) {
         let ((strides, _), (starts, _)) = (text.as_chunks::<STRIDE>(), self.starts.as_chunks_mut());
         let (last_break, mut carry) = (self.last_break, 0);

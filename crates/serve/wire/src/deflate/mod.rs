@@ -24,14 +24,15 @@ use crate::Effort;
 pub struct Deflater {
     matcher: Matcher,
     tokens: Box<tokens::Buffer>,
-    /// A token takes at most 15 bits for each byte that it stands for, and a block's header under 600 bytes.
+    /// Room for one compressed block. A token takes at most 15 bits for each byte that it stands for, and a block's
+    /// header under 600 bytes.
     output: Box<[u8; 2 * MAX_BLOCK_BYTES]>,
 }
 
 /// Text that is compressed in parts, each of which may refer to those before it.
 pub struct Piece<'a> {
     deflater: &'a mut Deflater,
-    /// Only for [`Effort::Thorough`]. It takes a megabyte or two, so no thread keeps one.
+    /// The tables of the search that [`Effort::Thorough`] makes. One takes a megabyte or two, so no thread keeps one.
     search: Option<Search>,
     done: usize,
 }
@@ -41,7 +42,8 @@ impl Deflater {
         Self { matcher: Matcher::new(), tokens: zeroed(), output: zeroed() }
     }
 
-    /// For text that is not all JSON. There a UUID follows no quote, and is found by the words after its hyphens.
+    /// Begins a piece of text that is not all JSON. There a UUID follows no quote, and is found by the words after its
+    /// hyphens.
     pub fn for_records() -> Self {
         let mut deflater = Self::new();
         deflater.matcher.last_break = b'-';

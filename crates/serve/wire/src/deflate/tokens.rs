@@ -3,19 +3,20 @@
 //! A literal byte is one token. A match is four: its length, its distance's symbol, and the two halves of that symbol's
 //! extra bits. So there are few enough kinds for a table, and writing takes no branch.
 
-/// A returning tablet's own lines are usually one block, since each block's code takes 10 µs to work out.
+/// The most plain bytes in a block. Each block's code takes 10 µs to work out, so this is large enough for a returning
+/// tablet's own lines to be one block, as a rule.
 pub const MAX_BLOCK_BYTES: usize = 128 << 10;
-/// So no token stands for less than a byte.
+/// The shortest match. With it, no token stands for less than a byte.
 pub const MIN_LENGTH: usize = 4;
 pub const MAX_LENGTH: usize = 258;
 
 pub type Token = u16;
-/// Followed by the length less three.
+/// The token for a match's length is this, plus the length less three.
 pub const FIRST_LENGTH: usize = 256;
 pub const FIRST_DISTANCE: usize = 512;
-/// Followed by up to seven bits, under a one that marks their end.
+/// The token for up to seven extra bits is this, plus those bits under a one that marks their end.
 pub const FIRST_BITS: usize = 768;
-/// A power of two, so that masking a token proves it to be in bounds.
+/// The number of distinct tokens. It is a power of two, so that masking a token proves it to be in bounds.
 pub const KINDS: usize = 1024;
 
 /// Literals are copied this many at a time.
@@ -51,7 +52,7 @@ impl<'a> Tokens<'a> {
         self.len += count;
     }
 
-    /// The first `count` bytes of `text`.
+    /// Appends the first `count` bytes of `text` as literals.
     #[inline(always)]
     pub fn literals(&mut self, mut text: &[u8], mut count: usize) {
         while let Some((run, rest)) = text.split_first_chunk::<RUN>() {

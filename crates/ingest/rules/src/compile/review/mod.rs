@@ -36,7 +36,7 @@ pub struct Split {
 #[derive(Debug)]
 pub struct Queries {
     config: Arc<str>,
-    /// For each stream or bucket definition, with parameter queries first.
+    /// The queries of each stream or bucket definition, with parameter queries first.
     entries: Vec<Vec<Split>>,
 }
 
@@ -79,7 +79,7 @@ impl Queries {
 /// What an expression's value is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    /// Only whether it is true.
+    /// It matters only whether the value is true.
     Condition,
     /// An operand of a comparison.
     Compared,

@@ -11,7 +11,8 @@ use crate::Plan;
 use crate::expr::Expr;
 use crate::selection::{Field, Member, Shape};
 
-/// Each can hold all that the ones before it can, so the greater of two suits both.
+/// A column's type in a client's schema. Each can hold all that the ones before it can, so the greater of two suits
+/// both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ClientType {
@@ -62,7 +63,7 @@ impl Plan {
     }
 }
 
-/// `None` for a blob, which is never sent.
+/// The client's type for such values, or `None` for a blob, which is never sent.
 fn client_type(of: Type) -> Option<ClientType> {
     match [TEXT, REAL, INTEGER, BLOB].into_iter().find(|&kind| of.may_be(kind)).unwrap_or(NULL) {
         _ if !of.is_known() => Some(ClientType::Text),

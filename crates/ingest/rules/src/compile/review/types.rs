@@ -21,7 +21,7 @@ pub struct SourceTable {
 pub struct SourceColumn {
     pub name: String,
     pub class: ColumnType,
-    /// As SQL writes it, for messages.
+    /// The column's type as SQL writes it, for messages.
     pub type_name: String,
     pub is_nullable: bool,
 }
@@ -167,7 +167,7 @@ impl Typed<'_, '_> {
 pub struct Typing<'t, 'p> {
     /// For each source, the tables that match it.
     tables: Vec<Vec<&'t SourceTable>>,
-    /// For each source, if it is an array.
+    /// For each source that is an array, the type of its elements.
     elements: Vec<Type<'t>>,
     parameters: &'p BTreeMap<&'p str, Type<'t>>,
     not_null: HashSet<Term>,
@@ -193,7 +193,7 @@ impl<'t, 'p> Typing<'t, 'p> {
         typing
     }
 
-    /// For expressions whose only source is this table.
+    /// The types of the names in expressions whose only source is this table.
     pub fn of_table(table: &'t SourceTable, parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
         Self { tables: vec![vec![table]], elements: Vec::new(), parameters, not_null: HashSet::new() }
     }
