@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
-day. [The manual](../README.md#manual) describes today's.
+day. [The manual](../docs/README.md) describes today's.
 
 ## Reading Postgres
 
@@ -149,6 +149,12 @@ day. [The manual](../README.md#manual) describes today's.
 | [Model-checking the code that decides](checking-the-recovery-model.md) | Current |
 | [Random migrations](random-migrations.md) | Current |
 | [Testing with the stock SDKs](testing-with-stock-sdks.md) | Current |
+
+## Words
+
+| Entry | Status |
+| --- | --- |
+| [One meaning to a word, and a manual by task](one-meaning-to-a-word.md) | Current |
 
 ## Measurements
 
