@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bucketsync_server::Options;
 use parking_lot::Mutex;
@@ -99,11 +99,21 @@ async fn known_keys_outlast_an_outage_but_not_for_ever() {
         options.timeouts.jwks_retry = Duration::ZERO;
         options.timeouts.jwks_refresh = Duration::ZERO;
         options.timeouts.jwks_expiry = jwks_expiry;
+        let started = Instant::now();
         let node = Node::start(options).await;
         assert_eq!(node.try_stream(&signer.token()).await.status, 200);
 
         *issuer.keys.lock() = None;
-        tokio::time::sleep(Duration::from_millis(2500)).await;
+        // Fetches run one at a time, so once a third has come, the node has seen the outage.
+        let third_fetch = issuer.fetches.load(SeqCst) + 3;
+        loop {
+            let code = error_code(&node.try_stream(&signer.token()).await.body).to_owned();
+            assert!(code.is_empty() || started.elapsed() >= jwks_expiry, "{code} before the keys expired");
+            if code == during_outage && issuer.fetches.load(SeqCst) >= third_fetch {
+                break;
+            }
+            assert!(started.elapsed() < PATIENCE, "the answer is still {code:?}");
+        }
         let fetches = issuer.fetches.load(SeqCst);
         assert_eq!(error_code(&node.try_stream(&signer.token()).await.body), during_outage);
         eventually("old keys are fetched again on use", || issuer.fetches.load(SeqCst) > fetches).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bucketsync_client::{Encoding, Event, Format, Transport};
 use bucketsync_server::{AuthOptions, Drain, Load, Unavailable};
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::keys::{Signer, claims, now};
 use crate::node::*;
@@ -249,23 +249,30 @@ async fn stalled_readers_hold_one_step_each_delay_nobody_and_finish_later() {
 
 #[tokio::test]
 async fn stalled_readers_are_dropped_early_only_when_memory_is_short() {
-    for (max_unsent_bytes, dropped) in [(1, true), (1 << 30, false)] {
+    let start = async |max_unsent_bytes| {
         let mut options = options();
         options.limits.max_unsent_bytes = max_unsent_bytes;
         options.timeouts.abandoned_under_pressure = Duration::from_millis(100);
-        let node = Node::start(options).await;
-        node.write("ann", 0..2000, 4000);
-        let mut socket = node.send(request("POST /sync/stream", &token("ann"), "{}")).await;
+        Node::start(options).await
+    };
+    let stall = async |node: &Node, user: &str| {
+        node.write(user, 0..2000, 4000);
+        let mut socket = node.send(request("POST /sync/stream", &token(user), "{}")).await;
         assert_eq!(read_reply(&mut socket).await.status, 200);
         read_through(&mut socket, "last_op_id").await;
-        if dropped {
-            assert_eq!(node.end_of("ann").await, "stalled");
-            assert_eq!(node.server.stats().bytes_unsent, 0);
-        } else {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            assert_eq!(node.server.connections("ann")[0].ended, None);
-        }
+        socket
+    };
+    let (roomy, short) = (start(1 << 30).await, start(1).await);
+    let mut spared = stall(&roomy, "ann").await;
+    // That reader stays stalled while the other node drops ten, one after another.
+    for user in (0..10).map(|it| format!("user-{it}")) {
+        let _socket = stall(&short, &user).await;
+        assert_eq!(short.end_of(&user).await, "stalled");
+        assert_eq!(short.server.stats().bytes_unsent, 0);
     }
+    assert_eq!(roomy.server.connections("ann")[0].ended, None);
+    let mut lines = BufReader::new(&mut spared).lines();
+    while !lines.next_line().await.unwrap().expect("the download goes on").contains("checkpoint_complete") {}
 }
 
 #[tokio::test]
