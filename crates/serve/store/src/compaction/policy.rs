@@ -31,7 +31,7 @@ const OVERDUE_WASTE_SHARE: u64 = 3;
 /// each op is then merged once and not four times.
 const BULK_GROWTH: u64 = 15;
 /// Each run is an open file, and half a megabyte of a merge's memory.
-const MOST_BULK_RUNS: usize = 32;
+const MOST_BULK_RUNS: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effort {
