@@ -394,7 +394,9 @@ impl Log {
             for (at, place) in (start..).zip(places) {
                 index.slot_mut(at).expect("only the holder of the files removes entries").place = Some(place);
             }
-            index.evict(self.sizes.cache_bytes);
+            // A read replica's readers are the few that it feeds, which are seldom a second behind.
+            let share = if index.manifest.contents == Contents::SharedOnly { 4 } else { 1 };
+            index.evict(self.sizes.cache_bytes / share);
             drop(index);
             self.progress.send_modify(|progress| progress.durable = start + entries.len() as u64);
         });
