@@ -8,15 +8,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::driver::{Driver, Surroundings};
 use crate::inspect::Inspector;
+use crate::request::Responder;
 use crate::shared_status::SharedStatus;
 use crate::stop::Stop;
 use crate::{ConfigHistory, IndexError, Refusal, Reply, Request, Status};
 
 /// A wave of 300,000 tablets in a minute may ask 5,000 times a second, and the pipeline may be busy for seconds.
 const QUEUED_REQUESTS: usize = 50_000;
-
-/// Dropping it answers [`Refusal::NotLeader`].
-pub type Responder = oneshot::Sender<Result<Reply, Refusal>>;
 
 /// Ingests for one term of leadership, on threads of its own.
 ///

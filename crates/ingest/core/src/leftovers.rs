@@ -33,6 +33,7 @@ impl State {
             masked_columns: _,
             reported: _,
             left_out: _,
+            layout_version: _,
             seen_renames: _,
         } = self;
         let is_held =

@@ -15,8 +15,10 @@
 //! that, through the traits [`Source`](bucketsync_source::Source), [`Log`] and [`Host`], so a simulation can run both.
 
 mod clearance;
+mod clock;
 mod config_history;
 mod configs;
+mod deploy;
 mod driver;
 mod handle;
 mod hold;
@@ -34,6 +36,7 @@ mod prepare;
 mod problem;
 mod reconcile;
 mod record;
+mod recorder;
 mod request;
 mod review;
 mod rules;
@@ -42,14 +45,15 @@ mod shared_status;
 mod state;
 mod status;
 mod stop;
+mod tidy;
 mod validate;
+mod write_checkpoints;
 mod writer;
 
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config_history::{ConfigHistory, ConfigVersion};
 pub use driver::{Host, Surroundings, System};
 pub use handle::{Handle, run, run_here};
-pub use identity::OWNER_FIELD;
 pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
     PassedOver, Preview, PreviewRequest, SAMPLED_TABLETS, TableGain,
@@ -57,6 +61,7 @@ pub use inspect::{
 pub use log::{Deposed, Log};
 pub use options::Options;
 pub use problem::{Problem, ProblemKind};
+pub use recorder::OWNER_FIELD;
 pub use request::{
     DefinitionTotal, DeployReply, Difference, DifferenceKind, Refusal, Reply, Request, RowInBucket,
     RowReport, SourceRow, VerifyReport, config_hash,

@@ -9,6 +9,9 @@ use crate::{
     Status,
 };
 
+/// Answers a request. Dropping it answers [`Refusal::NotLeader`].
+pub type Responder = tokio::sync::oneshot::Sender<Result<Reply, Refusal>>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Records a client's write checkpoint, after everything that the source has committed so far.

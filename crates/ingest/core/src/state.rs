@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Era, Holds, OpId};
-use bucketsync_source::{CommitId, ObjectId, Position, RowScope, Table, TableName, WalId};
+use bucketsync_source::{CommitId, ObjectId, Position, Publication, RowScope, Table, TableName, WalId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,9 @@ pub struct State {
     pub reported: Vec<Problem>,
     #[serde(default)]
     pub left_out: LeftOut,
+    /// Raised whenever a table's layout may have changed.
+    #[serde(skip)]
+    pub layout_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -300,6 +303,14 @@ impl State {
         self.last_table = id;
         self.tables.insert(id, table);
         Ok(id)
+    }
+
+    /// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
+    pub fn check_origin(&self, publication: &Publication) -> Result<SlotOrigin, Stop> {
+        let origin = self.slot.filter(|origin| origin.publication == publication.oid);
+        origin.ok_or_else(|| {
+            Stop::Gap(format!("publication {} was dropped and created again", publication.name))
+        })
     }
 
     /// Gives up on every config and table. Nodes go on serving the last checkpoint.

@@ -17,13 +17,13 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clearance::Clearance;
+use crate::clock::Now;
+use crate::deploy::Watch;
 use crate::hold::Held;
 use crate::identity::SPARE_IDS;
 use crate::left_out::Omission;
 use crate::outputs::{Comparison, Output, compare};
 use crate::overlay::{EntryNumber, Overlay, Probe};
-use crate::pipeline::Now;
-use crate::pipeline::deploy::Watch;
 use crate::record::{DefinitionId, Live, RowRecord};
 use crate::rules::Rules;
 use crate::shared_status::SharedStatus;

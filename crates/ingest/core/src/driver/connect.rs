@@ -7,8 +7,7 @@ use bucketsync_model::Era;
 use bucketsync_source::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
 
 use super::{Driver, record};
-use crate::identity::{Loss, SourceFacts, stop_serving};
-use crate::pipeline::write_floor;
+use crate::recorder::SourceFacts;
 use crate::shared_status::SharedStatus;
 use crate::state::{Progress, SlotOrigin};
 use crate::stop::{Result, Stop};
@@ -21,8 +20,8 @@ const BLOCKERS_SHOWN: usize = 3;
 
 impl Driver {
     pub(super) async fn connect(&mut self) -> Result<(Arc<dyn Connection>, Box<dyn Stream>)> {
-        let (source, status) = (self.source.clone(), self.pipeline.cx.status.clone());
-        let (history, rank) = (self.pipeline.cx.state().history, self.connection_rank());
+        let (source, status) = (self.source.clone(), self.status.clone());
+        let (history, rank) = (self.pipeline.history(), self.connection_rank());
         let slot = source.slot_name(history)?;
         status.update(|status| status.slot = Some(slot));
         let reach = async {
@@ -35,31 +34,25 @@ impl Driver {
         let (connection, mut subscription, server, publication) = self.serve_during(reach).await??;
         self.take_up(&*connection, server, &publication).await?;
 
-        if self.pipeline.cx.state().slot.is_none() {
+        if !self.pipeline.has_slot() {
             let create = async {
                 connection.drop_slot(history).await?;
                 reporting_blockers(&*connection, &status, subscription.create_slot()).await
             };
             let position = self.serve_during(create).await??;
-            Loss::note_new_slot(&mut self.pipeline.cx);
-            let writer = &mut self.pipeline.cx.writer;
-            writer.state_mut().slot =
-                Some(SlotOrigin { wal_id: server.wal_id, publication: publication.oid });
-            writer.progress.position = position;
+            let origin = SlotOrigin { wal_id: server.wal_id, publication: publication.oid };
+            self.pipeline.note_new_slot(origin, position);
         }
-        let origin = self.pipeline.cx.check_origin(&publication)?;
-        let Progress { position, last_commit, .. } = self.pipeline.cx.writer.progress;
+        let (wal_id, Progress { position, last_commit, .. }) = self.pipeline.resume_point(&publication)?;
         if let Continuity::Broken(why) =
-            self.serve_during(subscription.continuity(origin.wal_id, position)).await??
+            self.serve_during(subscription.continuity(wal_id, position)).await??
         {
             return Err(self.note_rollback(&*connection, &why).await?);
         }
-        if server.wal_id != origin.wal_id {
-            self.pipeline.cx.writer.state_mut().slot = Some(SlotOrigin { wal_id: server.wal_id, ..origin });
-        }
+        self.pipeline.note_wal(server.wal_id);
         match self.serve_during(subscription.resume(position, last_commit)).await?? {
             Resumed::Stream(stream) => {
-                self.pipeline.recorder.note_continuity(&mut self.pipeline.cx);
+                self.pipeline.note_continuity();
                 Ok((connection, stream))
             }
             Resumed::Diverged(why) => Err(self.note_rollback(&*connection, &why).await?),
@@ -67,7 +60,7 @@ impl Driver {
     }
 
     pub(super) fn connection_rank(&self) -> u64 {
-        self.term * ATTEMPTS_PER_TERM + self.pipeline.cx.writer.counters.reconnects.min(ATTEMPTS_PER_TERM - 2)
+        self.term * ATTEMPTS_PER_TERM + self.pipeline.reconnects().min(ATTEMPTS_PER_TERM - 2)
     }
 
     /// Checks that this is our source, claims it, and moves past all that the log may have lost.
@@ -86,46 +79,43 @@ impl Driver {
             watermarks: record::watermarks(&record)?,
             era_mark: era_mark.map(Era),
         };
-        let origin = self.pipeline.recorder.judge_source(&mut self.pipeline.cx, &facts)?;
+        let origin = self.pipeline.judge_source(&facts)?;
         self.claim(connection, &record).await?;
 
-        let mut succession = self.pipeline.recorder.plan_succession(&mut self.pipeline.cx, &facts, origin)?;
+        let mut succession = self.pipeline.plan_succession(&facts, origin)?;
         self.commit().await?;
-        let (found, incarnation) = (facts.watermarks.as_ref(), self.pipeline.cx.incarnation);
+        let (found, incarnation) = (facts.watermarks.as_ref(), self.incarnation);
         succession.watermarks =
             record::write_watermarks(connection, incarnation, found, succession.watermarks).await?;
-        self.pipeline.recorder.succeed(&mut self.pipeline.cx, succession);
+        self.pipeline.succeed(succession);
 
-        let (ceiling, floor) =
-            (record::write_ceiling(&connection.record().await?)?, write_floor(&self.pipeline.cx)?);
-        if let Some(wanted) = self.pipeline.markers.write_ceiling.take_up(&self.pipeline.cx, ceiling, floor) {
+        let ceiling = record::write_ceiling(&connection.record().await?)?;
+        if let Some(wanted) = self.pipeline.take_up_write_ceiling(ceiling)? {
             let raised = record::raise_write_ceiling(connection, incarnation, wanted).await?;
-            self.pipeline.markers.write_ceiling.note_raised(raised);
+            self.pipeline.note_write_ceiling(raised);
         }
         connection.drop_era_marks().await?;
-        let history = self.pipeline.cx.state().history;
+        let history = self.pipeline.history();
         if let Some(replaced) =
             found.filter(|it| it.history != history && it.origin.database == origin.database)
         {
             connection.drop_slot(replaced.history).await?;
         }
-        crate::identity::ensure_config_is_current(&mut self.pipeline.cx)
+        self.pipeline.ensure_config_is_current()
     }
 
     /// Keeps two leaders from reading one source.
     async fn claim(&mut self, connection: &dyn Connection, record: &Record) -> Result {
-        let (incarnation, rank) = (self.pipeline.cx.incarnation, self.connection_rank());
+        let (incarnation, rank) = (self.incarnation, self.connection_rank());
         let is_owner = record::is_owner(record, incarnation)?;
         match self.serve_during(connection.claim(incarnation, rank, is_owner)).await?? {
             Claim::Held => {
-                if self.pipeline.cx.state().confirmed_incarnation != Some(incarnation) {
-                    self.pipeline.markers.await_catch_up();
-                }
+                self.pipeline.note_claim_held();
                 Ok(())
             }
             Claim::Busy => Err(Stop::Blocked("another leader of this cluster is reading the source".into())),
             Claim::Taken(reader) => {
-                stop_serving(&mut self.pipeline.cx);
+                self.pipeline.note_claim_taken();
                 Err(Stop::Blocked(format!(
                     "another cluster is reading this database: {reader}. If these nodes belong to it, empty them and \
                      correct --peers; if both are wanted, give each its own slot_name_prefix"
@@ -136,10 +126,9 @@ impl Driver {
 
     /// The source lacks something that the log has read from it.
     async fn note_rollback(&mut self, connection: &dyn Connection, why: &str) -> Result<Stop> {
-        let cx = &mut self.pipeline.cx;
-        if let Some((logged, marks)) = self.pipeline.recorder.plan_renaming(cx) {
-            let marks = record::write_watermarks(connection, cx.incarnation, Some(&logged), marks).await?;
-            self.pipeline.recorder.note_renaming(cx, marks);
+        if let Some((logged, marks)) = self.pipeline.plan_renaming() {
+            let marks = record::write_watermarks(connection, self.incarnation, Some(&logged), marks).await?;
+            self.pipeline.note_renaming(marks);
         }
         Ok(Stop::Gap(format!("the source does not continue what we have read: {why}")))
     }

@@ -15,13 +15,13 @@ use tokio::time::Instant;
 use super::host::{Host, blocking, blocking_chunks};
 use super::reconciliation::Task;
 use super::{Driver, feed, joined, monitor, record};
-use crate::pipeline::tidy::Scan;
 use crate::pipeline::{Action, Event, MARKER_PREFIX};
 use crate::prepare::{Layouts, Preparer};
-use crate::reconcile::{ReconciliationId, Step};
+use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::record::RowRecord;
 use crate::rules::Rules;
 use crate::stop::Result;
+use crate::tidy::Scan;
 
 const KEYS_PER_SCAN: usize = 2048;
 const SPARE_LIFETIME: Duration = Duration::from_secs(5);
@@ -58,15 +58,14 @@ pub struct SourceLink {
 
 impl SourceLink {
     pub fn start(driver: &Driver, connection: Arc<dyn Connection>, stream: Box<dyn Stream>) -> Self {
-        let cx = &driver.pipeline.cx;
         let (step_sender, steps) = mpsc::channel(1);
         let mut link = Self {
             source: driver.source.clone(),
             host: driver.host.clone(),
-            history: cx.state().history,
-            incarnation: cx.incarnation,
-            workers: cx.options.workers,
-            preparer: Preparer { index: cx.index.clone(), applied: driver.applied.clone() },
+            history: driver.pipeline.history(),
+            incarnation: driver.incarnation,
+            workers: driver.workers,
+            preparer: Preparer { index: driver.index.clone(), applied: driver.applied.clone() },
             connection: connection.clone(),
             marker_connection: Arc::default(),
             rank: driver.connection_rank(),
@@ -87,9 +86,9 @@ impl SourceLink {
         let monitor = monitor::run(
             link.source.clone(),
             connection,
-            cx.incarnation,
+            driver.incarnation,
             link.rules.subscribe(),
-            cx.status.clone(),
+            driver.status.clone(),
         );
         link.calls.spawn(monitor.map_ok(|never| match never {}));
         link
@@ -192,8 +191,8 @@ impl SourceLink {
                     Ok(Event::MarkerSent)
                 });
             }
-            Action::WriteWatermarks { expected, marks } => self.call(async move {
-                record::write_watermarks(&*connection, incarnation, Some(&expected), *marks)
+            Action::WriteWatermarks(write) => self.call(async move {
+                record::write_watermarks(&*connection, incarnation, Some(&write.expected), write.marks)
                     .await
                     .map(Event::WatermarksWritten)
             }),
@@ -205,7 +204,7 @@ impl SourceLink {
             Action::FindChangedTables { commit, xid, delivered } => self.call(async move {
                 Ok(Event::ChangedTables(connection.tables_changed(commit, xid, delivered).await?))
             }),
-            Action::StartReconciliation { reconciliation, connections, when_awaited } => {
+            Action::StartReconciliation(Start { id: reconciliation, connections, when_awaited }) => {
                 let (host, preparer, steps) =
                     (self.host.clone(), self.preparer.clone(), self.step_sender.clone());
                 let task = Task {

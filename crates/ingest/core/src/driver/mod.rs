@@ -32,9 +32,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::host::{Host, System};
 use self::link::SourceLink;
-use crate::handle::Responder;
+use crate::clock::Now;
 use crate::overlay::EntryNumber;
-use crate::pipeline::{Action, Event, Now, Pipeline};
+use crate::pipeline::{Action, Event, Pipeline};
+use crate::request::Responder;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
 use crate::{Deposed, Log, Options, Refusal, Reply, Request, RowIndex};
@@ -55,7 +56,11 @@ pub struct Driver {
     pipeline: Pipeline,
     source: Arc<dyn Source>,
     host: Arc<dyn Host>,
+    index: Arc<RowIndex>,
+    status: Arc<SharedStatus>,
+    workers: usize,
     term: u64,
+    incarnation: u64,
     inbox: mpsc::Receiver<(Request, Responder)>,
     entries: mpsc::UnboundedSender<(Bytes, Bytes)>,
     /// It closes when the log refuses an entry.
@@ -72,9 +77,9 @@ impl Driver {
     ) -> Result {
         let (term, incarnation) = (log.term(), log.incarnation());
         let pipeline = Pipeline::open(
-            options.into(),
-            index,
-            status,
+            &options,
+            index.clone(),
+            status.clone(),
             incarnation,
             source.address(),
             host.rng(),
@@ -82,7 +87,20 @@ impl Driver {
         )?;
         let ((entries, to_append), (report, applied)) = (mpsc::unbounded_channel(), watch::channel(0));
         let _appender = AbortOnDropHandle::new(tokio::spawn(appender::append(log, to_append, report)));
-        let mut driver = Self { pipeline, source, host, term, inbox, entries, applied, _appender };
+        let mut driver = Self {
+            pipeline,
+            source,
+            host,
+            index,
+            status,
+            workers: options.workers,
+            term,
+            incarnation,
+            inbox,
+            entries,
+            applied,
+            _appender,
+        };
 
         let mut pause = FIRST_RETRY;
         loop {
@@ -131,7 +149,7 @@ impl Driver {
     }
 
     async fn tear_down(&mut self) -> Result<Reply> {
-        let (history, status) = (self.pipeline.cx.state().history, self.pipeline.cx.status.clone());
+        let (history, status) = (self.pipeline.history(), self.status.clone());
         let connection = self.source.connect(history).await?;
         connection.drop_slot(history).await?;
         connection.drop_era_marks().await?;
@@ -174,7 +192,7 @@ impl Driver {
             self.step(event, None)?;
             event = tokio::select! {
                 output = &mut future => {
-                    self.pipeline.cx.writer.now = now(&*self.host);
+                    self.pipeline.set_time(now(&*self.host));
                     return Ok(output);
                 }
                 event = self.next_event() => event?,
@@ -184,7 +202,7 @@ impl Driver {
 
     /// Between sessions, returns once all that has been written is committed. It takes no request meanwhile.
     async fn commit(&mut self) -> Result {
-        let last = self.pipeline.cx.writer.seal();
+        let last = self.pipeline.seal();
         self.step(Event::Alarm, None)?;
         let applied = *self.applied.wait_for(|&applied| applied >= last).await.map_err(|_| Deposed)?;
         self.step(Event::Applied(applied), None)

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bucketsync_source::{Connection, Error, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{OWNER_FIELD, Watermarks};
+use crate::identity::Watermarks;
+use crate::recorder::OWNER_FIELD;
 use crate::stop::{Result, Stop};
 
 const WATERMARKS_FIELD: &str = "watermarks";

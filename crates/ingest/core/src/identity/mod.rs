@@ -10,54 +10,56 @@
 //! | Were published checkpoints lost? | `loss` | Start the downloads that were cut off over |
 //! | Has a later config been deployed? | `watermarks` | Serve nobody until one is deployed again |
 //!
-//! The `recorder` carries out what they decide, `eras` reserves op ids in the source's copy, and `write_ceiling` write
-//! checkpoints. Which cluster owns the source is decided before ingest starts, in the `owner` field of the same record.
+//! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the
+//! source is decided before ingest starts, in the `owner` field of the same record.
 
-mod eras;
+mod limits;
 mod loss;
-mod recorder;
 mod source;
 mod watermarks;
-mod write_ceiling;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::eras::SPARE_IDS;
-pub use self::loss::{Loss, Trace};
-pub use self::recorder::{OWNER_FIELD, Recorder, SourceFacts, ensure_config_is_current, stop_serving};
-use self::watermarks::ConfigMark;
-pub use self::watermarks::Watermarks;
-pub use self::write_ceiling::WriteCeiling;
+pub use self::limits::{SPARE_IDS, afford};
+pub use self::loss::Loss;
+pub use self::source::{Database, Found, Known, Origin, judge};
+pub use self::watermarks::{ConfigMark, Succession, Successor, Watermarks};
 
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Identity {
     /// As last written to the source, whose copy is therefore never older unless it was rolled back.
-    watermarks: Option<Watermarks>,
+    pub watermarks: Option<Watermarks>,
     /// The latest mark that the log accounts for. It is logged before it is written to the source, so a later mark
     /// there shows that the log has lost a deploy.
-    known_config: Option<ConfigMark>,
+    pub known_config: Option<ConfigMark>,
     /// A config that these disks had lost. Nothing is published until it is active, or one deployed in its place.
-    required_config: Option<ConfigMark>,
+    pub required_config: Option<ConfigMark>,
     /// A config that an operator deployed before this cold start had read the source's mark.
-    early_deploy: Option<EarlyDeploy>,
+    pub early_deploy: Option<EarlyDeploy>,
     /// Whether a cold start has yet to see its stream continue. If it does not, the source was rolled back, and its
     /// ceiling with it.
-    is_unproven: bool,
+    pub is_unproven: bool,
     pub loss: Loss,
     /// Where we have read the source, latest last.
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
 }
 
 /// It counts only in its own incarnation. A later one may have been restored from before another deploy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct EarlyDeploy {
-    incarnation: u64,
-    hash: u64,
+pub struct EarlyDeploy {
+    pub incarnation: u64,
+    pub hash: u64,
 }
 
 impl Identity {
+    /// # Panics
+    /// Before the first connect, which writes them.
+    pub fn logged_watermarks(&self) -> &Watermarks {
+        self.watermarks.as_ref().expect("they are written at each connect")
+    }
+
     /// Whether a checkpoint may have this id.
     pub fn has_reserved(&self, id: bucketsync_model::OpId) -> bool {
         self.watermarks.as_ref().is_some_and(|marks| id < marks.id_ceiling)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bucketsync_model::{Catalog, Era, OpId};
 use serde::{Deserialize, Serialize};
 
-use super::eras::afford;
+use super::limits::afford;
 use super::source::Origin;
 use crate::config_hash;
 use crate::configs::Configs;

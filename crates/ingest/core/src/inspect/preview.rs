@@ -18,7 +18,7 @@ use super::gains::stranger;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::pipeline::deploy::{self, IfMissing};
+use crate::deploy::{self, IfMissing};
 use crate::rules::ReaderIndex;
 
 /// One for each bit of a set of tablets, but the stranger's.

@@ -13,17 +13,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_rules::Plan;
-use bucketsync_source::{CatalogScope, CatalogVersion, Position, Publication};
+use bucketsync_source::{CatalogScope, CatalogVersion, ObjectId, Position, Publication};
 use tokio::time::Instant;
 
-use super::deploy::Proposal;
-use super::event::WantedTables;
-use super::stream::StreamReader;
-use super::{Action, Context};
+use super::event::{Action, WantedTables};
+use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rules::{ReaderIndex, Rules};
 use crate::schema::{OlderWriters, Review, transient};
 use crate::stop::Result;
+use crate::writer::Writer;
 use crate::{ProblemKind, Refusal};
 
 /// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
@@ -42,6 +41,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUED_PROPOSALS: usize = 64;
 
 pub struct CatalogWatch {
+    rules: Arc<Rules>,
+    /// As last reviewed.
+    publication: Option<Arc<Publication>>,
+    /// Between reads, while nothing waits for one.
+    interval: Duration,
     scope: Arc<CatalogScope>,
     last: Option<CatalogVersion>,
     /// Of a version that was read before the catalog was last described.
@@ -77,8 +81,11 @@ struct Reading {
 }
 
 impl CatalogWatch {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(interval: Duration, now: Instant) -> Self {
         Self {
+            rules: Arc::default(),
+            publication: None,
+            interval,
             scope: Arc::default(),
             last: None,
             reviewed: None,
@@ -96,6 +103,15 @@ impl CatalogWatch {
             patience: FIRST_PATIENCE,
             admits_until: now,
         }
+    }
+
+    /// A read that is on its way for the earlier rules will be ignored.
+    pub fn use_rules(&mut self, rules: Arc<Rules>) {
+        self.rules = rules;
+    }
+
+    pub fn publication(&self) -> Option<&Arc<Publication>> {
+        self.publication.as_ref()
     }
 
     pub fn alarm(&self) -> Option<Instant> {
@@ -117,71 +133,71 @@ impl CatalogWatch {
     }
 
     /// Whether the stream may go on into this transaction. If not, a read is on its way.
-    pub fn admits(&mut self, cx: &mut Context, xid: u32) -> bool {
+    pub fn admits(&mut self, writer: &mut Writer, xid: u32) -> bool {
         let is_seen = self.last.as_ref().is_some_and(|version| version.visibility.sees(xid));
-        let is_resumed = cx.writer.progress.transaction.is_some();
-        if is_resumed || is_seen && cx.state().unseen.is_empty() {
+        let is_resumed = writer.progress.transaction.is_some();
+        if is_resumed || is_seen && writer.state().unseen.is_empty() {
             self.waiting_since = None;
-        } else if cx.now() >= self.admits_until {
-            self.waiting_since.get_or_insert(cx.now());
+        } else if writer.now.instant >= self.admits_until {
+            self.waiting_since.get_or_insert(writer.now.instant);
             self.latest = self.earliest;
             return false;
         } else if !is_seen {
-            cx.writer.state_mut().unseen.push(xid);
+            writer.state_mut().unseen.push(xid);
         }
         true
     }
 
     /// The stream has no more transactions below `position`. The progress moves there at once or, if acknowledging it could
     /// let the source discard the only trace of some DDL, after the next read.
-    pub fn reach_idle(&mut self, cx: &mut Context, position: Position) {
-        if cx.publication.as_ref().is_some_and(|it| it.needs_dead_rows) {
+    pub fn reach_idle(&mut self, writer: &mut Writer, position: Position) {
+        if self.publication.as_ref().is_some_and(|it| it.needs_dead_rows) {
             self.idle = Some(position);
-            self.latest = self.latest.min(self.earliest.max(cx.now() + POLL_INTERVAL));
+            self.latest = self.latest.min(self.earliest.max(writer.now.instant + POLL_INTERVAL));
         } else {
-            cx.writer.progress.position = position;
+            writer.progress.position = position;
         }
     }
 
-    /// Asks for a read if one is due, or if something `is_waiting` for one.
-    pub fn tend(&mut self, cx: &mut Context, is_waiting: bool) {
-        if is_waiting || !cx.state().unseen.is_empty() {
+    /// Asks for a read if one is due, or if a copy waits for one.
+    pub fn tend(&mut self, writer: &Writer, copies: &mut Copies, actions: &mut Vec<Action>) {
+        if copies.awaits_catalog() || !writer.state().unseen.is_empty() {
             self.latest = self.earliest;
         }
-        let must_describe = !cx.writer.is_reviewed || !self.proposals.is_empty();
-        if self.reading.is_none() && (must_describe || cx.now() >= self.latest) {
+        let must_describe = !writer.is_reviewed || !self.proposals.is_empty();
+        if self.reading.is_none() && (must_describe || writer.now.instant >= self.latest) {
             self.reading = Some(Reading {
-                began: cx.now(),
-                rules: cx.rules.clone(),
+                began: writer.now.instant,
+                rules: self.rules.clone(),
                 proposals: self.proposals.len(),
                 idle: self.idle.take(),
             });
             let proposed = self.proposals.iter().flat_map(|(_, readers)| readers.clone()).collect();
-            cx.catalog_reads += 1;
-            cx.actions.push(Action::ReadCatalog {
+            copies.note_catalog_read_begun();
+            actions.push(Action::ReadCatalog {
                 scope: self.scope.clone(),
                 unless: self.reviewed.filter(|_| !must_describe),
-                wanted: WantedTables { rules: cx.rules.clone(), proposed },
+                wanted: WantedTables { rules: self.rules.clone(), proposed },
             });
         }
     }
 
-    /// Returns the proposals whose tables are now described.
+    /// Returns the proposals whose tables are now described. `is_announced` tells whether the stream has declared a relation.
     pub fn accept(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
-        stream: &StreamReader,
+        is_announced: &dyn Fn(ObjectId) -> bool,
         version: CatalogVersion,
         described: Option<Box<Publication>>,
     ) -> Result<Vec<Proposal>> {
         let Reading { began, rules, proposals, idle } = self.reading.take().expect("only a read is answered");
-        let silence = cx.now() - std::mem::replace(&mut self.answered_at, cx.now());
+        let silence = writer.now.instant - std::mem::replace(&mut self.answered_at, writer.now.instant);
         let passing_tables = std::mem::replace(&mut self.passing_tables, version.passing_tables);
-        if silence > cx.options.catalog_interval + MAX_LATENESS || passing_tables != version.passing_tables {
-            (self.is_continuous, cx.writer.is_reviewed) = (false, false);
+        if silence > self.interval + MAX_LATENESS || passing_tables != version.passing_tables {
+            (self.is_continuous, writer.is_reviewed) = (false, false);
         }
-        if !Arc::ptr_eq(&rules, &cx.rules) {
+        if !Arc::ptr_eq(&rules, &self.rules) {
             return Ok(Vec::new());
         }
         // One read that was slow by chance must not delay the next.
@@ -194,7 +210,7 @@ impl CatalogWatch {
             if *self.scope != scope {
                 (self.scope, self.reviewed) = (scope.into(), None);
             }
-            self.review(cx, copies, stream, *publication)?;
+            self.review(writer, copies, is_announced, *publication)?;
         }
         let has_ended = |writers: &BTreeSet<u32>| writers.iter().all(|&xid| version.visibility.sees(xid));
         let interval = match self.awaited.iter().any(has_ended) {
@@ -202,30 +218,29 @@ impl CatalogWatch {
                 self.reviewed = None;
                 Duration::ZERO
             }
-            false if self.awaited.is_empty() && self.idle.is_none() => cx.options.catalog_interval,
+            false if self.awaited.is_empty() && self.idle.is_none() => self.interval,
             false => POLL_INTERVAL,
         };
-        self.latest = self.earliest.max(cx.now() + interval);
-        if let Some(idle) = idle.filter(|_| cx.writer.is_reviewed && cx.writer.progress.transaction.is_none())
-        {
-            cx.writer.progress.position = cx.writer.progress.position.max(idle);
+        self.latest = self.earliest.max(writer.now.instant + interval);
+        if let Some(idle) = idle.filter(|_| writer.is_reviewed && writer.progress.transaction.is_none()) {
+            writer.progress.position = writer.progress.position.max(idle);
         }
-        copies.catalog_checked(cx.catalog_reads);
-        self.note_visibility(cx, began, version);
+        copies.note_catalog_checked();
+        self.note_visibility(writer, began, version);
         Ok(self.proposals.drain(..proposals).map(|(proposal, _)| proposal).collect())
     }
 
-    fn note_visibility(&mut self, cx: &mut Context, began: Instant, version: CatalogVersion) {
-        if cx.state().unseen.iter().any(|&xid| version.visibility.sees(xid)) {
-            let unseen = &mut cx.writer.state_mut().unseen;
+    fn note_visibility(&mut self, writer: &mut Writer, began: Instant, version: CatalogVersion) {
+        if writer.state().unseen.iter().any(|&xid| version.visibility.sees(xid)) {
+            let unseen = &mut writer.state_mut().unseen;
             unseen.retain(|&xid| !version.visibility.sees(xid));
             if unseen.is_empty() {
                 (self.waiting_since, self.patience) = (None, FIRST_PATIENCE);
             }
         }
         if self.waiting_since.take_if(|since| began >= *since + self.patience).is_some() {
-            self.admits_until = cx.now() + ADMISSION;
-            if !cx.state().unseen.is_empty() {
+            self.admits_until = writer.now.instant + ADMISSION;
+            if !writer.state().unseen.is_empty() {
                 self.patience *= 2;
             }
         }
@@ -234,30 +249,30 @@ impl CatalogWatch {
 
     fn review(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
-        stream: &StreamReader,
+        is_announced: &dyn Fn(ObjectId) -> bool,
         publication: Publication,
     ) -> Result {
-        cx.check_origin(&publication)?;
+        writer.state().check_origin(&publication)?;
         self.older_writers.update(&publication);
         let review = Review {
-            rules: &cx.rules,
+            rules: &self.rules,
             publication: &publication,
-            earlier: cx.publication.as_ref(),
+            earlier: self.publication.as_deref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,
-            position: cx.writer.progress.position,
-            is_announced: &|oid| stream.has_declared(oid),
+            position: writer.progress.position,
+            is_announced,
         };
-        let outcome = review.apply(cx.writer.state_mut())?;
-        cx.writer.report(ProblemKind::MissingTable, outcome.missing_tables);
-        cx.layout_version += u64::from(!outcome.changed.is_empty());
-        outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(cx, id));
-        outcome.grown.into_iter().for_each(|id| copies.note_new_partition(cx, id));
-        let changeovers = cx.state().tables.values().flat_map(|table| &table.changeover);
+        let outcome = review.apply(writer.state_mut())?;
+        writer.report(ProblemKind::MissingTable, outcome.missing_tables);
+        writer.state_mut().layout_version += u64::from(!outcome.changed.is_empty());
+        outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
+        outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
+        let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).collect();
-        (cx.publication, cx.writer.is_reviewed, self.is_continuous) = (Some(publication), true, true);
+        (self.publication, writer.is_reviewed, self.is_continuous) = (Some(publication.into()), true, true);
         Ok(())
     }
 }

@@ -1,38 +1,21 @@
 //! All that goes into the [`Pipeline`](super::Pipeline), and all that comes out.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source::{
-    CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName, WhenAwaited,
-};
+use bucketsync_source::{CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName};
 use bytes::Bytes;
-use tokio::time::Instant;
 
-use super::deploy::{Census, Count};
-use super::tidy::Scan;
 use crate::Request;
-use crate::handle::Responder;
+use crate::deploy::{Census, Count};
 use crate::identity::Watermarks;
 use crate::overlay::EntryNumber;
 use crate::prepare::{Changes, Layouts};
-use crate::reconcile::{ReconciliationId, Step};
+use crate::reconcile::{ReconciliationId, Start, Step};
+use crate::recorder::WatermarkWrite;
+use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
-
-/// Both clocks, as the driver read them for one event.
-#[derive(Clone, Copy)]
-pub struct Now {
-    pub instant: Instant,
-    /// Since 1970. It may jump either way.
-    pub unix: Duration,
-}
-
-impl Now {
-    pub fn unix_ms(self) -> u64 {
-        self.unix.as_millis() as u64
-    }
-}
+use crate::tidy::Scan;
 
 pub enum Event {
     /// The time of [`Pipeline::alarm`](super::Pipeline::alarm) has come.
@@ -83,18 +66,10 @@ pub enum Action {
         wanted: WantedTables,
     },
     SendMarker(Vec<u8>),
-    /// Replace the source's copy, if it is as expected.
-    WriteWatermarks {
-        expected: Box<Watermarks>,
-        marks: Box<Watermarks>,
-    },
+    WriteWatermarks(Box<WatermarkWrite>),
     /// To at least this.
     RaiseWriteCeiling(u64),
-    StartReconciliation {
-        reconciliation: ReconciliationId,
-        connections: usize,
-        when_awaited: WhenAwaited,
-    },
+    StartReconciliation(Start),
     /// In place of any other.
     Scan(Option<Scan>),
     TakeCensus(Census),

@@ -2,20 +2,20 @@
 //!
 //! Whatever the source had committed before a marker was sent comes before it in the stream. So a write
 //! checkpoint, or the news that a cold start has caught up, waits for a marker that is sent after it arose. Every
-//! marker is also a heartbeat, and names the last op id that the log has committed, by which a cold start finds a [`Loss`].
+//! marker is also a heartbeat, and names the last op id that the log has committed, by which a cold start finds a [loss](crate::identity::Loss).
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{OpId, WriteRequest};
+use bucketsync_model::OpId;
 use tokio::time::Instant;
 
-use super::write_checkpoints::{self, Pending, Quotas};
-use super::{Action, Context};
-use crate::Refusal;
-use crate::handle::Responder;
-use crate::identity::{Loss, WriteCeiling};
+use crate::recorder::Recorder;
+use crate::shared_status::SharedStatus;
 use crate::stop::Result;
+use crate::write_checkpoints::{Pending, WriteCheckpoints};
+use crate::writer::Writer;
 
 pub const MARKER_PREFIX: &str = "bucketsync";
 /// Each marker is a commit on the source, so it gets 200 a second at most.
@@ -52,8 +52,8 @@ impl Content {
 }
 
 pub struct Markers {
-    pub write_ceiling: WriteCeiling,
-    quotas: Quotas,
+    heartbeat_interval: Duration,
+    status: Arc<SharedStatus>,
     /// Tells ours from those of other terms and other clusters.
     nonce: u64,
     started: Instant,
@@ -70,10 +70,10 @@ pub struct Markers {
 }
 
 impl Markers {
-    pub fn new(nonce: u64, now: Instant) -> Self {
+    pub fn new(nonce: u64, heartbeat_interval: Duration, status: Arc<SharedStatus>, now: Instant) -> Self {
         Self {
-            write_ceiling: WriteCeiling::default(),
-            quotas: Quotas::default(),
+            heartbeat_interval,
+            status,
             nonce,
             started: now,
             last: 0,
@@ -97,94 +97,86 @@ impl Markers {
         self.waiting.push_back((marker, Waiter::CatchUp));
     }
 
-    /// Refuses a request at once, or has it wait for a marker.
-    pub fn admit_write_checkpoint(
-        &mut self,
-        cx: &Context,
-        user_id: String,
-        client_id: &str,
-        request: WriteRequest,
-        responder: Responder,
-    ) -> Result {
-        if self.is_crowded(cx) {
-            _ = responder.send(Err(Refusal::busy()));
-        } else if let Some(pending) =
-            write_checkpoints::admit(cx, &mut self.quotas, user_id, client_id, request, responder)?
-        {
-            let marker = self.request();
-            self.waiting.push_back((marker, Waiter::WriteCheckpoint(pending)));
-        }
-        Ok(())
+    /// Has an admitted write checkpoint recorded at the next marker.
+    pub fn await_write(&mut self, pending: Pending) {
+        let marker = self.request();
+        self.waiting.push_back((marker, Waiter::WriteCheckpoint(pending)));
     }
 
-    pub(super) fn alarm(&self, cx: &Context) -> Option<Instant> {
-        let interval = if self.is_wanted { SPACING } else { cx.options.heartbeat_interval };
-        (!self.is_sending).then(|| self.sent_at.map_or(cx.now(), |sent_at| sent_at + interval))
+    pub fn alarm(&self, now: Instant) -> Option<Instant> {
+        let interval = if self.is_wanted { SPACING } else { self.heartbeat_interval };
+        (!self.is_sending).then(|| self.sent_at.map_or(now, |sent_at| sent_at + interval))
     }
 
-    pub(super) fn tend(&mut self, cx: &mut Context) {
-        let committed = cx.writer.committed_id();
-        self.is_wanted |= self.named < cx.trace.wanted && cx.trace.wanted <= committed;
-        if self.alarm(cx).is_some_and(|due| due <= cx.now()) {
-            (self.last, self.sent_at, self.is_sending, self.is_wanted) =
-                (self.last + 1, Some(cx.now()), true, false);
-            self.named = committed;
-            let committed = Some((cx.state().history, committed));
-            let content =
-                Content { nonce: self.nonce, number: self.last, sent: cx.now() - self.started, committed };
-            cx.actions.push(Action::SendMarker(content.encode().into()));
-        }
+    /// Returns the content of a marker to send, if one is due. One is due soon if none has named `id_to_mark` yet.
+    pub fn tend(&mut self, writer: &Writer, id_to_mark: OpId) -> Option<Vec<u8>> {
+        let (now, committed) = (writer.now.instant, writer.committed_id());
+        self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
+        self.alarm(now).filter(|&due| due <= now)?;
+        (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
+        self.named = committed;
+        let committed = Some((writer.state().history, committed));
+        let content = Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed };
+        Some(content.encode().into())
     }
 
-    pub(super) fn note_sent(&mut self, cx: &mut Context) {
-        (self.is_sending, cx.trace.marked) = (false, self.named);
+    /// The source has committed the last marker. Returns the op id that it names.
+    pub fn note_sent(&mut self) -> OpId {
+        self.is_sending = false;
+        self.named
     }
 
-    pub(super) fn end_session(&mut self) {
+    pub fn end_session(&mut self) {
         (self.sent_at, self.is_sending, self.named) = (None, false, OpId::ZERO);
     }
 
     /// Does what was waiting for this marker, as part of its transaction. Returns false if it must be offered again,
     /// once a number has been reserved.
-    pub(super) fn pass(&mut self, cx: &mut Context, content: &[u8]) -> Result<bool> {
+    pub fn pass(
+        &mut self,
+        writer: &mut Writer,
+        recorder: &Recorder,
+        write_checkpoints: &mut WriteCheckpoints,
+        content: &[u8],
+    ) -> Result<bool> {
         let Some(Content { nonce, number, sent, committed }) = Content::decode(content) else {
             return Ok(true);
         };
-        if let Some((_, id)) = committed.filter(|(history, _)| *history == cx.state().history) {
-            Loss::note_marker(cx, id);
+        if let Some((history, id)) = committed {
+            recorder.note_marker(writer, history, id);
         }
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
             return Ok(true);
         };
         let due = || self.waiting.iter().take_while(|(first, _)| *first <= number).map(|(_, waiter)| waiter);
-        let catches_up = cx.state().confirmed_incarnation != Some(cx.incarnation)
-            && due().any(|it| matches!(it, Waiter::CatchUp));
-        let mut floor = write_checkpoints::write_floor(cx)?;
+        let is_serving = recorder.is_serving(writer);
+        let catches_up = !is_serving && due().any(|it| matches!(it, Waiter::CatchUp));
         // After a cold start, clients may await numbers that these disks have forgotten.
-        if catches_up
-            || due().any(|it| matches!(it, Waiter::WriteCheckpoint(pending) if pending.needs_number()))
-        {
-            let Some(next) = self.write_ceiling.number_after(cx, floor) else { return Ok(false) };
-            write_checkpoints::raise_floor(cx, next)?;
-            floor = next;
-        }
+        let needs_number = catches_up
+            || due().any(|it| matches!(it, Waiter::WriteCheckpoint(pending) if pending.needs_number()));
+        let floor = match needs_number {
+            true => write_checkpoints.advance_floor(writer, is_serving)?,
+            false => Some(write_checkpoints.floor(writer)?),
+        };
+        let Some(floor) = floor else { return Ok(false) };
         if catches_up {
-            Loss::confirm_incarnation(cx);
+            recorder.start_serving(writer);
         }
         while let Some((_, waiter)) = self.waiting.pop_front_if(|(first, _)| *first <= number) {
             if let Waiter::WriteCheckpoint(pending) = waiter {
-                write_checkpoints::record(cx, pending, floor)?;
-                cx.writer.pace();
+                write_checkpoints.record(writer, pending, floor)?;
+                writer.pace();
             }
         }
-        if !self.is_crowded(cx) {
-            let status = cx.status.clone();
-            cx.writer.when_published(move |_| status.heartbeat(sent));
+        if !self.is_crowded(writer) {
+            let status = self.status.clone();
+            writer.when_published(move |_| status.heartbeat(sent));
         }
         Ok(true)
     }
 
-    fn is_crowded(&self, cx: &Context) -> bool {
-        self.waiting.len() + cx.writer.waiters() >= MAX_WAITING
+    /// Whether further write checkpoints have to be refused.
+    pub fn is_crowded(&self, writer: &Writer) -> bool {
+        self.waiting.len() + writer.waiters() >= MAX_WAITING
     }
 }

@@ -5,11 +5,14 @@
 //! other input is the row index, which holds what it wrote itself. Whether it may publish, and if not why, is the writer's
 //! [`Clearance`](crate::clearance::Clearance).
 //!
+//! The parts do not share their state. Each is lent the [`Writer`], and the pipeline carries between them what one needs
+//! of another.
+//!
 //! | Part | Owns |
 //! | --- | --- |
-//! | [`Context`] | The writer and the rules, which all the others work with |
-//! | [`Deploys`] | Which config is pending, and when it may become active |
+//! | [`Deploys`] | The compiled rules, which config is pending, and when it may become active |
 //! | [`Recorder`] | The source's copy of our watermarks, and the eras and ids reserved in it |
+//! | [`WriteCheckpoints`] | Clients' write checkpoints, their quotas and their numbers |
 //! | [`Markers`] | The requests that wait for the stream to catch up |
 //! | [`Copies`] | Comparing tables with snapshots |
 //! | [`Waits`] | How long tablets have waited, and what `status` says of it |
@@ -21,41 +24,40 @@
 //! changes, and the writer's progress says where the next one resumes.
 
 mod catalog;
-mod context;
-pub mod deploy;
+mod connect;
 mod event;
 mod markers;
 mod relations;
 mod row;
 mod stream;
-pub mod tidy;
 mod waits;
-mod write_checkpoints;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bucketsync_rules::Scratch;
 use bucketsync_source::{Error, Position};
+use itertools::Itertools;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::catalog::CatalogWatch;
-pub use self::context::Context;
-use self::deploy::{Deploys, Proposal};
-pub use self::event::{Action, Event, Now};
-pub use self::markers::{MARKER_PREFIX, Markers};
+pub use self::event::{Action, Event};
+pub use self::markers::MARKER_PREFIX;
+use self::markers::Markers;
 use self::stream::StreamReader;
-use self::tidy::Tidy;
 use self::waits::Waits;
-pub use self::write_checkpoints::write_floor;
-use crate::handle::Responder;
-use crate::identity::Recorder;
+use crate::clock::Now;
+use crate::deploy::{Deploys, Proposal};
 use crate::overlay::EntryNumber;
 use crate::reconcile::Copies;
+use crate::recorder::Recorder;
+use crate::request::Responder;
 use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
+use crate::tidy::Tidy;
+use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
 use crate::{Options, Phase, Refusal, Request, RowIndex};
 
@@ -63,9 +65,14 @@ use crate::{Options, Phase, Refusal, Request, RowIndex};
 const DECODING_ATTEMPTS: u32 = 3;
 
 pub struct Pipeline {
-    pub cx: Context,
-    pub recorder: Recorder,
-    pub markers: Markers,
+    catalog_interval: Duration,
+    index: Arc<RowIndex>,
+    status: Arc<SharedStatus>,
+    writer: Writer,
+    actions: Vec<Action>,
+    recorder: Recorder,
+    write_checkpoints: WriteCheckpoints,
+    markers: Markers,
     deploys: Deploys,
     copies: Copies,
     waits: Waits,
@@ -89,7 +96,7 @@ struct StreamParts {
 
 impl Pipeline {
     pub fn open(
-        options: Arc<Options>,
+        options: &Options,
         index: Arc<RowIndex>,
         status: Arc<SharedStatus>,
         incarnation: u64,
@@ -97,32 +104,19 @@ impl Pipeline {
         mut rng: StdRng,
         now: Now,
     ) -> Result<Self> {
-        let writer = Writer::open(&index, status.clone(), options.checkpoint_interval, &mut rng, now)?;
-        let markers = Markers::new(rng.random(), now.instant);
-        let mut cx = Context {
-            options,
-            incarnation,
+        let mut writer = Writer::open(&index, status.clone(), options.checkpoint_interval, &mut rng, now)?;
+        Ok(Self {
+            catalog_interval: options.catalog_interval,
+            markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
+            deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
+            recorder: Recorder::new(incarnation, address, options),
+            write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
+            copies: Copies::new(options.copy_connections),
+            waits: Waits::open(&writer),
             index,
             status,
             writer,
-            trace: Default::default(),
-            rules: Arc::default(),
-            publication: None,
-            layout_version: 0,
-            catalog_reads: 0,
-            rng,
-            scratch: Scratch::default(),
             actions: Vec::new(),
-        };
-        let (deploys, recorder) = (Deploys::open(&mut cx), Recorder::new(address));
-        let (copies, waits) = (Copies::default(), Waits::open(&cx));
-        Ok(Self {
-            cx,
-            recorder,
-            markers,
-            deploys,
-            copies,
-            waits,
             session: None,
             outage: None,
             teardown: None,
@@ -132,29 +126,24 @@ impl Pipeline {
 
     /// After an error, the caller must [end the session](Self::end_session). Actions are to be taken either way.
     pub fn handle(&mut self, now: Now, event: Event) -> Result {
-        self.cx.writer.now = now;
+        self.writer.now = now;
         self.accept(event)?;
         self.advance()
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
         let entries =
-            self.cx.writer.take_sealed().map(|(shared, voters_only)| Action::Append { shared, voters_only });
-        entries.chain(self.cx.actions.drain(..)).collect()
+            self.writer.take_sealed().map(|(shared, voters_only)| Action::Append { shared, voters_only });
+        entries.chain(self.actions.drain(..)).collect()
     }
 
     /// When there is next something to do, if nothing else happens.
     pub fn alarm(&self) -> Option<Instant> {
-        let cx = &self.cx;
+        let now = self.writer.now.instant;
         let of_session = |session: &StreamParts| {
-            [
-                session.catalog.alarm(),
-                self.markers.alarm(cx),
-                self.copies.alarm(cx.now()),
-                self.waits.alarm(cx.now()),
-            ]
+            [session.catalog.alarm(), self.markers.alarm(now), self.copies.alarm(now), self.waits.alarm(now)]
         };
-        self.session.iter().flat_map(of_session).chain([cx.writer.alarm()]).flatten().min()
+        self.session.iter().flat_map(of_session).chain([self.writer.alarm()]).flatten().min()
     }
 
     pub fn wants_changes(&self) -> bool {
@@ -162,7 +151,7 @@ impl Pipeline {
     }
 
     pub fn wants_rows(&self) -> bool {
-        self.cx.writer.has_room() && !self.copies.has_unfinished_step()
+        self.writer.has_room() && !self.copies.has_unfinished_step()
     }
 
     /// Whether there is a config to connect for. Fails if an operator has to act first.
@@ -171,93 +160,110 @@ impl Pipeline {
             return Err(Stop::TornDown);
         }
         self.deploys.check_stored_configs()?;
-        let has_config = self.cx.state().configs.newest().is_some();
+        let has_config = self.writer.state().configs.newest().is_some();
         if !has_config {
-            self.cx.status.update(|status| status.phase = Phase::AwaitingConfig);
+            self.status.update(|status| status.phase = Phase::AwaitingConfig);
         }
         Ok(has_config)
     }
 
     /// Also for an attempt that never got as far as a session. Returns whoever asked for a teardown, if that is why.
     pub fn end_session(&mut self, stop: &Stop) -> Option<Responder> {
-        let (is_torn_down, reason, cx) = (self.is_torn_down(), stop.to_string(), &mut self.cx);
-        (cx.publication, cx.writer.is_reviewed) = (None, false);
-        cx.writer.counters.reconnects += u64::from(!is_torn_down);
+        let (is_torn_down, reason, writer) = (self.is_torn_down(), stop.to_string(), &mut self.writer);
+        writer.is_reviewed = false;
+        writer.counters.reconnects += u64::from(!is_torn_down);
         if self.outage.as_ref() != Some(&reason) {
             tracing::warn!(reason, "no checkpoints can be published");
         }
-        cx.status.update(|status| {
-            status.counters.reconnects = cx.writer.counters.reconnects;
+        self.status.update(|status| {
+            status.counters.reconnects = writer.counters.reconnects;
             (status.phase, status.stopped_because, status.copy) =
                 (Phase::Stopped, Some(reason.clone()), None);
         });
-        std::mem::take(&mut self.copies).refuse_verifications(&reason);
+        self.copies.end_session(&reason);
         self.recorder.end_session();
         self.markers.end_session();
         self.waits.end_session();
         self.deploys.end_session();
         if let Stop::Source(Error::Undecodable(_)) = stop {
-            let (position, (earlier, attempts)) = (cx.writer.progress.position, self.undecodable);
+            let (position, (earlier, attempts)) = (writer.progress.position, self.undecodable);
             self.undecodable = (position, if position == earlier { attempts + 1 } else { 1 });
         }
         if matches!(stop, Stop::Gap(_)) || self.undecodable.1 >= DECODING_ATTEMPTS {
             self.undecodable.1 = 0;
-            cx.abandon_slot(&reason);
+            self.abandon_slot(&reason);
         }
         for proposal in self.session.take().into_iter().flat_map(|session| session.catalog.into_proposals()) {
-            self.deploys.propose(cx, proposal);
+            self.deploys.propose(&mut self.writer, proposal);
         }
         self.outage = Some(reason);
         self.teardown.take()
     }
 
+    /// Gives up on our position. A transaction that is partly in the log stays unpublished until the tables have been
+    /// repaired, whether or not the source still has it.
+    fn abandon_slot(&mut self, reason: &str) {
+        let state = self.writer.state_mut();
+        state.slot = None;
+        state.unseen.clear();
+        for table in state.tables.values_mut() {
+            table.require(self.deploys.rules().urgency_of_fault(table), reason);
+        }
+        (self.writer.progress.transaction, self.writer.progress.last_commit) = (None, None);
+    }
+
     fn is_torn_down(&self) -> bool {
-        self.cx.state().torn_down == Some(self.cx.incarnation)
+        self.writer.state().torn_down == Some(self.recorder.incarnation())
     }
 
     fn accept(&mut self, event: Event) -> Result {
-        let Self { cx, recorder, markers, deploys, copies, .. } = self;
+        let Self { writer, recorder, markers, deploys, copies, .. } = self;
         match (event, &mut self.session) {
             (Event::Alarm, _) => {}
             (Event::Request(request, responder), _) => self.serve(request, responder)?,
             (Event::Applied(entry), session) => {
                 let is_of_session = session.as_ref().is_some_and(|session| entry > session.began_after);
-                cx.actions
-                    .extend(cx.writer.note_applied(entry).filter(|_| is_of_session).map(Action::Acknowledge));
+                self.actions
+                    .extend(writer.note_applied(entry).filter(|_| is_of_session).map(Action::Acknowledge));
             }
             (Event::Connected, session) => {
-                let (catalog, stream, tidy) =
-                    (CatalogWatch::new(cx.now()), Default::default(), Default::default());
+                let catalog = CatalogWatch::new(self.catalog_interval, writer.now.instant);
+                let (stream, tidy) = (StreamReader::new(self.index.clone()), Tidy::default());
                 (*session, self.outage) = (
-                    Some(StreamParts { rules: None, began_after: cx.writer.seal(), catalog, stream, tidy }),
+                    Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, tidy }),
                     None,
                 );
             }
             (_, None) => unreachable!("other events come only during a session"),
             (Event::Changes(changes), Some(session)) => {
-                cx.writer.warm(changes.keys());
+                writer.warm(changes.keys());
                 session.stream.offer(changes);
             }
-            (Event::Reconciliation(reconciliation, step), _) => copies.take_step(cx, reconciliation, step)?,
-            (Event::Scanned(keys), Some(session)) => session.tidy.accept(cx, keys)?,
+            (Event::Reconciliation(reconciliation, step), _) => {
+                copies.take_step(writer, reconciliation, step)?
+            }
+            (Event::Scanned(keys), Some(session)) => session.tidy.accept(writer, deploys.rules(), keys)?,
             (Event::Catalog(version, described), Some(session)) => {
-                let is_described = described.is_some();
-                let proposals = session.catalog.accept(cx, copies, &session.stream, version, described)?;
-                if is_described {
-                    deploys.note_review(cx);
+                let earlier = session.catalog.publication().cloned();
+                let is_announced = |oid| session.stream.has_declared(oid);
+                let proposals = session.catalog.accept(writer, copies, &is_announced, version, described)?;
+                let is_new = |it: &&Arc<_>| earlier.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, it));
+                if let Some(publication) = session.catalog.publication().filter(is_new) {
+                    session.stream.note_review(deploys.rules(), publication.clone());
+                    deploys.note_review(writer, publication.clone());
                     // It takes even an idle stream past the description.
-                    if cx.state().transient_hold.is_some() {
+                    if writer.state().transient_hold.is_some() {
                         markers.request();
                     }
                 }
-                proposals.into_iter().for_each(|proposal| deploys.propose(cx, proposal));
+                proposals.into_iter().for_each(|proposal| deploys.propose(writer, proposal));
             }
             (Event::Counted(count), _) => deploys.accept_count(count),
-            (Event::MarkerSent, _) => markers.note_sent(cx),
-            (Event::WatermarksWritten(marks), _) => recorder.note_written(cx, marks),
-            (Event::WriteCeilingRaised(ceiling), _) => markers.write_ceiling.note_raised(ceiling),
+            (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
+            (Event::WatermarksWritten(marks), _) => recorder.note_written(writer, marks),
+            (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
             (Event::ChangedTables(tables), Some(session)) => {
-                return Err(session.stream.skip_transaction(cx, copies, tables));
+                return Err(session.stream.skip_transaction(writer, copies, tables));
             }
         }
         Ok(())
@@ -265,7 +271,7 @@ impl Pipeline {
 
     /// Carries a request out, or queues it.
     fn serve(&mut self, request: Request, responder: Responder) -> Result {
-        let cx = &mut self.cx;
+        let writer = &mut self.writer;
         match (request, &self.outage) {
             (
                 Request::Status
@@ -288,81 +294,110 @@ impl Pipeline {
                 match &mut self.session {
                     // It is judged by the catalog as it is now, since a migration may have run just before.
                     Some(session) => session.catalog.describe_for(proposal),
-                    None => self.deploys.propose(cx, proposal),
+                    None => self.deploys.propose(writer, proposal),
                 }
             }
             (Request::Adopt, _) => self.recorder.adopt_source(responder),
             (Request::Teardown, _) => {
-                cx.writer.state_mut().torn_down = Some(cx.incarnation);
-                cx.abandon_slot("replication was torn down");
+                writer.state_mut().torn_down = Some(self.recorder.incarnation());
+                self.abandon_slot("replication was torn down");
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
             }
             (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(outage.clone()))),
+            (Request::WriteCheckpoint { .. }, _) if self.markers.is_crowded(writer) => {
+                _ = responder.send(Err(Refusal::busy()))
+            }
             (Request::WriteCheckpoint { user_id, client_id, request }, _) => {
-                self.markers.admit_write_checkpoint(cx, user_id, &client_id, request, responder)?
+                let admitted =
+                    self.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
+                admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
             }
             (Request::OpenEra, _) => self.recorder.request_era(responder),
-            (Request::Verify { repair }, _) => self.copies.request_verification(cx, repair, responder),
+            (Request::Verify { repair }, _) => {
+                self.copies.request_verification(repair, responder, writer.now.instant)
+            }
         }
         Ok(())
     }
 
     /// Does all that the state now calls for. No row is read between a change of rules and the review of the tables.
     fn advance(&mut self) -> Result {
-        let Self { cx, recorder, markers, deploys, copies, waits, .. } = self;
+        let Self { writer, actions, recorder, write_checkpoints, markers, deploys, copies, .. } = self;
         if let Some(session) = &mut self.session {
-            session.follow_rules(cx, copies);
-            recorder.tend_eras(cx)?;
-            copies.tend(cx)?;
-            if cx.writer.is_reviewed {
-                deploys.tend(cx, recorder, copies)?;
-                session.follow_rules(cx, copies);
-                session.tidy.tend(cx);
+            session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
+            tend_eras(recorder, writer, actions)?;
+            copies.tend(writer)?;
+            if writer.is_reviewed {
+                deploys.tend(writer, recorder, &copies.failures().collect_vec())?;
+                actions.extend(deploys.take_census().map(Action::TakeCensus));
+                actions.extend(recorder.take_write().map(Action::WriteWatermarks));
+                session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
+                actions
+                    .extend(session.tidy.tend(writer, deploys.rules()).map(|scan| Action::Scan(Some(scan))));
             }
-            if cx.writer.is_reviewed {
-                session.stream.read(cx, copies, &mut session.catalog, markers)?;
-                if cx
+            if writer.is_reviewed {
+                let pass_marker =
+                    |writer: &mut _, content: &_| markers.pass(writer, recorder, write_checkpoints, content);
+                session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+                actions.extend(write_checkpoints.take_raise().map(Action::RaiseWriteCeiling));
+                if writer
                     .state()
                     .transient_hold
                     .as_ref()
-                    .is_some_and(|it| it.until <= cx.writer.progress.position)
+                    .is_some_and(|it| it.until <= writer.progress.position)
                 {
-                    cx.writer.state_mut().transient_hold = None;
+                    writer.state_mut().transient_hold = None;
                 }
                 // What the stream has just done may call for a copy, or for more ids.
-                recorder.tend_eras(cx)?;
-                copies.start_reconciliations(cx, deploys.postponed_tables());
+                tend_eras(recorder, writer, actions)?;
+                let started = copies.start_reconciliations(writer, deploys.postponed_tables());
+                actions.extend(started.into_iter().map(Action::StartReconciliation));
             }
             if copies.take_marker_request() {
                 markers.request();
             }
-            session.catalog.tend(cx, copies.awaits_catalog());
-            markers.tend(cx);
-            show_status(cx, deploys, copies, waits);
+            session.catalog.tend(writer, copies, actions);
+            actions.extend(markers.tend(writer, copies.id_to_mark()).map(Action::SendMarker));
+            self.show_status();
         }
-        cx.writer.seal_if_due();
+        self.writer.seal_if_due();
         Ok(())
+    }
+
+    fn show_status(&mut self) {
+        let (writer, failures) = (&mut self.writer, self.copies.failures().collect_vec());
+        let stalled_rebuild = self.deploys.stalled_rebuild(writer.state(), &failures);
+        self.waits.show(writer, &self.status, &failures, stalled_rebuild);
+        self.status.update(|status| {
+            status.copy = self.copies.status();
+            status.leftovers =
+                writer.state().leftovers(writer.tables_in_need().next().is_some()).map(String::from);
+        });
+        self.deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
     }
 }
 
 impl StreamParts {
-    fn follow_rules(&mut self, cx: &mut Context, copies: &mut Copies) {
-        if self.rules.as_ref().is_none_or(|rules| !Arc::ptr_eq(rules, &cx.rules)) {
-            self.rules = Some(cx.rules.clone());
-            cx.actions.push(Action::UseRules(cx.rules.clone()));
-            copies.abandon_reconciliations(cx);
-            self.tidy.abandon(cx);
+    fn follow_rules(
+        &mut self,
+        rules: &Arc<Rules>,
+        copies: &mut Copies,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.rules.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, rules)) {
+            self.rules = Some(rules.clone());
+            actions.push(Action::UseRules(rules.clone()));
+            copies.use_rules(rules.clone(), now);
+            self.catalog.use_rules(rules.clone());
+            actions.extend(self.tidy.abandon().then_some(Action::Scan(None)));
         }
     }
 }
 
-fn show_status(cx: &mut Context, deploys: &Deploys, copies: &Copies, waits: &mut Waits) {
-    waits.show(cx, copies);
-    cx.status.update(|status| {
-        status.copy = copies.status();
-        status.leftovers =
-            cx.state().leftovers(cx.writer.tables_in_need().next().is_some()).map(String::from);
-    });
-    deploy::show(cx, deploys.obstacle().or(copies.failures().next().map(|(_, failure)| failure)));
+fn tend_eras(recorder: &mut Recorder, writer: &mut Writer, actions: &mut Vec<Action>) -> Result {
+    recorder.tend_eras(writer)?;
+    actions.extend(recorder.take_write().map(Action::WriteWatermarks));
+    Ok(())
 }

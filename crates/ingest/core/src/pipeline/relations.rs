@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Error, ObjectId, Position, Relation, Table};
+use bucketsync_source::{Error, ObjectId, Position, Publication, Relation, Table};
 use foldhash::HashMap;
 
-use super::{Action, Context};
 use crate::layout::Layout;
+use crate::prepare::Layouts;
 use crate::reconcile::Copies;
+use crate::rules::Rules;
 use crate::schema::shape;
 use crate::state::Urgency;
 use crate::stop::Result;
+use crate::writer::Writer;
 
 #[derive(Clone)]
 pub enum Reading {
@@ -24,11 +26,14 @@ pub enum Reading {
 
 #[derive(Default)]
 pub struct Relations {
+    rules: Arc<Rules>,
+    /// What the tables were last reviewed against, under those rules.
+    publication: Option<Arc<Publication>>,
     /// Each with the commit in which it was last declared.
     declared: HashMap<ObjectId, (Arc<Relation>, Position)>,
     /// Worked out at each table's first change.
     readings: HashMap<ObjectId, Reading>,
-    /// The context's, when they were.
+    /// The state's layout version when the readings were worked out.
     layout_version: u64,
     /// Whether the workers have yet to be given the layouts among them.
     has_news: bool,
@@ -39,6 +44,15 @@ pub struct Relations {
 }
 
 impl Relations {
+    pub fn note_review(&mut self, rules: Arc<Rules>, publication: Arc<Publication>) {
+        (self.rules, self.publication) = (rules, Some(publication));
+    }
+
+    /// For a new stream, which declares every relation again.
+    pub fn restart(&mut self) {
+        *self = Self { rules: self.rules.clone(), publication: self.publication.take(), ..Self::default() };
+    }
+
     pub fn begin(&mut self, xid: u32) {
         (self.xid, self.last_declared) = (xid, None);
     }
@@ -47,64 +61,65 @@ impl Relations {
         self.declared.contains_key(&oid)
     }
 
-    pub fn declare(&mut self, cx: &mut Context, copies: &mut Copies, relation: &Arc<Relation>) {
-        let earlier = self.declared.insert(relation.oid, (relation.clone(), commit_of(cx)));
+    pub fn declare(&mut self, writer: &mut Writer, copies: &mut Copies, relation: &Arc<Relation>) {
+        let earlier = self.declared.insert(relation.oid, (relation.clone(), commit_of(writer)));
         if earlier.is_some_and(|(earlier, _)| earlier != *relation) {
             self.readings.remove(&relation.oid);
         }
         if let Some(root) = self.last_declared.replace(relation.oid) {
-            self.note_partition(cx, copies, root, relation);
+            self.note_partition(writer, copies, root, relation);
         }
     }
 
-    pub fn reading(&mut self, cx: &mut Context, oid: ObjectId) -> Result<Reading> {
+    pub fn reading(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
         self.last_declared = None;
-        if std::mem::replace(&mut self.layout_version, cx.layout_version) != cx.layout_version {
+        let version = writer.state().layout_version;
+        if std::mem::replace(&mut self.layout_version, version) != version {
             self.readings.clear();
         }
         match self.readings.get(&oid) {
             Some(reading) => Ok(reading.clone()),
-            None => self.resolve(cx, oid),
+            None => self.resolve(writer, oid),
         }
     }
 
     /// A change has come in a shape that cannot be read as the table's. Usually the stream is older than the description.
     /// If it is newer, the sender has missed DDL since it declared the relation, as it does for a partitioned table.
-    pub fn note_mismatch(&self, cx: &mut Context, copies: &mut Copies, id: TableId, oid: ObjectId) {
-        copies.lose_track(cx, id, "the stream shows it with other columns or another identity");
-        let (commit, declared_at) = (commit_of(cx), self.declared[&oid].1);
-        if cx.publication.as_ref().is_some_and(|it| declared_at < it.as_of && it.as_of <= commit) {
-            restart_stream(cx, copies, id, commit);
+    pub fn note_mismatch(&self, writer: &mut Writer, copies: &mut Copies, id: TableId, oid: ObjectId) {
+        copies.lose_track(writer, id, "the stream shows it with other columns or another identity");
+        let (commit, declared_at) = (commit_of(writer), self.declared[&oid].1);
+        if self.publication.as_ref().is_some_and(|it| declared_at < it.as_of && it.as_of <= commit) {
+            restart_stream(writer, copies, id, commit);
         }
     }
 
     /// Workers go on with the layouts that they have until then, and what they prepare by an old one is not used.
-    pub fn share_layouts(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.has_news) {
+    pub fn take_new_layouts(&mut self) -> Option<Arc<Layouts>> {
+        std::mem::take(&mut self.has_news).then(|| {
             let layouts = self.readings.iter().filter_map(|(&oid, reading)| match reading {
                 Reading::Follow(layout) => Some((oid, layout.clone())),
                 Reading::Ignore | Reading::Mismatch(_) => None,
             });
-            cx.actions.push(Action::UseLayouts(Arc::new(layouts.collect())));
-        }
+            Arc::new(layouts.collect())
+        })
     }
 
     /// A change that arrives as its partitioned table's is preceded by that table's declaration and then the
     /// partition's, the first time. Nothing else shows a partition that came and went between two descriptions.
     fn note_partition(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
         root: ObjectId,
         partition: &Relation,
     ) {
-        let (commit, writer) = (commit_of(cx), &mut cx.writer);
+        let commit = commit_of(writer);
         let mut described =
             writer.state().tables.iter().filter_map(|(id, it)| Some((id, it, it.description.as_ref()?)));
         let Some((&id, tracked, table)) =
             described.find(|(.., table)| table.oid == root && table.is_partitioned())
         else {
-            return self.note_diversion(cx, copies, root, partition);
+            return self.note_diversion(writer, copies, root, partition);
         };
         let objection = tracked.evolution.objection_to_write(table, partition, self.xid, commit);
         if tracked.evolution.empty_partitions.contains(&partition.oid) {
@@ -115,47 +130,47 @@ impl Relations {
                 .and_modify(|it| _ = it.evolution.empty_partitions.remove(&partition.oid));
         }
         if let Some(reason) = objection {
-            copies.lose_track(cx, id, reason);
-            if cx.publication.as_ref().is_some_and(|publication| publication.stale_routes.after_attach) {
-                restart_stream(cx, copies, id, Position(commit.0 + 1));
+            copies.lose_track(writer, id, reason);
+            if self.publication.as_ref().is_some_and(|publication| publication.stale_routes.after_attach) {
+                restart_stream(writer, copies, id, Position(commit.0 + 1));
             }
         }
     }
 
     /// A table above a followed one can be published for a while between two descriptions. The followed table's changes
     /// then arrive as that one's.
-    fn note_diversion(&self, cx: &mut Context, copies: &mut Copies, root: ObjectId, partition: &Relation) {
+    fn note_diversion(&self, writer: &mut Writer, copies: &mut Copies, root: ObjectId, partition: &Relation) {
         let root = &self.declared[&root].0.name;
         let is_diverted = |table: &Table| {
             table.partition_of.contains(root)
                 && table.is_in_partition_tree()
                 && table.heaps.iter().any(|heap| heap.oid == partition.oid)
         };
-        let tables = &cx.state().tables;
+        let tables = &writer.state().tables;
         if let Some((&id, _)) = tables.iter().find(|(_, it)| it.description.as_ref().is_some_and(is_diverted))
         {
-            copies.lose_track(cx, id, "its changes were streamed as those of a table above it");
+            copies.lose_track(writer, id, "its changes were streamed as those of a table above it");
         }
     }
 
-    fn resolve(&mut self, cx: &mut Context, oid: ObjectId) -> Result<Reading> {
+    fn resolve(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
         let relation = self.declared.get(&oid).map(|(relation, _)| relation.clone());
         // Postgres does this when `publish_via_partition_root` is set between two writes to a partition.
         let relation = relation
             .ok_or_else(|| Error::Undecodable("a change names a table that was never described".into()))?;
-        let (state, rules) = (cx.state(), &cx.rules);
+        let (state, rules) = (writer.state(), &self.rules);
         // By number first: a table may have been written under another name, and been given its own back since.
         let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.oid == oid));
         let tracked = by_oid.or_else(|| state.tables.iter().find(|(_, table)| table.name == relation.name));
         // A table that no query reads any more can stay busy, and must not start the removal of its rows again each time.
         let is_unread = || {
-            let exists = cx.publication.as_ref().is_some_and(|it| it.existing.contains(&oid));
+            let exists = self.publication.as_ref().is_some_and(|it| it.existing.contains(&oid));
             exists && rules.readers([&relation.name].into_iter()).next().is_none()
         };
         let reading = match tracked {
             Some((_, table)) if table.description.is_none() && is_unread() => Reading::Ignore,
             Some((&id, table)) => {
-                let position = cx.writer.progress.position;
+                let position = writer.progress.position;
                 let fit = |described: &Table| {
                     // The sender does not declare a partitioned table again when it is renamed.
                     let name = if described.is_partitioned() { &described.name } else { &relation.name };
@@ -167,7 +182,7 @@ impl Relations {
                 })
             }
             None if state.parked.values().any(|table| table.name == relation.name) => Reading::Ignore,
-            None => self.track_vanished(cx, &relation)?.map_or(Reading::Ignore, Reading::Mismatch),
+            None => self.track_vanished(writer, &relation)?.map_or(Reading::Ignore, Reading::Mismatch),
         };
         self.has_news = true;
         self.readings.insert(oid, reading.clone());
@@ -176,8 +191,8 @@ impl Relations {
 
     /// Tracks a table that the catalog does not show, if queries may have read it: by its own name or, if it no longer
     /// exists, as a partition or child of a table whose columns it had.
-    fn track_vanished(&mut self, cx: &mut Context, relation: &Relation) -> Result<Option<TableId>> {
-        let (rules, publication) = (cx.rules.clone(), cx.publication.as_ref());
+    fn track_vanished(&mut self, writer: &mut Writer, relation: &Relation) -> Result<Option<TableId>> {
+        let (rules, publication) = (self.rules.clone(), self.publication.as_ref());
         let is_dropped = publication.is_some_and(|it| !it.existing.contains(&relation.oid));
         let had_columns_of = |table: &&Table| {
             table.columns.iter().all(|column| relation.columns.iter().any(|it| it.name == column.name))
@@ -189,7 +204,7 @@ impl Relations {
         if readers.is_empty() {
             return Ok(None);
         }
-        let state = cx.writer.state_mut();
+        let state = writer.state_mut();
         let id = state.track(relation.name.clone(), None, &rules)?;
         state.tables.entry(id).and_modify(|table| {
             table.readers = Some(readers.iter().map(|reader| reader.id).collect());
@@ -202,13 +217,13 @@ impl Relations {
 }
 
 /// Of the transaction that is being read. A new stream declares the relations of the last one before any has begun.
-fn commit_of(cx: &Context) -> Position {
-    cx.writer.progress.transaction.map_or(cx.writer.progress.position, |it| it.commit_lsn)
+fn commit_of(writer: &Writer) -> Position {
+    writer.progress.transaction.map_or(writer.progress.position, |it| it.commit_lsn)
 }
 
 /// After the first transaction that commits at or above this position, and before this table is copied.
-fn restart_stream(cx: &mut Context, copies: &mut Copies, id: TableId, at: Position) {
-    let restart_at = &mut cx.writer.state_mut().restart_stream_at;
+fn restart_stream(writer: &mut Writer, copies: &mut Copies, id: TableId, at: Position) {
+    let restart_at = &mut writer.state_mut().restart_stream_at;
     *restart_at = Some(at).max(*restart_at);
-    copies.abandon_reconciliation_with(cx, id);
+    copies.abandon_reconciliation_with(writer, id);
 }

@@ -1,130 +1,160 @@
 //! Applies one insert, update or delete.
 
+use std::sync::Arc;
+
 use bucketsync_row_index::Key;
+use bucketsync_rules::Scratch;
 use bucketsync_source::Position;
 
-use super::Context;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
 use crate::overlay::Probe;
 use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::reconcile::{Copies, Write};
 use crate::record::RowRecord;
+use crate::rules::Rules;
 use crate::state::Urgency;
 use crate::stop::Result;
+use crate::writer::Writer;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key, or give each \
                             of its partitions REPLICA IDENTITY FULL";
 
-/// `prepared` is what a worker made of it, into `outputs`.
-pub fn apply(
-    cx: &mut Context,
-    copies: &mut Copies,
-    layout: &Layout,
-    row: RowMessage,
-    commit: Position,
-    prepared: Option<PreparedChange>,
-    outputs: &Outputs,
-) -> Result {
-    for tuple in row.new.into_iter().chain(row.old.map(|old| old.tuple())) {
-        if layout.has_stale_label(tuple, commit, copies.xid())? {
-            copies.lose_track(
-                cx,
-                layout.table,
-                "it was written with an enum label that may have been renamed since",
-            );
-        }
-    }
-    if !row.is_insert && !layout.identifies(row.old) {
-        copies.lose_track(cx, layout.table, UNIDENTIFIED);
-        return Ok(());
-    }
-    let Some(change) = prepared else { return prepare_and_write(cx, copies, layout, row) };
-    let probes = change.removed.iter().chain(change.written.iter().map(|row| &row.probe));
-    probes.for_each(|probe| copies.complete(probe.key));
-    write_change(cx, copies, layout, row, change, outputs)
+#[derive(Default)]
+pub struct RowWriter {
+    rules: Arc<Rules>,
+    scratch: Scratch,
 }
 
-/// Does a worker's job, and can also fill in the large values that Postgres left out of an update.
-fn prepare_and_write(cx: &mut Context, copies: &mut Copies, layout: &Layout, row: RowMessage) -> Result {
-    let kept;
-    let mut change = layout.change(row.old, row.new)?;
-    if let Some(key) = change.written.filter(|_| !layout.holes(&change.fields).is_empty()) {
-        if change.removed.is_none()
-            && !row.is_insert
-            && changes_nothing(cx, copies, layout, key, &change.fields)?
-        {
+impl RowWriter {
+    pub fn use_rules(&mut self, rules: Arc<Rules>) {
+        self.rules = rules;
+    }
+
+    /// Removes a row whatever its count, as `TRUNCATE` does.
+    pub fn remove(&self, writer: &mut Writer, layout: &Layout, key: Key, stored: &RowRecord) {
+        writer.remove(&self.rules, &layout.name.name, key, stored);
+    }
+
+    /// `prepared` is what a worker made of the change, with the outputs that it points into.
+    pub fn apply(
+        &mut self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        layout: &Layout,
+        row: RowMessage,
+        commit: Position,
+        prepared: Option<(PreparedChange, &Outputs)>,
+    ) -> Result {
+        for tuple in row.new.into_iter().chain(row.old.map(|old| old.tuple())) {
+            if layout.has_stale_label(tuple, commit, copies.xid())? {
+                copies.lose_track(
+                    writer,
+                    layout.table,
+                    "it was written with an enum label that may have been renamed since",
+                );
+            }
+        }
+        if !row.is_insert && !layout.identifies(row.old) {
+            copies.lose_track(writer, layout.table, UNIDENTIFIED);
             return Ok(());
         }
-        let earlier = change.removed.unwrap_or(key);
-        // A row that enters the publication's row filter comes as an insert, and nothing of it was kept.
-        kept = if row.is_insert { Default::default() } else { cx.writer.get(earlier.kept())? };
-        if !copies.fill_holes(cx, layout, (earlier, key), &mut change.fields, &kept)? {
-            copies.touch(key, Write::Put);
-            change.written = None;
-        }
-    } else {
-        change.removed.into_iter().chain(change.written).for_each(|key| copies.complete(key));
+        let Some((change, outputs)) = prepared else {
+            return self.prepare_and_write(writer, copies, layout, row);
+        };
+        let probes = change.removed.iter().chain(change.written.iter().map(|row| &row.probe));
+        probes.for_each(|probe| copies.complete(probe.key));
+        self.write_change(writer, copies, layout, row, change, outputs)
     }
-    let mut outputs = Outputs::default();
-    let written = change.written.map(|key| PreparedRow {
-        probe: key.into(),
-        evaluated: layout.evaluate(key, &change.fields, &mut cx.scratch, &mut outputs),
-    });
-    write_change(
-        cx,
-        copies,
-        layout,
-        row,
-        PreparedChange { removed: change.removed.map(Probe::from), written },
-        &outputs,
-    )
+
+    /// Does a worker's job, and can also fill in the large values that Postgres left out of an update.
+    fn prepare_and_write(
+        &mut self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        layout: &Layout,
+        row: RowMessage,
+    ) -> Result {
+        let kept;
+        let mut change = layout.change(row.old, row.new)?;
+        if let Some(key) = change.written.filter(|_| !layout.holes(&change.fields).is_empty()) {
+            if change.removed.is_none()
+                && !row.is_insert
+                && changes_nothing(writer, copies, layout, key, &change.fields)?
+            {
+                return Ok(());
+            }
+            let earlier = change.removed.unwrap_or(key);
+            // A row that enters the publication's row filter comes as an insert, and nothing of it was kept.
+            kept = if row.is_insert { Default::default() } else { writer.get(earlier.kept())? };
+            if !copies.fill_holes(writer, layout, (earlier, key), &mut change.fields, &kept)? {
+                copies.touch(key, Write::Put);
+                change.written = None;
+            }
+        } else {
+            change.removed.into_iter().chain(change.written).for_each(|key| copies.complete(key));
+        }
+        let mut outputs = Outputs::default();
+        let written = change.written.map(|key| PreparedRow {
+            probe: key.into(),
+            evaluated: layout.evaluate(key, &change.fields, &mut self.scratch, &mut outputs),
+        });
+        self.write_change(
+            writer,
+            copies,
+            layout,
+            row,
+            PreparedChange { removed: change.removed.map(Probe::from), written },
+            &outputs,
+        )
+    }
+
+    /// Both halves of a change of key go into one entry.
+    fn write_change(
+        &self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        layout: &Layout,
+        row: RowMessage,
+        change: PreparedChange,
+        outputs: &Outputs,
+    ) -> Result {
+        let (rules, table) = (&self.rules, &layout.name.name);
+        if let Some((probe, old)) = change.removed.zip(row.old) {
+            let key = probe.key;
+            copies.touch(key, Write::Delete(old.tuple()));
+            let bytes = writer.get(probe)?;
+            let stored = RowRecord::decode(&bytes)?;
+            if stored.copies > 1 {
+                writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
+            } else {
+                writer.remove(rules, table, key, &stored);
+            }
+        }
+        if let Some(PreparedRow { probe, evaluated }) = change.written {
+            let key = probe.key;
+            copies.touch(key, Write::Put);
+            let bytes = writer.get(probe)?;
+            let stored = RowRecord::decode(&bytes)?;
+            let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
+            writer.write(rules, table, key, &stored, evaluated.row(outputs, copies));
+        }
+        Ok(())
+    }
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.
 fn changes_nothing(
-    cx: &Context,
+    writer: &Writer,
     copies: &Copies,
     layout: &Layout,
     key: Key,
     fields: &Fields,
 ) -> Result<bool> {
-    let table = cx.state().tables.get(&layout.table);
+    let table = writer.state().tables.get(&layout.table);
     let is_trusted = table.is_some_and(|table| table.need_urgency() <= Some(Urgency::Extend));
     Ok(is_trusted
         && !copies.is_copying(layout.table)
         && !copies.is_incomplete(key)
-        && layout.is_unchanged(fields, RowRecord::decode(&cx.writer.get(key)?)?.inputs))
-}
-
-/// Both halves of a change of key go into one entry.
-fn write_change(
-    cx: &mut Context,
-    copies: &mut Copies,
-    layout: &Layout,
-    row: RowMessage,
-    change: PreparedChange,
-    outputs: &Outputs,
-) -> Result {
-    let (writer, rules, table) = (&mut cx.writer, &cx.rules, &layout.name.name);
-    if let Some((probe, old)) = change.removed.zip(row.old) {
-        let key = probe.key;
-        copies.touch(key, Write::Delete(old.tuple()));
-        let bytes = writer.get(probe)?;
-        let stored = RowRecord::decode(&bytes)?;
-        if stored.copies > 1 {
-            writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
-        } else {
-            writer.remove(rules, table, key, &stored);
-        }
-    }
-    if let Some(PreparedRow { probe, evaluated }) = change.written {
-        let key = probe.key;
-        copies.touch(key, Write::Put);
-        let bytes = writer.get(probe)?;
-        let stored = RowRecord::decode(&bytes)?;
-        let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
-        writer.write(rules, table, key, &stored, evaluated.row(outputs, copies));
-    }
-    Ok(())
+        && layout.is_unchanged(fields, RowRecord::decode(&writer.get(key)?)?.inputs))
 }

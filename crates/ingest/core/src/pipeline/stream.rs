@@ -2,26 +2,32 @@
 
 use std::sync::Arc;
 
-use bucketsync_source::{CommitId, Error, Message, ObjectId, Position};
+use bucketsync_source::{CommitId, Error, Message, ObjectId, Position, Publication};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
+use super::event::Action;
+use super::markers::MARKER_PREFIX;
 use super::relations::{Reading, Relations};
-use super::{Action, Context, MARKER_PREFIX, Markers, row};
+use super::row::RowWriter;
+use crate::RowIndex;
 use crate::clearance::Clearance;
 use crate::outputs::Outputs;
 use crate::prepare::{Changes, Layouts, PreparedChange, RowMessage};
 use crate::reconcile::Copies;
 use crate::record::RowRecord;
+use crate::rules::Rules;
 use crate::state::{Progress, Tracked, Transaction};
 use crate::stop::{Result, Stop};
+use crate::writer::Writer;
 
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
 /// readers wait for it.
 const TRUNCATED_AT_ONCE: usize = 50_000;
 
-#[derive(Default)]
 pub struct StreamReader {
+    index: Arc<RowIndex>,
+    rows: RowWriter,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
     /// The transaction that the stream began last.
@@ -45,6 +51,26 @@ enum Outcome {
 }
 
 impl StreamReader {
+    pub fn new(index: Arc<RowIndex>) -> Self {
+        let (rows, relations) = Default::default();
+        Self {
+            index,
+            rows,
+            unread: None,
+            xid: 0,
+            changes_seen: None,
+            tables_seen: 0,
+            unprintable: None,
+            relations,
+        }
+    }
+
+    /// The tables have been reviewed against this description, under these rules. Nothing may be read before that.
+    pub fn note_review(&mut self, rules: &Arc<Rules>, publication: Arc<Publication>) {
+        self.rows.use_rules(rules.clone());
+        self.relations.note_review(rules.clone(), publication);
+    }
+
     pub fn wants_changes(&self) -> bool {
         self.unread.is_none()
     }
@@ -57,58 +83,59 @@ impl StreamReader {
         self.relations.is_declared(relation)
     }
 
-    /// Applies as much as it may.
+    /// Applies as much as it may. `pass_marker` gets the content of each of our markers, and returns false to have it
+    /// offered again later.
     pub fn read(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
         catalog: &mut CatalogWatch,
-        markers: &mut Markers,
+        mut pass_marker: impl FnMut(&mut Writer, &[u8]) -> Result<bool>,
+        actions: &mut Vec<Action>,
     ) -> Result {
-        if copies.has_unfinished_step() || !cx.writer.has_room() || self.unprintable.is_some() {
+        if copies.has_unfinished_step() || !writer.has_room() || self.unprintable.is_some() {
             return Ok(());
         }
         if let Some((mut changes, mut next)) = self.unread.take_if(|_| !copies.holds_stream()) {
             let Changes { messages, outputs, layouts } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
-            if next == 0 && is_long && cx.writer.clearance() == Clearance::Publish {
-                cx.writer.seal();
+            if next == 0 && is_long && writer.clearance() == Clearance::Publish {
+                writer.seal();
             }
             while let Some((message, prepared)) = messages.get_mut(next) {
                 let outcome = match &*message {
-                    _ if !cx.writer.pace() => Outcome::Later,
+                    _ if !writer.pace() => Outcome::Later,
                     &Message::Begin { xid, commit_lsn, .. } => {
-                        match copies.arrive_at(cx, commit_lsn)?
+                        match copies.arrive_at(writer, commit_lsn)?
                             && !copies.holds_stream()
-                            && catalog.admits(cx, xid)
+                            && catalog.admits(writer, xid)
                         {
-                            true => self.apply(cx, copies, message)?,
+                            true => self.apply(writer, copies, message, actions)?,
                             false => Outcome::Later,
                         }
                     }
                     &Message::Idle { position } => {
-                        if cx
-                            .writer
+                        if writer
                             .progress
                             .transaction
                             .is_some_and(|unfinished| unfinished.commit_lsn < position)
                         {
                             return Err(transaction_lost());
                         }
-                        catalog.reach_idle(cx, position);
+                        catalog.reach_idle(writer, position);
                         Outcome::Applied
                     }
                     Message::Marker { prefix, content, .. } if prefix == MARKER_PREFIX => {
-                        if markers.pass(cx, content)? { Outcome::Applied } else { Outcome::Later }
+                        if pass_marker(writer, content)? { Outcome::Applied } else { Outcome::Later }
                     }
                     Message::Insert { .. }
                     | Message::Update { .. }
                     | Message::Delete { .. }
                     | Message::Truncate { .. } => {
-                        self.apply_change(cx, copies, message, prepared, outputs, layouts)?
+                        self.apply_change(writer, copies, message, prepared, outputs, layouts)?
                     }
-                    _ => self.apply(cx, copies, message)?,
+                    _ => self.apply(writer, copies, message, actions)?,
                 };
                 match outcome {
                     Outcome::Applied => next += 1,
@@ -117,31 +144,37 @@ impl StreamReader {
                         break;
                     }
                     Outcome::Restart => {
-                        self.restart(cx);
+                        actions.push(self.restart(writer));
                         break;
                     }
                 }
             }
-            self.relations.share_layouts(cx);
+            actions.extend(self.relations.take_new_layouts().map(Action::UseLayouts));
         }
         if self.unread.is_none() {
-            copies.arrive_at(cx, cx.writer.progress.position)?;
+            copies.arrive_at(writer, writer.progress.position)?;
         }
         Ok(())
     }
 
     /// The session goes on, and so do its copies.
-    fn restart(&mut self, cx: &mut Context) {
+    fn restart(&mut self, writer: &mut Writer) -> Action {
         tracing::info!("the stream starts again, so that Postgres works out afresh how to send each table");
-        cx.writer.state_mut().restart_stream_at = None;
-        let Progress { position, last_commit, .. } = cx.writer.progress;
-        cx.actions.push(Action::RestartStream { position, last: last_commit });
-        *self = Self::default();
+        writer.state_mut().restart_stream_at = None;
+        let Progress { position, last_commit, .. } = writer.progress;
+        self.relations.restart();
+        Action::RestartStream { position, last: last_commit }
     }
 
     /// For a message that changes no row.
-    fn apply(&mut self, cx: &mut Context, copies: &mut Copies, message: &Message) -> Result<Outcome> {
-        let progress = &mut cx.writer.progress;
+    fn apply(
+        &mut self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        message: &Message,
+        actions: &mut Vec<Action>,
+    ) -> Result<Outcome> {
+        let progress = &mut writer.progress;
         match message {
             &Message::Begin { xid, commit_lsn, .. } => {
                 let fresh = Transaction { commit_lsn, changes_done: 0, tables_done: Some(0) };
@@ -161,15 +194,15 @@ impl StreamReader {
                     return Err(transaction_lost());
                 }
                 (progress.transaction, progress.position) = (None, end_lsn);
-                cx.writer.counters.transactions += u64::from(done > Some(0));
-                if cx.state().restart_stream_at.is_some_and(|at| at <= commit_lsn) {
+                writer.counters.transactions += u64::from(done > Some(0));
+                if writer.state().restart_stream_at.is_some_and(|at| at <= commit_lsn) {
                     return Ok(Outcome::Restart);
                 }
             }
             Message::Unprintable { reason } => {
                 let Transaction { commit_lsn, changes_done, .. } =
                     progress.transaction.ok_or_else(|| Error::protocol(reason))?;
-                cx.actions.push(Action::FindChangedTables {
+                actions.push(Action::FindChangedTables {
                     commit: commit_lsn,
                     xid: self.xid,
                     delivered: changes_done,
@@ -177,7 +210,7 @@ impl StreamReader {
                 self.unprintable = Some(reason.clone());
                 return Ok(Outcome::Later);
             }
-            Message::Relation(relation) => self.relations.declare(cx, copies, relation),
+            Message::Relation(relation) => self.relations.declare(writer, copies, relation),
             _ => {}
         }
         Ok(Outcome::Applied)
@@ -185,14 +218,14 @@ impl StreamReader {
 
     fn apply_change(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
         message: &Message,
         prepared: &mut Option<PreparedChange>,
         outputs: &Outputs,
         layouts: &Layouts,
     ) -> Result<Outcome> {
-        let (Some(seen), Some(transaction)) = (self.changes_seen, cx.writer.progress.transaction) else {
+        let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress.transaction) else {
             return Err(Error::protocol("a change is outside any transaction").into());
         };
         let tables_seen = hash_tables(self.tables_seen, message);
@@ -202,26 +235,33 @@ impl StreamReader {
                 return Err(transaction_lost());
             }
             if let Message::Truncate { tables } = message {
-                if self.truncate(cx, copies, tables)? == Outcome::Later {
+                if self.truncate(writer, copies, tables)? == Outcome::Later {
                     return Ok(Outcome::Later);
                 }
             } else if let Some(row) = RowMessage::of(message) {
-                match self.relations.reading(cx, row.table)? {
+                match self.relations.reading(writer, row.table)? {
                     Reading::Ignore => {}
-                    Reading::Mismatch(id) => self.relations.note_mismatch(cx, copies, id, row.table),
+                    Reading::Mismatch(id) => self.relations.note_mismatch(writer, copies, id, row.table),
                     Reading::Follow(layout) if copies.defers_changes_to(layout.table) => {
                         return Ok(Outcome::Later);
                     }
                     Reading::Follow(layout) => {
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
-                        row::apply(cx, copies, &layout, row, transaction.commit_lsn, prepared, outputs)?;
+                        self.rows.apply(
+                            writer,
+                            copies,
+                            &layout,
+                            row,
+                            transaction.commit_lsn,
+                            prepared.zip(Some(outputs)),
+                        )?;
                     }
                 }
             }
-            cx.writer.progress.transaction =
+            writer.progress.transaction =
                 Some(Transaction { changes_done: seen + 1, tables_done: Some(tables_seen), ..transaction });
-            cx.writer.counters.changes += 1;
+            writer.counters.changes += 1;
         }
         (self.changes_seen, self.tables_seen) = (Some(seen + 1), tables_seen);
         Ok(Outcome::Applied)
@@ -233,31 +273,31 @@ impl StreamReader {
     }
 
     /// If it is interrupted, it is done again, and finds only the rows that are left.
-    fn truncate(&mut self, cx: &mut Context, copies: &mut Copies, tables: &[ObjectId]) -> Result<Outcome> {
+    fn truncate(&mut self, writer: &mut Writer, copies: &mut Copies, tables: &[ObjectId]) -> Result<Outcome> {
         let mut followed = Vec::new();
         for &oid in tables {
-            match self.relations.reading(cx, oid)? {
+            match self.relations.reading(writer, oid)? {
                 Reading::Ignore => {}
-                Reading::Mismatch(id) => self.relations.note_mismatch(cx, copies, id, oid),
+                Reading::Mismatch(id) => self.relations.note_mismatch(writer, copies, id, oid),
                 Reading::Follow(layout) => followed.push(layout),
             }
         }
-        if !followed.is_empty() && !cx.writer.drain() {
+        if !followed.is_empty() && !writer.drain() {
             return Ok(Outcome::Later);
         }
         let mut room = TRUNCATED_AT_ONCE;
         for layout in followed {
-            copies.give_up_on_rows(cx, layout.table);
-            copies.outdate_snapshot_of(cx, layout.table);
-            for entry in cx.index.records(layout.table) {
+            copies.give_up_on_rows(writer, layout.table);
+            copies.outdate_snapshot_of(writer, layout.table);
+            for entry in self.index.records(layout.table) {
                 let Some(left) = room.checked_sub(1) else {
-                    copies.lose_track(cx, layout.table, "it was truncated");
+                    copies.lose_track(writer, layout.table, "it was truncated");
                     break;
                 };
                 room = left;
                 let (key, stored) = entry?;
-                cx.writer.remove(&cx.rules, &layout.name.name, key, &RowRecord::decode(&stored)?);
-                cx.writer.pace();
+                self.rows.remove(writer, &layout, key, &RowRecord::decode(&stored)?);
+                writer.pace();
             }
         }
         Ok(Outcome::Applied)
@@ -267,11 +307,11 @@ impl StreamReader {
     /// of it changed repaired. Returns the reason to start the stream again.
     pub fn skip_transaction(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         copies: &mut Copies,
         changed: Option<Vec<ObjectId>>,
     ) -> Stop {
-        let (Some(reason), Some(transaction)) = (&self.unprintable, cx.writer.progress.transaction) else {
+        let (Some(reason), Some(transaction)) = (&self.unprintable, writer.progress.transaction) else {
             unreachable!("only a transaction that cannot be printed is skipped")
         };
         let is_changed = |table: &Tracked| {
@@ -281,11 +321,15 @@ impl StreamReader {
                 .is_none_or(|(changed, it)| changed.contains(&it.oid))
         };
         let tables: Vec<_> =
-            cx.state().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
+            writer.state().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
         for id in tables {
-            copies.lose_track(cx, id, "a transaction that changed it has a value that Postgres cannot print");
+            copies.lose_track(
+                writer,
+                id,
+                "a transaction that changed it has a value that Postgres cannot print",
+            );
         }
-        let progress = &mut cx.writer.progress;
+        let progress = &mut writer.progress;
         (progress.transaction, progress.last_commit, progress.position) =
             (None, None, Position(transaction.commit_lsn.0 + 1));
         Error::Transient(format!("the stream failed at a value that cannot be printed: {reason}")).into()

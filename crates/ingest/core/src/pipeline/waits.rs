@@ -10,13 +10,12 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use super::Context;
-use super::deploy::rebuild;
 use crate::clearance::Clearance;
 use crate::configs::definition_name;
 use crate::hold::Hold;
-use crate::reconcile::Copies;
 use crate::record::DefinitionId;
+use crate::shared_status::SharedStatus;
+use crate::writer::Writer;
 use crate::{Phase, ProblemKind};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -38,8 +37,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn open(cx: &Context) -> Self {
-        let are_inherited = cx.state().reported.iter().any(|it| it.kind == ProblemKind::HeldDefinition);
+    pub fn open(writer: &Writer) -> Self {
+        let are_inherited = writer.state().reported.iter().any(|it| it.kind == ProblemKind::HeldDefinition);
         Self { deadlines: BTreeMap::new(), are_inherited }
     }
 
@@ -47,14 +46,22 @@ impl Waits {
         self.deadlines.values().copied().filter(|&deadline| deadline > now).min()
     }
 
-    pub fn show(&mut self, cx: &mut Context, copies: &Copies) {
-        let clearance = cx.writer.clearance();
-        let failure = |id: TableId| copies.failures().find(|(table, _)| *table == id).map(|(_, why)| why);
+    /// `failures` are the tables whose copies fail, and `stalled_rebuild` what tablets lack for one of those.
+    pub fn show(
+        &mut self,
+        writer: &mut Writer,
+        status: &SharedStatus,
+        failures: &[(TableId, &str)],
+        stalled_rebuild: Option<(String, &str)>,
+    ) {
+        let clearance = writer.clearance();
+        let failure =
+            |id: TableId| failures.iter().copied().find(|(table, _)| *table == id).map(|(_, why)| why);
         let with_failure = |why: &str, failure: Option<&str>| match failure {
             Some(failure) => format!("{why}; the last attempt failed: {failure}"),
             None => why.to_owned(),
         };
-        let holds = cx.writer.held().iter().filter(|(hold, _)| !hold.needs_operator());
+        let holds = writer.held().iter().filter(|(hold, _)| !hold.needs_operator());
         let holds = holds.map(|(hold, definitions)| match hold {
             Hold::Repair { table, .. } => (hold, definitions, failure(*table)),
             _ => (hold, definitions, None),
@@ -64,14 +71,14 @@ impl Waits {
 
         let held =
             holds.iter().flat_map(|(_, definitions, _)| *definitions).map(|&id| Subject::Definition(id));
-        self.time(cx.now(), held.chain(stall.map(|_| Subject::Checkpoint)));
-        let is_overdue = |subject| self.deadlines[&subject] <= cx.now();
+        self.time(writer.now.instant, held.chain(stall.map(|_| Subject::Checkpoint)));
+        let is_overdue = |subject| self.deadlines[&subject] <= writer.now.instant;
 
         let failed = holds.iter().find(|(.., failure)| failure.is_some());
         let overdue =
             holds.iter().find(|(_, held, _)| held.iter().any(|&id| is_overdue(Subject::Definition(id))));
         let hold_problem = failed.or(overdue).map(|(hold, definitions, failure)| {
-            let names = definitions.iter().map(|id| definition_name(&cx.state().configs.definitions[id]));
+            let names = definitions.iter().map(|id| definition_name(&writer.state().configs.definitions[id]));
             let names = names.unique().take(DEFINITIONS_NAMED).map(|name| format!("`{name}`")).join(", ");
             let readers = if names.is_empty() { names } else { format!(" that read {names}") };
             format!("tablets{readers} wait while {}", with_failure(hold.why(), *failure))
@@ -80,7 +87,7 @@ impl Waits {
         let problems = [
             hold_problem,
             stall_problem.map(|why| format!("every tablet waits while {why}")),
-            rebuild::find_failure(cx, copies).map(|(why, failure)| with_failure(&why, Some(failure))),
+            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))),
         ];
 
         let hold = failed.or(holds.first()).map(|(hold, _, failure)| with_failure(hold.why(), *failure));
@@ -89,12 +96,12 @@ impl Waits {
             Clearance::AwaitVisibility(xid) => (Some(describe_invisible(xid)), hold),
             _ => (None, hold),
         };
-        let is_copying = clearance == Clearance::AwaitRepair || cx.state().configs.active.is_none();
-        cx.status.update(|status| {
+        let is_copying = clearance == Clearance::AwaitRepair || writer.state().configs.active.is_none();
+        status.update(|status| {
             status.phase = if is_copying { Phase::Copying } else { Phase::Streaming };
             (status.stopped_because, status.held_because) = (stopped_because, held_because);
         });
-        cx.writer.report(ProblemKind::HeldDefinition, problems.into_iter().flatten());
+        writer.report(ProblemKind::HeldDefinition, problems.into_iter().flatten());
     }
 
     /// Starts the clock of each subject that is new, and forgets those that have stopped waiting.

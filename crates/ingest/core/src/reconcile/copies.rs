@@ -1,19 +1,23 @@
 //! The reconciliations that are under way, and what they ask of the stream.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_model::OpId;
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_rules::Scratch;
 use bucketsync_source::Position;
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
-use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
-use super::step::TableStep;
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
+use super::step::{ReconciliationId, Start, TableStep};
 use super::touched::Write;
+use super::trace::Trace;
 use super::verify::Verification;
-use crate::handle::Responder;
-use crate::pipeline::Context;
+use crate::request::Responder;
+use crate::rules::Rules;
 use crate::state::Urgency;
 use crate::stop::Stop;
 use crate::{CopyStatus, Refusal};
@@ -30,6 +34,13 @@ const TABLES_SHOWN: usize = 100;
 
 #[derive(Default)]
 pub struct Copies {
+    /// How many connections the reconciliations may share.
+    pub(super) connections: usize,
+    pub(super) rules: Arc<Rules>,
+    pub(super) scratch: Scratch,
+    pub(super) trace: Trace,
+    /// The reconciliations whose readers the driver has yet to start.
+    pub(super) unstarted: Vec<Start>,
     /// A table is in at most one reconciliation that fetches incomplete rows, and in at most one other.
     pub(super) reconciliations: BTreeMap<ReconciliationId, Reconciliation>,
     pub(super) last_reconciliation: ReconciliationId,
@@ -43,6 +54,8 @@ pub struct Copies {
     pub(super) outrun_fetches: u32,
     /// Until when the stream waits for such a fetch.
     pub(super) paused_until: Option<Instant>,
+    /// How many reads of the catalog have begun in this session.
+    pub(super) catalog_reads: u64,
     /// The last read of the catalog that has been acted on.
     pub(super) catalog_checked: u64,
     pub(super) verifications: VecDeque<Verification>,
@@ -73,17 +86,39 @@ pub(super) struct Wait {
 }
 
 impl Copies {
-    pub fn request_verification(&mut self, cx: &Context, repair: bool, responder: Responder) {
+    pub fn new(connections: usize) -> Self {
+        Self { connections, ..Self::default() }
+    }
+
+    /// Ends every reconciliation, since each evaluates rows by the earlier rules. Call it before any other in a session.
+    pub fn use_rules(&mut self, rules: Arc<Rules>, now: Instant) {
+        self.rules = rules;
+        self.end_reconciliations();
+        self.backoffs.values_mut().for_each(|backoff| backoff.not_before = now);
+    }
+
+    pub fn request_verification(&mut self, repair: bool, responder: Responder, now: Instant) {
         match self.verifications.len() < QUEUED_VERIFICATIONS {
-            true => self.verifications.push_back(Verification::new(repair, responder, cx.now())),
+            true => self.verifications.push_back(Verification::new(repair, responder, now)),
             false => _ = responder.send(Err(Refusal::busy())),
         }
     }
 
-    /// At the end of a session.
-    pub fn refuse_verifications(mut self, reason: &str) {
+    /// Refuses the verifications. What the copies had left to do is in the state, for the next session.
+    pub fn end_session(&mut self, reason: &str) {
         self.end_reconciliations();
-        self.verifications.into_iter().for_each(|verification| verification.refuse(reason));
+        self.verifications.drain(..).for_each(|verification| verification.refuse(reason));
+        *self = Self { trace: std::mem::take(&mut self.trace), ..Self::new(self.connections) };
+    }
+
+    /// The op id that a marker has to name before some repair can end.
+    pub fn id_to_mark(&self) -> OpId {
+        self.trace.wanted()
+    }
+
+    /// The source has committed a marker that names this op id.
+    pub fn note_marked(&mut self, id: OpId) {
+        self.trace.note_marked(id);
     }
 
     pub fn begin_transaction(&mut self, xid: u32) {
@@ -155,12 +190,16 @@ impl Copies {
         self.incomplete.take(key);
     }
 
-    /// Says that this read of the catalog has been acted on.
-    pub fn catalog_checked(&mut self, read: u64) {
-        self.catalog_checked = read;
+    pub fn note_catalog_read_begun(&mut self) {
+        self.catalog_reads += 1;
     }
 
-    /// Whether a table waits for [`Self::catalog_checked`].
+    /// The read of the catalog that began last has been acted on.
+    pub fn note_catalog_checked(&mut self) {
+        self.catalog_checked = self.catalog_reads;
+    }
+
+    /// Whether a table waits for [`Self::note_catalog_checked`].
     pub fn awaits_catalog(&self) -> bool {
         let mut first_tables =
             self.reconciliations.values().filter_map(|reconciliation| reconciliation.tables.values().next());

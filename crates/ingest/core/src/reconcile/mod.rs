@@ -21,6 +21,7 @@
 //! | `step`, `steps` | What its reader in the driver sends, and how that is applied |
 //! | `incomplete`, `refetch` | Rows that lack a value, and how they get it |
 //! | `renewal` | How a copy goes on under a later snapshot |
+//! | `trace` | When a repair may be shown |
 //! | `verify` | A reconciliation that only reports |
 
 mod copies;
@@ -32,9 +33,9 @@ mod schedule;
 mod step;
 mod steps;
 mod touched;
+mod trace;
 mod verify;
 
 pub use copies::Copies;
-pub use reconciliation::ReconciliationId;
-pub use step::{Job, Readable, Step, TableStep};
+pub use step::{Job, Readable, ReconciliationId, Start, Step, TableStep};
 pub use touched::Write;

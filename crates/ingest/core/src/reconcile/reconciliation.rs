@@ -13,8 +13,6 @@ use super::step::{Job, Readable};
 use super::touched::Touched;
 use super::verify::Verification;
 
-pub type ReconciliationId = u64;
-
 pub enum Purpose {
     /// To meet its tables' needs.
     Copy,

@@ -9,15 +9,17 @@ use itertools::Itertools;
 
 use super::Copies;
 use super::incomplete::{IncompleteRow, SinceSnapshot};
-use super::reconciliation::{Purpose, ReconciliationId, Stage};
-use super::step::{Job, Readable};
+use super::reconciliation::{Purpose, Stage};
+use super::schedule::require;
+use super::step::{Job, Readable, ReconciliationId};
+use super::steps::paced;
 use super::touched::Write;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
-use crate::pipeline::Context;
 use crate::record::{Kept, RowRecord};
 use crate::state::{Need, Urgency};
 use crate::stop::Result;
+use crate::writer::Writer;
 
 /// Of one table, at about 200 bytes each. Past it, the whole table is copied.
 const MAX_INCOMPLETE_ROWS: usize = 100_000;
@@ -33,7 +35,7 @@ impl Copies {
     /// should be written now. If so, any value that is still unknown is one that only a pending config reads.
     pub fn fill_holes<'a>(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         layout: &Layout,
         (earlier, key): (Key, Key),
         fields: &mut Fields<'a>,
@@ -70,7 +72,7 @@ impl Copies {
             };
         }
 
-        let Some(table) = cx.state().tables.get(&id) else { return Ok(true) };
+        let Some(table) = writer.state().tables.get(&id) else { return Ok(true) };
         let copy = self
             .copy_of(id)
             .filter(|(reconciliation, _)| !reconciliation.holds(self.xid))
@@ -83,12 +85,12 @@ impl Copies {
         // never did, and tablets are sent even the ops that a repair supersedes.
         if copy.is_none()
             && table.needs_whole_copy()
-            && table.need_urgency() >= Some(cx.rules.urgency_of_fault(table))
+            && table.need_urgency() >= Some(self.rules.urgency_of_fault(table))
         {
             return Ok(false);
         }
         let Some(urgency) = urgency else { return Ok(true) };
-        let is_in_doubt = urgency >= cx.rules.urgency_of_fault(table);
+        let is_in_doubt = urgency >= self.rules.urgency_of_fault(table);
         let is_left_to_copy =
             copy.is_none() && table.needs_whole_copy() && table.need_urgency() >= Some(urgency);
         if !is_left_to_copy {
@@ -97,64 +99,64 @@ impl Copies {
             let row =
                 IncompleteRow { identity, left_out, urgency, since: known.map_or(fresh, |row| row.since) };
             let recorded = table.incomplete.as_ref().map(|need| need.urgency);
-            self.record_incomplete(cx, id, recorded.max(Some(urgency)));
+            self.record_incomplete(writer, id, recorded.max(Some(urgency)));
             if self.incomplete.insert(key, row) > MAX_INCOMPLETE_ROWS {
-                self.give_up_on_rows(cx, id);
+                self.give_up_on_rows(writer, id);
             }
         }
         Ok(!is_in_doubt)
     }
 
-    pub(super) fn record_incomplete(&mut self, cx: &mut Context, id: TableId, urgency: Option<Urgency>) {
+    pub(super) fn record_incomplete(&mut self, writer: &mut Writer, id: TableId, urgency: Option<Urgency>) {
         let need = urgency.map(|urgency| Need { urgency, reason: REASON.into(), heaps: None });
-        if cx.state().tables.get(&id).is_some_and(|table| table.incomplete != need) {
-            cx.writer.state_mut().tables.entry(id).and_modify(|table| table.incomplete = need);
+        if writer.state().tables.get(&id).is_some_and(|table| table.incomplete != need) {
+            writer.state_mut().tables.entry(id).and_modify(|table| table.incomplete = need);
         }
     }
 
     /// Has the whole table copied in place of its incomplete rows, if it has any.
-    pub fn give_up_on_rows(&mut self, cx: &mut Context, id: TableId) {
+    pub fn give_up_on_rows(&mut self, writer: &mut Writer, id: TableId) {
         self.incomplete.forget(id);
-        let table = cx.state().tables.get(&id);
+        let table = writer.state().tables.get(&id);
         if let Some(Need { urgency, reason, .. }) = table.and_then(|table| table.incomplete.clone()) {
-            cx.require(id, urgency, &reason);
-            self.record_incomplete(cx, id, None);
-            self.abandon_reconciliation_with(cx, id);
+            require(writer, id, urgency, &reason);
+            self.record_incomplete(writer, id, None);
+            self.abandon_reconciliation_with(writer, id);
         }
     }
 
     /// Which rows these are was known only to an earlier session.
-    pub(super) fn give_up_on_unknown_rows(&mut self, cx: &mut Context) {
-        let unknown = cx.writer.incomplete_tables().iter().copied().filter(|&id| !self.incomplete.knows(id));
+    pub(super) fn give_up_on_unknown_rows(&mut self, writer: &mut Writer) {
+        let unknown = writer.incomplete_tables().iter().copied().filter(|&id| !self.incomplete.knows(id));
         for id in unknown.collect_vec() {
-            self.give_up_on_rows(cx, id);
+            self.give_up_on_rows(writer, id);
         }
     }
 
-    pub(super) fn start_refetch(&mut self, cx: &mut Context) {
+    pub(super) fn start_refetch(&mut self, writer: &mut Writer) {
         if self.reconciliations.values().any(|reconciliation| reconciliation.is_refetch()) {
             return;
         }
         let mut tables = Vec::new();
         for id in self.incomplete.tables().collect_vec() {
-            match cx.state().tables.get(&id) {
-                Some(table) if table.description.is_none() => self.give_up_on_rows(cx, id),
+            match writer.state().tables.get(&id) {
+                Some(table) if table.description.is_none() => self.give_up_on_rows(writer, id),
                 Some(table) if self.incomplete.urgency(id).is_some() => {
-                    tables.extend(self.may_try(cx, id, table).then_some(id));
+                    tables.extend(self.may_try(writer, id, table).then_some(id));
                 }
                 _ => {
                     self.incomplete.forget(id);
-                    self.record_incomplete(cx, id, None);
+                    self.record_incomplete(writer, id, None);
                 }
             }
         }
         if !tables.is_empty() {
-            self.start_reconciliation(cx, Purpose::Refetch, tables);
+            self.start_reconciliation(writer, Purpose::Refetch, tables);
         }
     }
 
     /// The stream has passed every commit that the snapshot holds, so each row's key in it is known.
-    pub(super) fn begin_refetch(&mut self, cx: &mut Context, jobs: &mut [Job]) {
+    pub(super) fn begin_refetch(&mut self, writer: &mut Writer, jobs: &mut [Job]) {
         for job in jobs {
             let keys = self.incomplete.origins(job.table).map(|origin| origin.identity.to_vec());
             match &mut job.readable {
@@ -163,65 +165,65 @@ impl Copies {
             }
         }
         if self.outrun_fetches >= OUTRUN_FETCHES {
-            (self.paused_until, self.outrun_fetches) = (Some(cx.now() + PAUSE), 0);
+            (self.paused_until, self.outrun_fetches) = (Some(writer.now.instant + PAUSE), 0);
         }
     }
 
     pub(super) fn accept_fetched(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         table: TableId,
         tuples: Vec<Tuple>,
     ) -> Result {
-        cx.writer.counters.rows_copied += tuples.len() as u64;
+        writer.counters.rows_copied += tuples.len() as u64;
         let fetched = &mut self.reconciliation_table(id, table).fetched;
         fetched.extend(tuples);
         if fetched.iter().map(Tuple::byte_len).sum::<usize>() > MAX_FETCHED_BYTES {
-            self.write_fetched(cx, id, table)?;
+            self.write_fetched(writer, id, table)?;
         }
         Ok(())
     }
 
     pub(super) fn finish_refetch(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         table: TableId,
     ) -> Result {
-        self.write_fetched(cx, id, table)?;
+        self.write_fetched(writer, id, table)?;
         if !self.reconciliation_table(id, table).fetched.is_empty() {
             return Ok(());
         }
         if self.incomplete.origins(table).next().is_some() {
             // The source lacks a row that the stream has not deleted.
-            self.give_up_on_rows(cx, table);
+            self.give_up_on_rows(writer, table);
             return Ok(());
         }
-        if self.awaits_trace(cx, id, table) {
+        if self.awaits_trace(writer, id, table) {
             return Ok(());
         }
         let urgency = self.incomplete.urgency(table);
         self.outrun_fetches = if urgency == Some(Urgency::Repair) { self.outrun_fetches + 1 } else { 0 };
         self.withdraw(id, table);
-        self.record_incomplete(cx, table, urgency);
-        if self.copy_of(table).is_some() || cx.state().tables[&table].need.is_none() {
+        self.record_incomplete(writer, table, urgency);
+        if self.copy_of(table).is_some() || writer.state().tables[&table].need.is_none() {
             self.backoffs.remove(&table);
         }
         // The readers get their checkpoint before the stream can bring another such row.
-        cx.writer.seal();
+        writer.seal();
         Ok(())
     }
 
     /// As many as the log has room for.
-    fn write_fetched(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) -> Result {
+    fn write_fetched(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> Result {
         let fetched = std::mem::take(&mut self.reconciliation_table(id, table).fetched);
         let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {
             return Ok(());
         };
         let keys_now: HashMap<_, _> = self.incomplete.origins(table).map(|it| (it.key, it.key_now)).collect();
         let mut has_guessed_wrong = false;
-        let unwritten = cx.paced(fetched, |cx, tuple| {
+        let unwritten = paced(writer, fetched, |writer, tuple| {
             let Some(&key) = keys_now.get(&layout.key(&layout.fields(&tuple)?)) else { return Ok(()) };
             let Some(row) = self.incomplete.take(key) else { return Ok(()) };
             let mut fields = layout.fields(&tuple)?;
@@ -230,16 +232,18 @@ impl Copies {
                 fields.left_out.extend(row.left_out.contains(&column.name).then_some(index));
             }
             has_guessed_wrong |= layout.has_guessed_wrong(&fields);
-            self.write_whole(cx, &layout, key, &fields)
+            self.write_whole(writer, &layout, key, &fields)
         })?;
         self.reconciliation_table(id, table).fetched = unwritten;
         if has_guessed_wrong {
-            cx.keep_every_value(table);
+            let state = writer.state_mut();
+            state.tables.entry(table).and_modify(|table| table.keeps_every_value = true);
+            state.layout_version += 1;
         }
         Ok(())
     }
 
-    fn write_whole(&mut self, cx: &mut Context, layout: &Layout, key: Key, fields: &Fields) -> Result {
+    fn write_whole(&mut self, writer: &mut Writer, layout: &Layout, key: Key, fields: &Fields) -> Result {
         // It is as new as the stream, which is past the snapshot of any copy that is reading.
         if self
             .copy_of(layout.table)
@@ -248,11 +252,11 @@ impl Copies {
             self.touch(key, Write::Put);
         }
         let mut outputs = Outputs::default();
-        let evaluated = layout.evaluate(key, fields, &mut cx.scratch, &mut outputs);
-        let bytes = cx.writer.get(key)?;
+        let evaluated = layout.evaluate(key, fields, &mut self.scratch, &mut outputs);
+        let bytes = writer.get(key)?;
         let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, 1));
-        if cx.writer.write(&cx.rules, &layout.name.name, key, &stored, row) {
-            self.record_incomplete(cx, layout.table, Some(Urgency::Repair));
+        if writer.write(&self.rules, &layout.name.name, key, &stored, row) {
+            self.record_incomplete(writer, layout.table, Some(Urgency::Repair));
         }
         Ok(())
     }

@@ -13,9 +13,10 @@ use tokio::sync::oneshot;
 
 use super::Copies;
 use super::copies::MAX_TOUCHED_BYTES;
-use super::reconciliation::{Purpose, ReconciliationId, ReconciliationTable};
+use super::reconciliation::{Purpose, ReconciliationTable};
+use super::step::ReconciliationId;
 use super::touched::Touched;
-use crate::pipeline::Context;
+use crate::writer::Writer;
 
 impl Copies {
     pub(super) fn when_awaited(&self, purpose: &Purpose, tables: &[TableId]) -> WhenAwaited {
@@ -28,7 +29,7 @@ impl Copies {
 
     pub(super) fn renew(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         end: Position,
         arrival: oneshot::Sender<()>,
@@ -36,7 +37,7 @@ impl Copies {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         reconciliation.renewal = Some((end, arrival));
         let is_copy = matches!(reconciliation.purpose, Purpose::Copy);
-        self.outlive(cx, id, |table| !is_copy || matches!(table.touched, Touched::Counts { .. }));
+        self.outlive(writer, id, |table| !is_copy || matches!(table.touched, Touched::Counts { .. }));
         self.wants_marker |= self.reconciliations.contains_key(&id);
     }
 
@@ -50,16 +51,16 @@ impl Copies {
     }
 
     /// The stream waits for the copy of a table that has too many touched rows, so that copy cannot wait for the stream.
-    pub(super) fn review_renewal(&mut self, cx: &mut Context, id: ReconciliationId) {
+    pub(super) fn review_renewal(&mut self, writer: &mut Writer, id: ReconciliationId) {
         if self.reconciliations.get(&id).is_some_and(|reconciliation| reconciliation.renewal.is_some()) {
-            self.outlive(cx, id, |table| table.touched_bytes >= MAX_TOUCHED_BYTES);
+            self.outlive(writer, id, |table| table.touched_bytes >= MAX_TOUCHED_BYTES);
         }
     }
 
     /// Fails the unread tables that cannot do without the first snapshot.
     fn outlive(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         needs_it: impl Fn(&ReconciliationTable) -> bool,
     ) {
@@ -74,7 +75,7 @@ impl Copies {
         }
         let busy =
             Error::Busy("the snapshot was given up, because another session was waiting for it".into());
-        self.fail_tables(cx, id, &tables, &busy.into());
+        self.fail_tables(writer, id, &tables, &busy.into());
         for table in tables {
             self.backoffs.entry(table).and_modify(|backoff| backoff.was_outlived = true);
         }

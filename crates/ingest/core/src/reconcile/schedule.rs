@@ -14,14 +14,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::Copies;
 use super::copies::{MAX_TOUCHED_BYTES, Wait};
-use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
-use super::step::{Readable, Step};
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
+use super::step::{Readable, ReconciliationId, Start, Step};
 use super::touched::Touched;
 use crate::layout::Layout;
-use crate::pipeline::{Action, Context};
 use crate::schema::Changeover;
 use crate::state::{Need, Tracked, Urgency};
 use crate::stop::{Result, Stop};
+use crate::writer::Writer;
 
 /// Not counting the one that fetches incomplete rows. Each takes at least two connections.
 const MAX_RECONCILIATIONS: usize = 3;
@@ -31,42 +31,51 @@ pub(super) const SLOW_TABLE: Duration = Duration::from_millis(250);
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
 impl Copies {
-    pub fn tend(&mut self, cx: &mut Context) -> Result {
-        let exists = |definition| cx.rules.target(definition).is_some();
-        if let Some(id) = cx.state().left_out.outdated(exists) {
-            cx.writer.state_mut().left_out.forget_definitions(id);
-            cx.require(id, Urgency::Check, "a new sync config may have room for rows that were left out");
-            self.abandon_reconciliation_with(cx, id);
+    pub fn tend(&mut self, writer: &mut Writer) -> Result {
+        let exists = |definition| self.rules.target(definition).is_some();
+        if let Some(id) = writer.state().left_out.outdated(exists) {
+            writer.state_mut().left_out.forget_definitions(id);
+            require(
+                writer,
+                id,
+                Urgency::Check,
+                "a new sync config may have room for rows that were left out",
+            );
+            self.abandon_reconciliation_with(writer, id);
         }
-        let (tables, now) = (&cx.state().tables, cx.now());
+        let (tables, now) = (&writer.state().tables, writer.now.instant);
         self.paused_until.take_if(|until| *until <= now);
         self.backoffs.retain(|id, _| tables.get(id).is_some_and(|table| table.urgency().is_some()));
 
-        self.note_waits(cx);
-        self.give_up_on_unknown_rows(cx);
+        self.note_waits(writer);
+        self.give_up_on_unknown_rows(writer);
         if let Some((reconciliation, table, step)) = self.unfinished.take() {
-            self.take_step(cx, reconciliation, Step::Table(table, step))?;
+            self.take_step(writer, reconciliation, Step::Table(table, step))?;
         }
-        self.finish_tables(cx)?;
+        self.finish_tables(writer)?;
         for reconciliation in self.reconciliations.keys().copied().collect_vec() {
-            self.review_reconciliation(cx, reconciliation);
-            self.review_renewal(cx, reconciliation);
+            self.review_reconciliation(writer, reconciliation);
+            self.review_renewal(writer, reconciliation);
         }
         Ok(())
     }
 
     /// The tables must have been reviewed under the present rules. The `postponed` ones may turn out to need no copy.
-    pub fn start_reconciliations(&mut self, cx: &mut Context, postponed: &BTreeSet<TableId>) {
-        self.start_refetch(cx);
-        self.start_copy(cx, postponed);
+    pub fn start_reconciliations(
+        &mut self,
+        writer: &mut Writer,
+        postponed: &BTreeSet<TableId>,
+    ) -> Vec<Start> {
+        self.start_refetch(writer);
+        self.start_copy(writer, postponed);
+        std::mem::take(&mut self.unstarted)
     }
 
-    fn note_waits(&mut self, cx: &Context) {
-        let waiting =
-            cx.writer.tables_in_need().filter_map(|(id, it)| Some((id, it, it.changeover.as_ref()?)));
+    fn note_waits(&mut self, writer: &Writer) {
+        let waiting = writer.tables_in_need().filter_map(|(id, it)| Some((id, it, it.changeover.as_ref()?)));
         let wait = |(id, table, changeover): (TableId, &Tracked, &Changeover)| {
-            let since = self.waits.get(&id).map_or(cx.now(), |wait| wait.since);
-            let why = (cx.now() >= since + LONG_WAIT).then(|| {
+            let since = self.waits.get(&id).map_or(writer.now.instant, |wait| wait.since);
+            let why = (writer.now.instant >= since + LONG_WAIT).then(|| {
                 format!(
                     "{} cannot be copied until the transactions end that wrote it before its publication or its types \
                      changed ({}); see backend_xid in pg_stat_activity, and pg_prepared_xacts",
@@ -79,22 +88,20 @@ impl Copies {
         self.waits = waiting.map(wait).collect();
     }
 
-    fn review_reconciliation(&mut self, cx: &mut Context, id: ReconciliationId) {
+    fn review_reconciliation(&mut self, writer: &mut Writer, id: ReconciliationId) {
         let has_room = self.copy_reconciliations() < MAX_RECONCILIATIONS;
-        let (tables, now) = (&cx.state().tables, cx.now());
+        let (tables, now) = (&writer.state().tables, writer.now.instant);
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         if matches!(reconciliation.stage, Stage::Snapshotting { until, .. } if until <= now) {
             self.slow_snapshots += 1;
             return self.fail_reconciliation(
-                cx,
+                writer,
                 id,
                 &Error::Busy("Postgres was slow to take a snapshot".into()).into(),
             );
         }
         if let Some(verification) = reconciliation.verification() {
-            if verification.is_abandoned()
-                || cx.writer.tables_in_need().any(|(_, table)| table.need.is_some())
-            {
+            if verification.is_abandoned() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
                 self.end_reconciliation(id);
             }
         } else if !reconciliation.is_refetch() && reconciliation.advanced_at + SLOW_TABLE <= now {
@@ -117,58 +124,63 @@ impl Copies {
         self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch()).count()
     }
 
-    pub(super) fn may_try(&self, cx: &Context, id: TableId, table: &Tracked) -> bool {
+    pub(super) fn may_try(&self, writer: &Writer, id: TableId, table: &Tracked) -> bool {
         let backoff = self.backoffs.get(&id);
-        backoff.is_none_or(|backoff| backoff.not_before <= cx.now() || table.urgency() > backoff.urgency)
+        backoff.is_none_or(|backoff| {
+            backoff.not_before <= writer.now.instant || table.urgency() > backoff.urgency
+        })
     }
 
     /// The most urgent of the tables whose copy could start now.
-    fn tables_to_copy(&self, cx: &Context, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
+    fn tables_to_copy(&self, writer: &Writer, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
         let least = match self.copy_reconciliations() {
             0 => Urgency::Extend,
             MAX_RECONCILIATIONS.. => return Vec::new(),
             _ => Urgency::Repair,
         };
-        let tables = cx.writer.tables_as_urgent_as(least).filter(|&(id, table)| {
+        let tables = writer.tables_as_urgent_as(least).filter(|&(id, table)| {
             let is_due = table.need_urgency() >= Some(least) && table.changeover.is_none();
-            is_due && !postponed.contains(&id) && self.copy_of(id).is_none() && self.may_try(cx, id, table)
+            is_due
+                && !postponed.contains(&id)
+                && self.copy_of(id).is_none()
+                && self.may_try(writer, id, table)
         });
         tables.max_set_by_key(|(_, table)| table.need_urgency()).into_iter().map(|(id, _)| id).collect()
     }
 
-    fn may_verify(&self, cx: &Context) -> bool {
+    fn may_verify(&self, writer: &Writer) -> bool {
         !self.verifications.is_empty()
             && self.copy_reconciliations() == 0
-            && self.verifications[0].is_due(cx.now())
-            && cx.writer.tables_in_need().next().is_none()
+            && self.verifications[0].is_due(writer.now.instant)
+            && writer.tables_in_need().next().is_none()
     }
 
-    fn start_copy(&mut self, cx: &mut Context, postponed: &BTreeSet<TableId>) {
+    fn start_copy(&mut self, writer: &mut Writer, postponed: &BTreeSet<TableId>) {
         self.verifications.retain(|verification| !verification.is_abandoned());
         // Until the stream starts again it may miss changes, which the copy has to cover. A marker brings that about.
-        let restart_at = cx.state().restart_stream_at;
+        let restart_at = writer.state().restart_stream_at;
         self.wants_marker |= restart_at > std::mem::replace(&mut self.awaited_restart, restart_at);
         if restart_at.is_some() {
             return;
         }
-        let tables = self.tables_to_copy(cx, postponed);
+        let tables = self.tables_to_copy(writer, postponed);
         if !tables.is_empty() {
-            self.start_reconciliation(cx, Purpose::Copy, tables);
-        } else if self.may_verify(cx)
+            self.start_reconciliation(writer, Purpose::Copy, tables);
+        } else if self.may_verify(writer)
             && let Some(verification) = self.verifications.pop_front()
         {
-            let tables = cx.state().tables.keys().copied().collect();
-            self.start_reconciliation(cx, Purpose::Verify(verification.into()), tables);
+            let tables = writer.state().tables.keys().copied().collect();
+            self.start_reconciliation(writer, Purpose::Verify(verification.into()), tables);
         }
     }
 
-    pub(super) fn start_reconciliation(&mut self, cx: &mut Context, purpose: Purpose, ids: Vec<TableId>) {
+    pub(super) fn start_reconciliation(&mut self, writer: &mut Writer, purpose: Purpose, ids: Vec<TableId>) {
         let when_awaited = self.when_awaited(&purpose, &ids);
-        let (state, is_copy) = (cx.state(), matches!(purpose, Purpose::Copy));
+        let (state, is_copy) = (writer.state(), matches!(purpose, Purpose::Copy));
         let reconciliation_table = |id: TableId| {
             let table = &state.tables[&id];
             let readable = table.description.clone().map(|description| Readable {
-                layout: Arc::new(Layout::new(id, table, &description, &cx.rules, state.seed)),
+                layout: Arc::new(Layout::new(id, table, &description, &self.rules, state.seed)),
                 extent: table.need.as_ref().map_or(RowScope::Whole, Need::extent),
                 description: Arc::new(description),
             });
@@ -191,17 +203,13 @@ impl Copies {
             stage: Stage::Connecting,
             tables,
             renewal: None,
-            advanced_at: cx.now(),
+            advanced_at: writer.now.instant,
             rows_copied: 0,
             rows_estimated: 0,
         };
         self.last_reconciliation += 1;
-        let connections = cx.options.copy_connections.div_ceil(1 + self.reconciliations.len());
-        cx.actions.push(Action::StartReconciliation {
-            reconciliation: self.last_reconciliation,
-            connections,
-            when_awaited,
-        });
+        let connections = self.connections.div_ceil(1 + self.reconciliations.len());
+        self.unstarted.push(Start { id: self.last_reconciliation, connections, when_awaited });
         self.reconciliations.insert(self.last_reconciliation, reconciliation);
     }
 
@@ -230,19 +238,19 @@ impl Copies {
         }
     }
 
-    pub(super) fn fail_reconciliation(&mut self, cx: &mut Context, id: ReconciliationId, stop: &Stop) {
+    pub(super) fn fail_reconciliation(&mut self, writer: &mut Writer, id: ReconciliationId, stop: &Stop) {
         let tables = self
             .reconciliations
             .get(&id)
             .into_iter()
             .flat_map(|reconciliation| reconciliation.tables.keys().copied());
-        self.fail_tables(cx, id, &tables.collect_vec(), stop);
+        self.fail_tables(writer, id, &tables.collect_vec(), stop);
         self.end_reconciliation(id);
     }
 
     pub(super) fn fail_tables(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         tables: &[TableId],
         stop: &Stop,
@@ -250,12 +258,12 @@ impl Copies {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         let mut is_lasting = false;
         if let Some(verification) = reconciliation.verification() {
-            is_lasting = !verification.postpone(stop, cx.now());
+            is_lasting = !verification.postpone(stop, writer.now.instant);
             self.end_reconciliation(id);
         } else {
             for &table in tables {
-                let urgency = cx.state().tables.get(&table).and_then(Tracked::urgency);
-                is_lasting |= self.back_off(cx.now(), table, urgency, stop);
+                let urgency = writer.state().tables.get(&table).and_then(Tracked::urgency);
+                is_lasting |= self.back_off(writer.now.instant, table, urgency, stop);
                 self.withdraw(id, table);
             }
         }
@@ -270,50 +278,44 @@ impl Copies {
         }
     }
 
-    /// The rules have changed.
-    pub fn abandon_reconciliations(&mut self, cx: &mut Context) {
-        self.end_reconciliations();
-        self.backoffs.values_mut().for_each(|backoff| backoff.not_before = cx.now());
-    }
-
     /// Any reconciliation's description of this table is out of date. Record its need first.
-    pub fn abandon_reconciliation_with(&mut self, cx: &mut Context, table: TableId) {
-        self.withdraw_where(cx, table, |_| true);
+    pub fn abandon_reconciliation_with(&mut self, writer: &mut Writer, table: TableId) {
+        self.withdraw_where(writer, table, |_| true);
     }
 
     /// A copy that is reading goes on, since its snapshot is older than any streamed row of that partition. It is followed
     /// by a copy of the partition.
-    pub fn note_new_partition(&mut self, cx: &mut Context, table: TableId) {
-        self.withdraw_where(cx, table, |it| {
+    pub fn note_new_partition(&mut self, writer: &mut Writer, table: TableId) {
+        self.withdraw_where(writer, table, |it| {
             !matches!((&it.purpose, &it.stage), (Purpose::Copy, Stage::Reading))
         });
     }
 
     /// The transaction that is being applied has changed this table in a way that touching rows cannot express. That
     /// is harmless to a snapshot that holds it. Record the table's need first.
-    pub fn outdate_snapshot_of(&mut self, cx: &mut Context, table: TableId) {
+    pub fn outdate_snapshot_of(&mut self, writer: &mut Writer, table: TableId) {
         let xid = self.xid;
-        self.withdraw_where(cx, table, |reconciliation| {
+        self.withdraw_where(writer, table, |reconciliation| {
             reconciliation.is_refetch() || !reconciliation.holds(xid)
         });
     }
 
     /// The stream has brought a change to this table that we cannot follow.
-    pub fn lose_track(&mut self, cx: &mut Context, id: TableId, reason: &str) {
-        if let Some(table) = cx.state().tables.get(&id) {
-            cx.require(id, cx.rules.urgency_of_fault(table), reason);
+    pub fn lose_track(&mut self, writer: &mut Writer, id: TableId, reason: &str) {
+        if let Some(table) = writer.state().tables.get(&id) {
+            require(writer, id, self.rules.urgency_of_fault(table), reason);
         }
         // If every write does this, copies that follow each other would only load the source.
         if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.xid)) {
-            let urgency = cx.state().tables.get(&id).and_then(Tracked::urgency);
-            self.back_off(cx.now(), id, urgency, &Error::Transient(reason.into()).into());
+            let urgency = writer.state().tables.get(&id).and_then(Tracked::urgency);
+            self.back_off(writer.now.instant, id, urgency, &Error::Transient(reason.into()).into());
         }
-        self.outdate_snapshot_of(cx, id);
+        self.outdate_snapshot_of(writer, id);
     }
 
     fn withdraw_where(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         table: TableId,
         is_outdated: impl Fn(&Reconciliation) -> bool,
     ) {
@@ -323,8 +325,16 @@ impl Copies {
             self.withdraw(id, table);
         }
         // Its incomplete rows may have other keys by now, and the copy that is due covers them.
-        if cx.state().tables.get(&table).is_none_or(Tracked::needs_whole_copy) {
-            self.give_up_on_rows(cx, table);
+        if writer.state().tables.get(&table).is_none_or(Tracked::needs_whole_copy) {
+            self.give_up_on_rows(writer, table);
         }
+    }
+}
+
+/// Records that a table has to be copied whole. A call that changes nothing puts nothing in the log.
+pub(super) fn require(writer: &mut Writer, id: TableId, urgency: Urgency, reason: &str) {
+    let is_news = |table: &Tracked| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
+    if writer.state().tables.get(&id).is_some_and(is_news) {
+        writer.state_mut().tables.entry(id).and_modify(|table| table.require(urgency, reason));
     }
 }

@@ -3,13 +3,22 @@
 use std::sync::Arc;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Position, RowScope, Table, Tuple, Visibility};
+use bucketsync_source::{Position, RowScope, Table, Tuple, Visibility, WhenAwaited};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::layout::Layout;
 use crate::prepare::Rows;
 use crate::stop::Stop;
+
+pub type ReconciliationId = u64;
+
+/// Asks the driver for a reader, which then sends [`Step`]s under this id.
+pub struct Start {
+    pub id: ReconciliationId,
+    pub connections: usize,
+    pub when_awaited: WhenAwaited,
+}
 
 /// In this order. The reader ends if a sender in a step is dropped.
 pub enum Step {

@@ -7,28 +7,28 @@ use bucketsync_source::{Error, Position, RowScope};
 use itertools::Itertools;
 
 use super::Copies;
-use super::reconciliation::{Purpose, Reconciliation, ReconciliationId, ReconciliationTable, Stage};
-use super::step::{Job, Readable, Step, TableStep};
+use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
+use super::schedule::require;
+use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Touched;
 use crate::clearance::Clearance;
-use crate::identity::Trace;
 use crate::outputs::Outputs;
-use crate::pipeline::Context;
 use crate::prepare::{PreparedRow, Rows};
 use crate::record::RowRecord;
 use crate::state::{Tracked, Urgency};
 use crate::stop::{Result, Stop};
+use crate::writer::Writer;
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Copies {
-    pub fn take_step(&mut self, cx: &mut Context, id: ReconciliationId, step: Step) -> Result {
+    pub fn take_step(&mut self, writer: &mut Writer, id: ReconciliationId, step: Step) -> Result {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return Ok(()) };
         match step {
             Step::Connected(go) => {
-                let until = cx.now() + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
-                reconciliation.stage = Stage::Snapshotting { until, unseen: cx.state().unseen.clone() };
+                let until = writer.now.instant + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
+                reconciliation.stage = Stage::Snapshotting { until, unseen: writer.state().unseen.clone() };
                 _ = go.send(());
             }
             Step::Snapshot { visibility, end, arrival } => {
@@ -41,51 +41,54 @@ impl Copies {
                     self.wants_marker = true;
                 } else {
                     self.fail_reconciliation(
-                        cx,
+                        writer,
                         id,
                         &Error::Busy("a commit is not visible to snapshots yet".into()).into(),
                     );
                 }
             }
             Step::Estimated { rows } => reconciliation.rows_estimated = rows,
-            Step::Renewed { end, arrival } => self.renew(cx, id, end, arrival),
+            Step::Renewed { end, arrival } => self.renew(writer, id, end, arrival),
             Step::Table(table, _) if !reconciliation.tables.contains_key(&table) => {}
             Step::Failed(stop @ Stop::Index(_))
             | Step::Table(_, TableStep::Failed(stop @ Stop::Index(_))) => {
                 return Err(stop);
             }
-            Step::Table(table, step) => self.take_table_step(cx, id, table, step)?,
-            Step::Failed(stop) => self.fail_reconciliation(cx, id, &stop),
+            Step::Table(table, step) => self.take_table_step(writer, id, table, step)?,
+            Step::Failed(stop) => self.fail_reconciliation(writer, id, &stop),
         }
         Ok(())
     }
 
     fn take_table_step(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         table: TableId,
         step: TableStep,
     ) -> Result {
         match step {
-            TableStep::Rows(rows) => self.compare_rows(cx, id, table, rows)?,
-            TableStep::Fetched(tuples) => self.accept_fetched(cx, id, table, tuples)?,
+            TableStep::Rows(rows) => self.compare_rows(writer, id, table, rows)?,
+            TableStep::Fetched(tuples) => self.accept_fetched(writer, id, table, tuples)?,
             TableStep::Recounts(counts) => {
-                let rest = cx.paced(counts, |cx, (key, copies)| self.recount(cx, id, key, copies))?;
+                let rest =
+                    paced(writer, counts, |writer, (key, copies)| self.recount(writer, id, key, copies))?;
                 self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Recounts(rest)));
             }
             TableStep::Recounted(keys) => {
                 _ = keys.send(self.reconciliation_table(id, table).touched.end_recount())
             }
             TableStep::Counts(counts) => {
-                let rest = cx.paced(counts, |cx, (key, copies)| self.settle_count(cx, id, key, copies))?;
+                let rest = paced(writer, counts, |writer, (key, copies)| {
+                    self.settle_count(writer, id, key, copies)
+                })?;
                 self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Counts(rest)));
             }
             TableStep::Read => {
-                self.reconciliation_table(id, table).read_before = Some(cx.catalog_reads + 1);
-                self.reconciliation(id).advanced_at = cx.now();
+                self.reconciliation_table(id, table).read_before = Some(self.catalog_reads + 1);
+                self.reconciliation(id).advanced_at = writer.now.instant;
             }
-            TableStep::Failed(stop) => self.fail_tables(cx, id, &[table], &stop),
+            TableStep::Failed(stop) => self.fail_tables(writer, id, &[table], &stop),
         }
         Ok(())
     }
@@ -107,24 +110,24 @@ impl Copies {
 
     /// Says that every transaction below `position` has been applied, and that the next one may be above it. Returns
     /// whether the stream may go on, which it may not until the row index holds all that a reconciliation's snapshot does.
-    pub fn arrive_at(&mut self, cx: &mut Context, position: Position) -> Result<bool> {
+    pub fn arrive_at(&mut self, writer: &mut Writer, position: Position) -> Result<bool> {
         self.pass_renewals(position);
         let is_there = |reconciliation: &Reconciliation| matches!(reconciliation.stage, Stage::Approaching { end, .. } if end <= position);
-        while cx.writer.progress.transaction.is_none()
+        while writer.progress.transaction.is_none()
             && let Some((&id, reconciliation)) =
                 self.reconciliations.iter().find(|(_, reconciliation)| is_there(reconciliation))
         {
-            if !reconciliation.is_refetch() && !cx.writer.drain() {
+            if !reconciliation.is_refetch() && !writer.drain() {
                 return Ok(false);
             }
-            self.begin_reading(cx, id)?;
+            self.begin_reading(writer, id)?;
         }
         Ok(true)
     }
 
-    fn begin_reading(&mut self, cx: &mut Context, id: ReconciliationId) -> Result {
+    fn begin_reading(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
         let reconciliation = self.reconciliation(id);
-        reconciliation.advanced_at = cx.now();
+        reconciliation.advanced_at = writer.now.instant;
         let Stage::Approaching { arrival, .. } = std::mem::replace(&mut reconciliation.stage, Stage::Reading)
         else {
             unreachable!("only a reconciliation that is approaching arrives")
@@ -138,16 +141,16 @@ impl Copies {
         });
         let mut jobs = jobs.collect_vec();
         if is_refetch {
-            self.begin_refetch(cx, &mut jobs);
+            self.begin_refetch(writer, &mut jobs);
         }
         _ = arrival.send(jobs);
-        self.begin_verification(cx, id)
+        self.begin_verification(writer, id)
     }
 
     /// The totals are of the checkpoint that has just been published, so the few rows that are newer there than in the
     /// snapshot are counted from their records.
-    fn begin_verification(&mut self, cx: &mut Context, id: ReconciliationId) -> Result {
-        let (writer, rules) = (&cx.writer, &cx.rules);
+    fn begin_verification(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
+        let rules = &self.rules;
         let Some(Reconciliation { purpose: Purpose::Verify(verification), tables, .. }) =
             self.reconciliations.get_mut(&id)
         else {
@@ -157,7 +160,7 @@ impl Copies {
             self.end_reconciliation(id);
         } else if writer.clearance() != Clearance::Publish {
             self.fail_reconciliation(
-                cx,
+                writer,
                 id,
                 &Error::Busy("no checkpoint can be published to verify".into()).into(),
             );
@@ -166,14 +169,14 @@ impl Copies {
             for key in tables.values().flat_map(|table| table.touched.keys()) {
                 verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
             }
-            self.finish_verification(cx, id);
+            self.finish_verification(writer, id);
         }
         Ok(())
     }
 
     fn compare_rows(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         table: TableId,
         Rows { rows, outputs }: Rows,
@@ -182,24 +185,25 @@ impl Copies {
             return Ok(());
         };
         let count = rows.len();
-        cx.writer.warm(rows.iter().map(|(key, _)| *key));
-        let rows = cx.paced(rows, |cx, (key, prepared)| match prepared {
-            Ok(row) => self.compare_row(cx, id, row, &outputs),
+        writer.warm(rows.iter().map(|(key, _)| *key));
+        let rows = paced(writer, rows, |writer, (key, prepared)| match prepared {
+            Ok(row) => self.compare_row(writer, id, row, &outputs),
             Err(tuple) => {
                 let mut outputs = Outputs::default();
-                let evaluated = layout.evaluate(key, &layout.fields(&tuple)?, &mut cx.scratch, &mut outputs);
-                self.compare_row(cx, id, PreparedRow { probe: key.into(), evaluated }, &outputs)
+                let evaluated =
+                    layout.evaluate(key, &layout.fields(&tuple)?, &mut self.scratch, &mut outputs);
+                self.compare_row(writer, id, PreparedRow { probe: key.into(), evaluated }, &outputs)
             }
         })?;
         self.reconciliation(id).rows_copied += (count - rows.len()) as u64;
-        cx.writer.counters.rows_copied += (count - rows.len()) as u64;
+        writer.counters.rows_copied += (count - rows.len()) as u64;
         self.unfinished = (!rows.is_empty()).then_some((id, table, TableStep::Rows(Rows { rows, outputs })));
         Ok(())
     }
 
     fn compare_row(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         id: ReconciliationId,
         PreparedRow { probe, evaluated }: PreparedRow,
         outputs: &Outputs,
@@ -207,7 +211,7 @@ impl Copies {
         let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
         };
-        let (writer, rules, key) = (&mut cx.writer, &cx.rules, probe.key);
+        let (rules, key) = (&self.rules, probe.key);
         let table = &tables[&key.table()];
         let has_key = table.readable.as_ref().is_some_and(|it| it.layout.has_key());
         if let Purpose::Verify(verification) = purpose
@@ -232,12 +236,12 @@ impl Copies {
             &stored,
             evaluated.row(outputs, stored.copies.max(1)),
         ) {
-            self.hold_readers_of(cx, key.table());
+            self.hold_readers_of(writer, key.table());
         }
         Ok(())
     }
 
-    fn recount(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, copies: u32) -> Result {
+    fn recount(&mut self, writer: &mut Writer, id: ReconciliationId, key: Key, copies: u32) -> Result {
         let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
         };
@@ -245,9 +249,9 @@ impl Copies {
         if table.touched.contains(key) {
             return Ok(());
         }
-        let Purpose::Verify(verification) = purpose else { return self.set_count(cx, id, key, copies) };
+        let Purpose::Verify(verification) = purpose else { return self.set_count(writer, id, key, copies) };
         if copies == 0 {
-            let bytes = cx.writer.get(key)?;
+            let bytes = writer.get(key)?;
             let stored = RowRecord::decode(&bytes)?;
             verification.compare(key.table(), &table.name, &stored, std::iter::empty());
         }
@@ -255,7 +259,13 @@ impl Copies {
     }
 
     /// Puts right a count that the stream has changed since the snapshot.
-    fn settle_count(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, in_snapshot: u32) -> Result {
+    fn settle_count(
+        &mut self,
+        writer: &mut Writer,
+        id: ReconciliationId,
+        key: Key,
+        in_snapshot: u32,
+    ) -> Result {
         let table = self.reconciliation_table(id, key.table());
         let (Some(change), Some(Readable { layout, extent, .. })) =
             (table.touched.take_count_change(key), table.readable.clone())
@@ -268,41 +278,41 @@ impl Copies {
         }
         let copies = (i64::from(in_snapshot) + change.added).clamp(0, u32::MAX.into()) as u32;
         let Some(row) = change.deleted.filter(|_| copies > 0) else {
-            return self.set_count(cx, id, key, copies);
+            return self.set_count(writer, id, key, copies);
         };
         let mut outputs = Outputs::default();
-        let evaluated = layout.evaluate(key, &layout.fields(&row)?, &mut cx.scratch, &mut outputs);
-        let bytes = cx.writer.get(key)?;
+        let evaluated = layout.evaluate(key, &layout.fields(&row)?, &mut self.scratch, &mut outputs);
+        let bytes = writer.get(key)?;
         let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, copies));
-        if cx.writer.write(&cx.rules, &layout.name.name, key, &stored, row) {
-            self.hold_readers_of(cx, key.table());
+        if writer.write(&self.rules, &layout.name.name, key, &stored, row) {
+            self.hold_readers_of(writer, key.table());
         }
         Ok(())
     }
 
-    fn set_count(&mut self, cx: &mut Context, id: ReconciliationId, key: Key, copies: u32) -> Result {
-        let (writer, table) = (&mut cx.writer, &self.reconciliations[&id].tables[&key.table()]);
+    fn set_count(&mut self, writer: &mut Writer, id: ReconciliationId, key: Key, copies: u32) -> Result {
+        let table = &self.reconciliations[&id].tables[&key.table()];
         let bytes = writer.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
         if copies > 0 {
             writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() });
-        } else if writer.remove(&cx.rules, &table.name.name, key, &stored) {
-            self.hold_readers_of(cx, key.table());
+        } else if writer.remove(&self.rules, &table.name.name, key, &stored) {
+            self.hold_readers_of(writer, key.table());
         }
         Ok(())
     }
 
     /// A table's differences must appear together, so the first holds its readers until the last.
-    fn hold_readers_of(&mut self, cx: &mut Context, id: TableId) {
-        if cx.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(Urgency::Repair)) {
-            cx.writer.state_mut().tables.entry(id).and_modify(|table| table.escalate());
+    fn hold_readers_of(&mut self, writer: &mut Writer, id: TableId) {
+        if writer.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(Urgency::Repair)) {
+            writer.state_mut().tables.entry(id).and_modify(|table| table.escalate());
         }
     }
 
     /// Ends the tables that have been read, now that any DDL which could have spoilt their rows is known.
-    pub(super) fn finish_tables(&mut self, cx: &mut Context) -> Result {
+    pub(super) fn finish_tables(&mut self, writer: &mut Writer) -> Result {
         let checked = self.catalog_checked;
-        let is_between_transactions = cx.writer.progress.transaction.is_none();
+        let is_between_transactions = writer.progress.transaction.is_none();
         let reconciliations = self
             .reconciliations
             .iter()
@@ -321,11 +331,11 @@ impl Copies {
                 continue;
             };
             match reconciliation.purpose {
-                Purpose::Copy => self.finish_copy(cx, id, table),
-                Purpose::Refetch => self.finish_refetch(cx, id, table)?,
+                Purpose::Copy => self.finish_copy(writer, id, table),
+                Purpose::Refetch => self.finish_refetch(writer, id, table)?,
                 Purpose::Verify(_) => {
                     reconciliation.tables.remove(&table);
-                    self.finish_verification(cx, id);
+                    self.finish_verification(writer, id);
                 }
             }
         }
@@ -333,13 +343,15 @@ impl Copies {
     }
 
     /// A repair's ops stay hidden until the source can show that they were written. Call it after the last.
-    pub(super) fn awaits_trace(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) -> bool {
-        let is_repair = cx.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
-        is_repair && !Trace::covers(cx, &mut self.reconciliation_table(id, table).written_through)
+    pub(super) fn awaits_trace(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> bool {
+        let is_repair =
+            writer.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
+        let done = self.reconciliations.get_mut(&id).and_then(|it| it.tables.get_mut(&table));
+        is_repair && !self.trace.covers(writer, &mut done.expect("the table has been read").written_through)
     }
 
-    fn finish_copy(&mut self, cx: &mut Context, id: ReconciliationId, table: TableId) {
-        if self.awaits_trace(cx, id, table) {
+    fn finish_copy(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) {
+        if self.awaits_trace(writer, id, table) {
             return;
         }
         let done = self.reconciliation_table(id, table);
@@ -349,11 +361,13 @@ impl Copies {
         self.backoffs.remove(&table);
         let Some(Readable { description, extent, .. }) = readable else {
             self.incomplete.forget(table);
-            return cx.forget_table(table);
+            let state = writer.state_mut();
+            state.tables.remove(&table);
+            return state.layout_version += 1;
         };
         // Its need may have grown beyond the partitions that were read.
         let is_of_use = |it: &&mut Tracked| extent == RowScope::Whole || !it.needs_whole_copy();
-        let Some(tracked) = cx.writer.state_mut().tables.get_mut(&table).filter(is_of_use) else {
+        let Some(tracked) = writer.state_mut().tables.get_mut(&table).filter(is_of_use) else {
             return;
         };
         let urgency = tracked.need_urgency();
@@ -364,12 +378,12 @@ impl Copies {
         // The rows that the copy left to the stream are part of it.
         if let Some(urgency) = urgency {
             self.incomplete.raise(table, urgency);
-            self.record_incomplete(cx, table, self.incomplete.urgency(table));
+            self.record_incomplete(writer, table, self.incomplete.urgency(table));
         }
     }
 
     /// Answers, if no table is left.
-    fn finish_verification(&mut self, cx: &mut Context, id: ReconciliationId) {
+    fn finish_verification(&mut self, writer: &mut Writer, id: ReconciliationId) {
         if !self.reconciliation(id).tables.is_empty() {
             return;
         }
@@ -378,11 +392,26 @@ impl Copies {
         else {
             return;
         };
-        if let Some((again, tables)) = verification.finish(cx.state().problems()) {
+        if let Some((again, tables)) = verification.finish(writer.state().problems()) {
             for table in tables {
-                cx.require(table, Urgency::Check, "verify found differences");
+                require(writer, table, Urgency::Check, "verify found differences");
             }
             self.verifications.push_front(again);
         }
     }
+}
+
+/// Handles items until the log has no room for more, and returns the rest.
+pub(super) fn paced<T>(
+    writer: &mut Writer,
+    items: Vec<T>,
+    mut each: impl FnMut(&mut Writer, T) -> Result,
+) -> Result<Vec<T>> {
+    let mut items = items.into_iter();
+    while writer.pace()
+        && let Some(item) = items.next()
+    {
+        each(writer, item)?;
+    }
+    Ok(items.collect())
 }

@@ -9,9 +9,9 @@ use bucketsync_source::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
-use crate::handle::Responder;
 use crate::outputs::{Comparison, Output, compare};
 use crate::record::{DefinitionId, Live, RowRecord};
+use crate::request::Responder;
 use crate::rules::Rules;
 use crate::stop::Stop;
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};

@@ -8,10 +8,9 @@
 
 use std::time::Duration;
 
+use crate::clock::Now;
 use bucketsync_model::WriteFloor;
 use tokio::time::Instant;
-
-use crate::pipeline::{Action, Context};
 
 /// A reservation doubles from the first size to the last, in microseconds of the clock. The last is how far a cold
 /// start can put the numbers ahead of the clock, which matters only if the record is then lost within that time.
@@ -33,38 +32,43 @@ pub struct WriteCeiling {
     /// The number that the ceiling was last raised for. Choosing another by the clock might outrun it for ever.
     wanted: Option<WriteFloor>,
     raising_since: Option<Instant>,
+    /// The ceiling that the driver has yet to be asked for.
+    unsent: Option<u64>,
 }
 
 impl WriteCeiling {
     /// At each connect, since the record may have been rolled back. Returns the ceiling that it must have again, if so.
-    pub fn take_up(&mut self, cx: &Context, found: u64, floor: WriteFloor) -> Option<u64> {
+    pub fn take_up(&mut self, found: u64, floor: WriteFloor, is_serving: bool, now: Now) -> Option<u64> {
         (self.ceiling, self.clock_limit) = (found, found.midpoint(floor.number()).min(found));
-        (self.wanted, self.raising_since) = (None, None);
-        if cx.state().confirmed_incarnation != Some(cx.incarnation) {
+        (self.wanted, self.raising_since, self.unsent) = (None, None, None);
+        if !is_serving {
             self.least = self.least.max(found + 1);
             return None;
         }
-        (floor.number() >= found).then(|| self.ceiling_above(cx, floor))
+        (floor.number() >= found).then(|| self.ceiling_above(now, floor))
     }
 
     /// The number after `floor`, if it is reserved. If not, ask again after [`Self::note_raised`].
-    pub fn number_after(&mut self, cx: &mut Context, floor: WriteFloor) -> Option<WriteFloor> {
+    pub fn number_after(&mut self, floor: WriteFloor, is_serving: bool, now: Now) -> Option<WriteFloor> {
         if let Some(since) = self.raising_since {
             // A cold start's first number must pass those that were forgotten, which takes the clock.
-            let is_serving = cx.state().confirmed_incarnation == Some(cx.incarnation);
-            let may_lag = is_serving && since + PATIENCE <= cx.now();
+            let may_lag = is_serving && since + PATIENCE <= now.instant;
             let next = Some(floor.next(self.least)).filter(|next| may_lag && next.number() < self.ceiling);
             self.wanted.take_if(|_| next.is_some());
             return next;
         }
-        let next = floor.next(self.wanted.take().map_or(micros(cx), WriteFloor::number).max(self.least));
+        let next = floor.next(self.wanted.take().map_or(micros(now), WriteFloor::number).max(self.least));
         if next.number() < self.clock_limit {
             return Some(next);
         }
-        (self.wanted, self.raising_since) = (Some(next), Some(cx.now()));
-        let ceiling = self.ceiling_above(cx, next);
-        cx.actions.push(Action::RaiseWriteCeiling(ceiling));
+        (self.wanted, self.raising_since) = (Some(next), Some(now.instant));
+        self.unsent = Some(self.ceiling_above(now, next));
         None
+    }
+
+    /// The ceiling that the record must be given, if [`Self::number_after`] has just run out of numbers.
+    pub fn take_raise(&mut self) -> Option<u64> {
+        self.unsent.take()
     }
 
     pub fn note_raised(&mut self, ceiling: u64) {
@@ -73,12 +77,12 @@ impl WriteCeiling {
     }
 
     /// Numbers that are ahead of the clock rise by one, so they need little room, and the clock catches up.
-    fn ceiling_above(&mut self, cx: &Context, floor: WriteFloor) -> u64 {
+    fn ceiling_above(&mut self, now: Now, floor: WriteFloor) -> u64 {
         self.reservation = (2 * self.reservation).clamp(FIRST_RESERVATION, LAST_RESERVATION);
-        (micros(cx) + self.reservation).max(floor.number() + FIRST_RESERVATION)
+        (micros(now) + self.reservation).max(floor.number() + FIRST_RESERVATION)
     }
 }
 
-fn micros(cx: &Context) -> u64 {
-    cx.writer.now.unix.as_micros() as u64
+fn micros(now: Now) -> u64 {
+    now.unix.as_micros() as u64
 }

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use bucketsync_row_index::{Key, TableId, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Action, Context};
 use crate::RowIndex;
 use crate::layout::Layout;
 use crate::record::{Kept, RowRecord};
 use crate::rules::Rules;
 use crate::stop::Result;
+use crate::writer::Writer;
 
 /// A search of one table for the records that need tidying.
 pub struct Scan {
@@ -26,14 +26,14 @@ pub struct Scan {
 }
 
 impl Scan {
-    fn of(table: TableId, cx: &Context) -> Self {
-        let tracked = cx.state().tables.get(&table);
+    fn of(table: TableId, writer: &Writer, rules: &Arc<Rules>) -> Self {
+        let tracked = writer.state().tables.get(&table);
         let layout = tracked.and_then(|it| {
-            Some(Layout::new(table, it, it.description.as_ref()?, &cx.rules, cx.state().seed))
+            Some(Layout::new(table, it, it.description.as_ref()?, rules, writer.state().seed))
         });
         let read =
             |layout: Layout| layout.columns.into_iter().filter(|it| it.is_read).map(|it| it.name).collect();
-        Self { table, rules: cx.rules.clone(), is_tracked: tracked.is_some(), columns: layout.map(read) }
+        Self { table, rules: rules.clone(), is_tracked: tracked.is_some(), columns: layout.map(read) }
     }
 
     pub fn finds(&self, key: Key, record: &RowRecord, index: &RowIndex) -> Result<bool> {
@@ -59,42 +59,44 @@ pub struct Tidy {
 }
 
 impl Tidy {
-    pub(super) fn tend(&mut self, cx: &mut Context) {
-        if cx.writer.is_reviewed && !cx.state().tidies_values {
-            let state = cx.writer.state_mut();
+    /// Returns the next scan to start, once the last has ended and the row index has all that was written.
+    pub fn tend(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Option<Scan> {
+        if writer.is_reviewed && !writer.state().tidies_values {
+            let state = writer.state_mut();
             state.untidy.extend(state.tables.keys());
             state.tidies_values = true;
         }
         let next =
-            cx.state().untidy.first().copied().filter(|_| self.scanning.is_none() && cx.writer.is_reviewed);
-        if let Some(table) = next.filter(|_| cx.writer.drain()) {
-            cx.actions.push(Action::Scan(Some(Scan::of(table, cx))));
-            self.scanning = Some(table);
-        }
+            writer.state().untidy.first().copied().filter(|_| self.scanning.is_none() && writer.is_reviewed);
+        let table = next.filter(|_| writer.drain())?;
+        self.scanning = Some(table);
+        Some(Scan::of(table, writer, rules))
     }
 
-    pub(super) fn abandon(&mut self, cx: &mut Context) {
-        cx.actions.extend(self.scanning.take().map(|_| Action::Scan(None)));
+    /// Returns whether a scan was under way. Its table stays untidy.
+    pub fn abandon(&mut self) -> bool {
+        self.scanning.take().is_some()
     }
 
-    pub(super) fn accept(&mut self, cx: &mut Context, keys: Option<Vec<Key>>) -> Result {
+    /// Takes the keys that the scan has found, and then `None`.
+    pub fn accept(&mut self, writer: &mut Writer, rules: &Arc<Rules>, keys: Option<Vec<Key>>) -> Result {
         let Some(keys) = keys else {
             let table = self.scanning.take().expect("only a scan ends");
-            cx.writer.state_mut().untidy.remove(&table);
+            writer.state_mut().untidy.remove(&table);
             return Ok(());
         };
         // The table may have been described again since the scan began.
-        let now = Scan::of(self.scanning.expect("only a scan finds keys"), cx);
+        let now = Scan::of(self.scanning.expect("only a scan finds keys"), writer, rules);
         for key in keys {
-            let bytes = cx.writer.get(key)?;
+            let bytes = writer.get(key)?;
             let stored = RowRecord::decode(&bytes)?;
-            let mut record = tidied(&stored, &cx.rules, now.is_tracked);
-            if let Some(values) = now.fewer_values(&record, || cx.writer.get(key.kept()))? {
+            let mut record = tidied(&stored, rules, now.is_tracked);
+            if let Some(values) = now.fewer_values(&record, || writer.get(key.kept()))? {
                 record.kept = (!values.is_empty()).then(|| xxh3_64(&values));
-                cx.writer.replace_kept(key, &values);
+                writer.replace_kept(key, &values);
             }
-            cx.writer.replace(key, &stored, &record);
-            cx.writer.pace();
+            writer.replace(key, &stored, &record);
+            writer.pace();
         }
         Ok(())
     }

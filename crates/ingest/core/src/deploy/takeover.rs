@@ -14,14 +14,15 @@ use std::sync::Arc;
 
 use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
+use bucketsync_source::Publication;
 use itertools::Itertools;
 
 use super::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
-use crate::configs::Takeover;
-use crate::pipeline::{Action, Context};
+use crate::configs::{Configs, Takeover};
 use crate::rules::Rules;
 use crate::schema::transient::TransientHold;
-use crate::state::{Tracked, Urgency};
+use crate::state::{State, Tracked, Urgency};
+use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct Takeovers {
@@ -29,6 +30,8 @@ pub struct Takeovers {
     rules: Arc<Rules>,
     candidates: Vec<Candidate>,
     stage: Stage,
+    /// The census that the driver has yet to be asked for.
+    unsent: Option<Census>,
     postponed: BTreeSet<TableId>,
 }
 
@@ -60,19 +63,18 @@ impl Candidate {
         MAX_EDITED_ROWS << u32::from(self.is_rollback)
     }
 
-    fn is_possible(&self, cx: &Context) -> bool {
-        let (state, predecessor) = (cx.state(), self.takeover.predecessor);
+    fn is_possible(&self, state: &State, publication: &Publication) -> bool {
+        let predecessor = self.takeover.predecessor;
         let differing = self.differing.iter().flat_map(|id| state.tables.get(id)).filter(|it| self.edits(it));
         let edited = differing.flat_map(|it| &it.description);
-        let estimates = cx.publication.iter().map(|it| &it.estimated_rows);
-        let rows = edited.cartesian_product(estimates).flat_map(|(table, rows)| rows.get(&table.oid));
+        let rows = edited.flat_map(|table| publication.estimated_rows.get(&table.oid));
         rows.sum::<u64>() <= self.max_edited_rows()
             && !state.suspended.contains_key(&predecessor)
             && !state.is_outdated(predecessor)
     }
 
-    fn question(&self, cx: &Context) -> Question {
-        let (state, Takeover { heir, predecessor }) = (cx.state(), self.takeover);
+    fn question(&self, state: &State) -> Question {
+        let Takeover { heir, predecessor } = self.takeover;
         let is_read = |it: &Tracked| it.readers.iter().flatten().any(|id| [heir, predecessor].contains(id));
         let tables = state.tables.iter().chain(&state.parked).filter(|(_, table)| is_read(table));
         let (edited, unedited) =
@@ -89,35 +91,46 @@ impl Candidate {
 }
 
 impl Takeovers {
-    pub fn note_review(&mut self, cx: &mut Context) {
-        if !Arc::ptr_eq(&self.rules, &cx.rules) {
-            *self = Self { rules: cx.rules.clone(), candidates: find_candidates(cx), ..Self::default() };
-            cx.writer.takeover_watch = Watch::default();
+    pub fn note_review(&mut self, writer: &mut Writer, rules: &Arc<Rules>) {
+        if !Arc::ptr_eq(&self.rules, rules) {
+            *self = Self {
+                rules: rules.clone(),
+                candidates: find_candidates(&writer.state().configs, rules),
+                ..Self::default()
+            };
+            writer.takeover_watch = Watch::default();
         }
     }
 
     /// Returns whether there is a pending config, and it is ready to become active.
-    pub fn tend(&mut self, cx: &mut Context, has_obstacle: bool) -> bool {
+    pub fn tend(
+        &mut self,
+        writer: &mut Writer,
+        rules: &Arc<Rules>,
+        publication: &Publication,
+        has_obstacle: bool,
+    ) -> bool {
         // A migration may take any time to come, and `verify` waits for every table that is due to be copied.
-        if has_obstacle || cx.state().configs.pending.is_none() {
+        if has_obstacle || writer.state().configs.pending.is_none() {
             self.postponed.clear();
             return false;
         }
-        assert!(Arc::ptr_eq(&self.rules, &cx.rules), "the tables were reviewed under other rules");
+        assert!(Arc::ptr_eq(&self.rules, rules), "the tables were reviewed under other rules");
         self.candidates.retain_mut(|candidate| {
-            candidate.differing.extend(cx.writer.takeover_watch.differing(candidate.takeover));
-            candidate.is_possible(cx)
+            candidate.differing.extend(writer.takeover_watch.differing(candidate.takeover));
+            candidate.is_possible(writer.state(), publication)
         });
-        let needy = cx.writer.tables_in_need();
+        let needy = writer.tables_in_need();
         let postponed = needy.clone().filter(|(_, table)| self.may_postpone(table)).map(|(id, _)| id);
         self.postponed = postponed.collect();
-        if needy.filter(|(id, _)| !self.postponed.contains(id)).any(|(_, it)| cx.rules.delays_deploy(it)) {
+        if needy.filter(|(id, _)| !self.postponed.contains(id)).any(|(_, it)| self.rules.delays_deploy(it)) {
             return false;
         }
-        if !self.candidates.is_empty() && self.stage == Stage::Copying && cx.writer.drain() {
-            let questions = self.candidates.iter().map(|candidate| candidate.question(cx)).collect();
-            cx.actions.push(Action::TakeCensus(Census { rules: self.rules.clone(), questions }));
-            cx.writer.takeover_watch = Watch::new(self.candidates.iter().map(|it| it.takeover));
+        if !self.candidates.is_empty() && self.stage == Stage::Copying && writer.drain() {
+            let questions =
+                self.candidates.iter().map(|candidate| candidate.question(writer.state())).collect();
+            self.unsent = Some(Census { rules: self.rules.clone(), questions });
+            writer.takeover_watch = Watch::new(self.candidates.iter().map(|it| it.takeover));
             self.stage = Stage::Counting;
         }
         self.candidates.is_empty() || self.stage == Stage::Decided
@@ -133,6 +146,10 @@ impl Takeovers {
             && table.evolution.fading_columns.is_empty()
             && unserved.peek().is_some()
             && unserved.all(|reader| inherits(reader.id))
+    }
+
+    pub fn take_census(&mut self) -> Option<Census> {
+        self.unsent.take()
     }
 
     pub fn postponed_tables(&self) -> &BTreeSet<TableId> {
@@ -151,14 +168,15 @@ impl Takeovers {
 
     /// A census that was under way has ended with it.
     pub fn end_session(&mut self) {
+        self.unsent = None;
         if self.stage == Stage::Counting {
             self.stage = Stage::Copying;
         }
     }
 
     /// Has the tables that differ repaired, and returns them after the takeovers. The caller must switch configs at once.
-    pub fn carry_out(self, cx: &mut Context) -> (Vec<Takeover>, Vec<TableId>) {
-        let (state, mut repaired) = (cx.writer.state_mut(), Vec::new());
+    pub fn carry_out(self, writer: &mut Writer) -> (Vec<Takeover>, Vec<TableId>) {
+        let (state, mut repaired) = (writer.state_mut(), Vec::new());
         for (&id, table) in state.tables.iter_mut().chain(&mut state.parked) {
             if self.postponed.contains(&id) {
                 table.need = None;
@@ -184,8 +202,7 @@ impl Takeovers {
 }
 
 /// Pairs each definition that only the pending config has with one that it replaces, if there is one.
-fn find_candidates(cx: &Context) -> Vec<Candidate> {
-    let (configs, rules) = (&cx.state().configs, &cx.rules);
+fn find_candidates(configs: &Configs, rules: &Rules) -> Vec<Candidate> {
     if configs.pending.is_none() {
         return Vec::new();
     }

@@ -5,30 +5,34 @@
 
 use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
 
-use crate::pipeline::Context;
 use crate::review::source_tables;
-use crate::rules::reads;
-use crate::state::Urgency;
+use crate::rules::{Rules, reads};
+use crate::state::{State, Urgency};
+use crate::writer::Writer;
 
 /// Also marks the holds that are this module's.
 const FIX: &str = "Fix: check the sync config with `bucketsync validate`, and deploy it again";
 
-pub fn tracked_tables(cx: &Context) -> Vec<SourceTable> {
-    source_tables(cx.state().tables.values().filter_map(|table| table.description.as_ref()))
+pub fn tracked_tables(state: &State) -> Vec<SourceTable> {
+    source_tables(state.tables.values().filter_map(|table| table.description.as_ref()))
 }
 
-/// Holds the active definitions whose meaning has changed, and releases any that a deploy has replaced.
-pub fn hold_changed_definitions(cx: &mut Context) {
-    let state = cx.state();
+/// Holds the active definitions whose meaning has changed, and releases any that a deploy has replaced. Returns whether
+/// the active config has moved to the present revision of the language, and so has to be compiled again.
+pub fn hold_changed_definitions(writer: &mut Writer, rules: &Rules) -> bool {
+    let state = writer.state();
     let upgrade = state.configs.active.as_ref().and_then(Upgrade::of);
     if upgrade.is_none() && !state.suspended.values().any(|why| why.ends_with(FIX)) {
-        return;
+        return false;
     }
-    let changes = upgrade.iter().flat_map(|upgrade| upgrade.changes(&tracked_tables(cx))).collect::<Vec<_>>();
-    let state = cx.writer.state_mut();
+    let changes = upgrade
+        .iter()
+        .flat_map(|upgrade| upgrade.changes(&tracked_tables(writer.state())))
+        .collect::<Vec<_>>();
+    let state = writer.state_mut();
     state.suspended.retain(|_, why| !why.ends_with(FIX));
     for change in &changes {
-        let Some(target) = cx.rules.active_target(change.definition) else { continue };
+        let Some(target) = rules.active_target(change.definition) else { continue };
         tracing::warn!(
             reason = change.reason,
             "a definition is held until the sync config is deployed again"
@@ -43,26 +47,27 @@ pub fn hold_changed_definitions(cx: &mut Context) {
         && upgrade.has_same_buckets()
     {
         active.language_revision = Revision::Current as u32;
-        super::recompile(cx);
+        return true;
     }
+    false
 }
 
 /// The definitions of `plan` that may not take over buckets, although their fingerprints may be known.
-pub fn definitions_with_other_columns(cx: &Context, plan: &Plan) -> Vec<usize> {
-    if cx.rules.plans().all(|earlier| earlier.hides_private_columns() == plan.hides_private_columns()) {
+pub fn definitions_with_other_columns(writer: &Writer, rules: &Rules, plan: &Plan) -> Vec<usize> {
+    if rules.plans().all(|earlier| earlier.hides_private_columns() == plan.hides_private_columns()) {
         return Vec::new();
     }
-    let tables = tracked_tables(cx);
+    let tables = tracked_tables(writer.state());
     let is_affected = |index: &usize| plan.definitions()[*index].column_that_star_decides(&tables).is_some();
     (0..plan.definitions().len()).filter(is_affected).collect()
 }
 
 /// Has the rows compared that the pending config takes over, and may write otherwise than the active one did.
-pub fn check_kept_buckets(cx: &mut Context) {
-    let (rules, tables) = (cx.rules.clone(), tracked_tables(cx));
+pub fn check_kept_buckets(writer: &mut Writer, rules: &Rules) {
+    let tables = tracked_tables(writer.state());
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return };
     for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
-        let tracked = cx.writer.state_mut().tables.values_mut();
+        let tracked = writer.state_mut().tables.values_mut();
         for table in tracked.filter(|table| reads(definition, table.names())) {
             table.require(Urgency::Check, "the new sync config may write its rows otherwise");
         }

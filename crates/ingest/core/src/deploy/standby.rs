@@ -5,91 +5,97 @@
 //! was already pending: offline tablets still hold the old ones, and must not be served them emptied.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use bucketsync_row_index::TableId;
 use bucketsync_rules::{Definition, Plan, Revision};
+use bucketsync_source::Publication;
+use rand::rngs::StdRng;
 
-use super::{rebuild, recompile, upgrade};
-use crate::pipeline::Context;
-use crate::reconcile::Copies;
-use crate::rules::reads;
+use super::{rebuild, upgrade};
+use crate::rules::{Rules, reads};
 use crate::schema::names::unresolved;
+use crate::state::State;
+use crate::writer::Writer;
 
 /// Until when the active config may be on standby, if it is replaced now.
-pub fn deadline(cx: &Context) -> Option<u64> {
-    let state = cx.state();
+pub fn deadline(writer: &Writer, standby_time: Duration) -> Option<u64> {
+    let state = writer.state();
     let (active, pending) = (state.configs.active.as_ref()?, state.configs.pending.as_ref()?);
     let is_worth_it = active.config != pending.config
         && active.language_revision == Revision::Current as u32
         && !state.configs.active_definitions().into_keys().any(|id| state.awaits_operator(id))
-        && !cx.options.standby_time.is_zero();
-    is_worth_it.then(|| cx.writer.now.unix_ms() + cx.options.standby_time.as_millis() as u64)
+        && !standby_time.is_zero();
+    is_worth_it.then(|| writer.now.unix_ms() + standby_time.as_millis() as u64)
 }
 
 /// Gives up the standbys unless `plan` writes rows as they do, wherever it has one of their definitions. Returns the
 /// indexes of its definitions that therefore need new buckets.
-pub fn make_way_for(cx: &mut Context, plan: &Plan) -> Vec<usize> {
-    let tables = upgrade::tracked_tables(cx);
+pub fn make_way_for(writer: &mut Writer, rules: &Rules, plan: &Plan) -> Vec<usize> {
+    let tables = upgrade::tracked_tables(writer.state());
     let index_in_plan =
         |of: &Definition| plan.definitions().iter().position(|it| it.fingerprint == of.fingerprint);
     let differs = |earlier: &Plan| {
         let mut shared = earlier.definitions().iter().filter(|it| index_in_plan(it).is_some());
         shared.any(|definition| plan.may_write_otherwise(earlier, definition, &tables))
     };
-    if !cx.rules.standby_plans().any(differs) {
+    if !rules.standby_plans().any(differs) {
         return Vec::new();
     }
-    cx.writer.state_mut().configs.keep_standbys(0);
-    cx.rules
-        .standby_definitions()
-        .filter_map(|(of, index, _)| index_in_plan(&of.definitions()[index]))
-        .collect()
+    writer.state_mut().configs.keep_standbys(0);
+    rules.standby_definitions().filter_map(|(of, index, _)| index_in_plan(&of.definitions()[index])).collect()
 }
 
 /// Whether the source, as last described, lacks a table or column that a standby reads and the active config does not.
-pub fn has_lost_a_name(cx: &Context) -> bool {
-    let Some(publication) = &cx.publication else { return false };
-    let lapsed = cx.rules.standby_plans().next().map(|_| cx.state().lapsed_definitions(&cx.rules));
+pub fn has_lost_a_name(state: &State, rules: &Rules, publication: &Publication) -> bool {
+    let lapsed = rules.standby_plans().next().map(|_| state.lapsed_definitions(rules));
     let has_lapsed = |id| lapsed.as_ref().is_some_and(|lapsed| lapsed.contains(id));
-    cx.rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
-        || cx.rules.standby_plans().any(|plan| {
+    rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
+        || rules.standby_plans().any(|plan| {
             unresolved(plan, publication).iter().any(|name| {
-                let mut definitions = cx.rules.standby_definitions();
+                let mut definitions = rules.standby_definitions();
                 definitions.any(|(of, index, _)| std::ptr::eq(of, plan) && index == name.definition)
             })
         })
 }
 
-/// Gives up the standbys that have expired, or all if one is in trouble. Returns whether the rules have changed.
-pub fn tend(cx: &mut Context, copies: &Copies, has_lost_a_name: bool) -> bool {
-    let state = cx.state();
-    let is_troubled = cx.rules.standby_definitions().any(|(plan, index, target)| {
-        let mut failing = copies.failures().filter_map(|(id, _)| state.tables.get(&id));
+/// Gives up the standbys that have expired, or all if one is in trouble. Returns whether the configs have changed.
+pub fn tend(
+    writer: &mut Writer,
+    rules: &Rules,
+    rng: &mut StdRng,
+    failures: &[(TableId, &str)],
+    has_lost_a_name: bool,
+) -> bool {
+    let state = writer.state();
+    let is_troubled = rules.standby_definitions().any(|(plan, index, target)| {
+        let mut failing = failures.iter().filter_map(|(id, _)| state.tables.get(id));
         has_lost_a_name
             || state.left_out.concerns(target.id)
             || state.suspended.contains_key(&target.id)
             || failing.any(|table| reads(&plan.definitions()[index], table.names()))
     });
-    let unexpired =
-        state.configs.standbys().take_while(|it| it.until_unix_ms > cx.writer.now.unix_ms()).count();
+    let unexpired = state.configs.standbys().take_while(|it| it.until_unix_ms > writer.now.unix_ms()).count();
     // A change of rules would make every copy start again.
-    let is_due = unexpired < state.configs.standbys().count() && cx.writer.tables_in_need().next().is_none();
+    let is_due = unexpired < state.configs.standbys().count() && writer.tables_in_need().next().is_none();
     if !is_troubled && !is_due {
         return false;
     }
-    let ids = cx.rules.standby_definitions().map(|(.., target)| target.id);
+    let ids = rules.standby_definitions().map(|(.., target)| target.id);
     let wanted_back: BTreeSet<_> = ids.filter(|&id| state.configs.is_in_newest(id)).collect();
     if !wanted_back.is_empty() {
         if !is_troubled {
             return false;
         }
         rebuild::in_pending_config(
-            cx,
+            writer,
+            rules,
+            rng,
             &wanted_back,
             "the standby that a rollback would have used was given up",
         );
     }
     tracing::info!(is_troubled, "the buckets of a replaced sync config are no longer kept up");
-    cx.writer.state_mut().configs.keep_standbys(if is_troubled { 0 } else { unexpired });
-    recompile(cx);
+    writer.state_mut().configs.keep_standbys(if is_troubled { 0 } else { unexpired });
     true
 }

@@ -3,23 +3,19 @@
 //! No id is published until the source's record has a ceiling above it, and a cold start goes on from that ceiling.
 //! A term's first reservation is a million ids, so a node that restarts in a loop takes 450 starts to use up an era.
 
+use std::time::Duration;
+
 use bucketsync_model::{Era, OpId};
 
-use super::recorder::logged_watermarks;
-use super::watermarks::Watermarks;
 use crate::clearance::Clearance;
-use crate::handle::Responder;
-use crate::pipeline::Context;
+use crate::identity::{SPARE_IDS, Watermarks, afford};
+use crate::request::Responder;
 use crate::stop::{Result, Stop};
+use crate::writer::Writer;
 use crate::{Refusal, Reply};
 
-/// An era counts as full this many ids before its end. No row is written in the second half of those.
-pub const SPARE_IDS: u64 = 1 << 24;
 /// Reservations double up to this, which lasts nearly three minutes at 25,000 ops a second.
 const MAX_RESERVATION: u64 = 1 << 22;
-/// There are 131,071 eras. Requests may take this many at once, and then one every ten minutes.
-const REQUEST_BURST: u64 = 1000;
-const REQUEST_COST_MS: u64 = 10 * 60 * 1000;
 const QUEUED_REQUESTS: usize = 1000;
 
 const _: () = assert!(2 * MAX_RESERVATION < SPARE_IDS, "a ceiling stays in its era");
@@ -33,15 +29,9 @@ pub(super) fn ensure_ids_are_left(next: OpId) -> Result {
     }
 }
 
-/// How many of the `wanted` eras requests may take now, and when they will then have been paid for.
-pub(super) fn afford(wanted: u64, paid_ms: u64, now_ms: u64) -> (u64, u64) {
-    let owed_ms = paid_ms.saturating_sub(now_ms);
-    let count = wanted.min((REQUEST_BURST * REQUEST_COST_MS).saturating_sub(owed_ms) / REQUEST_COST_MS);
-    (count, now_ms + owed_ms + count * REQUEST_COST_MS)
-}
-
-#[derive(Default)]
 pub(super) struct Eras {
+    length: Duration,
+    first_reservation: u64,
     requests: Vec<Responder>,
     /// How many ids the last reservation was for.
     reservation: u64,
@@ -57,6 +47,14 @@ struct EraOpening {
 }
 
 impl Eras {
+    pub fn new(length: Duration, first_reservation: u64) -> Self {
+        Self { length, first_reservation, requests: Vec::new(), reservation: 0, opening: None }
+    }
+
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+
     pub fn request(&mut self, responder: Responder) {
         match self.requests.len() < QUEUED_REQUESTS {
             true => self.requests.push(responder),
@@ -65,11 +63,10 @@ impl Eras {
     }
 
     /// Returns the watermarks that the source must have next, if any.
-    pub fn tend(&mut self, cx: &mut Context) -> Result<Option<Watermarks>> {
-        let (now, state, last_id) = (cx.writer.now.unix_ms(), cx.state(), cx.writer.progress.last_id);
+    pub fn tend(&mut self, writer: &mut Writer) -> Result<Option<Watermarks>> {
+        let (now, state, last_id) = (writer.now.unix_ms(), writer.state(), writer.progress.last_id);
         if !self.requests.is_empty()
-            && let Some(table) =
-                state.under_repair().filter(|_| cx.writer.clearance() == Clearance::AwaitRepair)
+            && let Some(table) = state.under_repair().filter(|_| writer.clearance() == Clearance::AwaitRepair)
         {
             for responder in self.requests.drain(..) {
                 let why = format!("nothing can be published until {} has been copied", table.name);
@@ -78,45 +75,46 @@ impl Eras {
         }
         let is_full = last_id.plus(SPARE_IDS).era() != last_id.era();
         let follows_loss = state.identity.loss.shares_era_with(last_id);
-        let is_old = now.abs_diff(state.era_opened_ms) >= cx.options.era_length.as_millis() as u64;
+        let is_old = now.abs_diff(state.era_opened_ms) >= self.length.as_millis() as u64;
         let (granted, paid_ms) = afford(u64::from(!self.requests.is_empty()), state.eras_paid_ms, now);
         let paid_ms = (granted > 0).then_some(paid_ms);
         if is_full || (is_old || follows_loss || paid_ms.is_some()) && last_id.era() < Era::LAST {
-            let (start, logged) = (Era(last_id.era().0 + 1).start(), logged_watermarks(cx).clone());
+            let (start, logged) =
+                (Era(last_id.era().0 + 1).start(), writer.state().identity.logged_watermarks().clone());
             ensure_ids_are_left(start)?;
             self.opening = Some(EraOpening { start, opened_ms: now, paid_ms });
             let id_ceiling = logged.id_ceiling.max(start.plus(self.reservation).next_block());
             return Ok(Some(Watermarks { id_ceiling, era_opened_ms: now, ..logged }));
         }
-        self.answer(cx);
-        Ok(self.reserve_ids(cx))
+        self.answer(writer);
+        Ok(self.reserve_ids(writer))
     }
 
-    pub fn note_written(&mut self, cx: &mut Context) {
+    pub fn note_written(&mut self, writer: &mut Writer) {
         let Some(EraOpening { start, opened_ms, paid_ms }) = self.opening.take() else { return };
-        cx.writer.skip_to(start);
-        let state = cx.writer.state_mut();
+        writer.skip_to(start);
+        let state = writer.state_mut();
         (state.era_opened_ms, state.eras_paid_ms) = (opened_ms, paid_ms.unwrap_or(state.eras_paid_ms));
         tracing::debug!(era = start.era().0, "opened an era");
-        self.answer(cx);
+        self.answer(writer);
     }
 
     pub fn end_session(&mut self) {
         self.opening = None;
     }
 
-    fn answer(&mut self, cx: &mut Context) {
+    fn answer(&mut self, writer: &mut Writer) {
         for responder in self.requests.drain(..) {
-            cx.writer.when_published(|checkpoint| {
+            writer.when_published(|checkpoint| {
                 _ = responder.send(Ok(Reply::Era { era: checkpoint.era(), checkpoint }));
             });
         }
     }
 
     /// Raises the ceiling once half of the last reservation is used. A checkpoint that is above it waits for this.
-    fn reserve_ids(&mut self, cx: &Context) -> Option<Watermarks> {
-        let last_size = self.reservation.max(cx.options.first_reservation / 2);
-        let (next, logged) = (cx.writer.next_id(), logged_watermarks(cx));
+    fn reserve_ids(&mut self, writer: &Writer) -> Option<Watermarks> {
+        let last_size = self.reservation.max(self.first_reservation / 2);
+        let (next, logged) = (writer.next_id(), writer.state().identity.logged_watermarks());
         (next.plus(last_size / 2) >= logged.id_ceiling).then(|| {
             self.reservation = MAX_RESERVATION.min(2 * last_size);
             Watermarks { id_ceiling: next.plus(self.reservation).next_block(), ..logged.clone() }

@@ -1,17 +1,17 @@
 //! Keeps the source's copy of the watermarks ahead of the log's, and carries out what follows from the two.
 
-use bucketsync_model::{Era, Event};
+mod eras;
+
+use bucketsync_model::{Era, Event, OpId};
 use bucketsync_source::{ObjectId, Server};
 
-use super::Loss;
-use super::eras::{Eras, ensure_ids_are_left};
-use super::source::{self, Database, Found, Known, Origin};
-use super::watermarks::{ConfigMark, Succession, Successor, Watermarks};
-use crate::handle::Responder;
+use self::eras::{Eras, ensure_ids_are_left};
+use crate::identity::{self, ConfigMark, Database, Found, Known, Origin, Succession, Successor, Watermarks};
 use crate::overlay::EntryNumber;
-use crate::pipeline::{Action, Context, deploy};
+use crate::request::Responder;
 use crate::stop::{Result, Stop};
-use crate::{ProblemKind, Refusal, Reply};
+use crate::writer::Writer;
+use crate::{Options, ProblemKind, Refusal, Reply};
 
 /// The cluster's field of the record.
 pub const OWNER_FIELD: &str = "owner";
@@ -27,9 +27,23 @@ pub struct SourceFacts {
     pub era_mark: Option<Era>,
 }
 
+/// Asks the driver to replace the source's copy of the watermarks, if that is as `expected`.
+pub struct WatermarkWrite {
+    pub expected: Watermarks,
+    pub marks: Watermarks,
+}
+
+/// What a succession asks of the rest of the pipeline, in the same entry.
+#[must_use]
+pub struct Aftermath {
+    pub renames_buckets: bool,
+    /// Why the slot cannot be used, if it cannot.
+    pub lost_slot: Option<&'static str>,
+}
+
 /// What one term knows about the record, beyond the replicated state.
-#[derive(Default)]
 pub struct Recorder {
+    incarnation: u64,
     address: String,
     /// The database that was last refused, and the one that an operator has since adopted.
     refused: Option<Database>,
@@ -40,19 +54,71 @@ pub struct Recorder {
     next_config: Option<(Watermarks, EntryNumber)>,
     /// Each write is based on the last, so there is one at a time.
     is_writing: bool,
+    unsent: Option<Box<WatermarkWrite>>,
     eras: Eras,
 }
 
 impl Recorder {
-    pub fn new(address: String) -> Self {
-        Self { address, ..Self::default() }
+    pub fn new(incarnation: u64, address: String, options: &Options) -> Self {
+        Self {
+            incarnation,
+            address,
+            refused: None,
+            adopted: None,
+            recorded_config: None,
+            next_config: None,
+            is_writing: false,
+            unsent: None,
+            eras: Eras::new(options.era_length, options.first_reservation),
+        }
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Whether this incarnation has caught up with the source, so that its nodes serve.
+    pub fn is_serving(&self, writer: &Writer) -> bool {
+        writer.state().confirmed_incarnation == Some(self.incarnation)
+    }
+
+    /// Lets the nodes serve. The stream must have passed every marker of an earlier incarnation.
+    pub fn start_serving(&self, writer: &mut Writer) {
+        let state = writer.state_mut();
+        state.confirmed_incarnation = Some(self.incarnation);
+        let lost_before = state.identity.loss.decide();
+        writer.event(Event::ConfirmIncarnation { incarnation: self.incarnation, lost_before });
+    }
+
+    /// Nodes serve only while the log names their own incarnation as current, so naming another stops them all. That
+    /// takes no checkpoint, so it works inside a transaction or a repair too.
+    pub fn stop_serving(&self, writer: &mut Writer) {
+        if self.is_serving(writer) {
+            writer.state_mut().confirmed_incarnation = None;
+            writer.event(Event::ConfirmIncarnation { incarnation: !self.incarnation, lost_before: None });
+            writer.seal();
+        }
+    }
+
+    /// The stream starts from a new slot, so it cannot show what came after the log.
+    pub fn note_new_slot(&self, writer: &mut Writer) {
+        if writer.state().identity.loss.is_undecided() {
+            assume_loss(writer);
+        }
+    }
+
+    /// A marker in the stream says that a log of this history has committed this id.
+    pub fn note_marker(&self, writer: &mut Writer, history: u64, id: OpId) {
+        if history == writer.state().history && writer.state().identity.loss.is_shown_by(id) {
+            assume_loss(writer);
+        }
     }
 
     /// Where the server stands in our history, unless it needs an operator's word.
-    pub fn judge_source(&mut self, cx: &mut Context, facts: &SourceFacts) -> Result<Origin> {
+    pub fn judge_source(&mut self, writer: &mut Writer, facts: &SourceFacts) -> Result<Origin> {
         let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
             (facts, facts.watermarks.as_ref());
-        let (state, database) = (cx.state(), Database::from(server));
+        let (state, database) = (writer.state(), Database::from(server));
         let (logged, address) = (state.identity.watermarks.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.history);
         // Release 0.1 stored only this much.
@@ -72,10 +138,7 @@ impl Recorder {
                 origin: ours.map(|ours| ours.origin),
                 is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
             };
-            source::judge(
-                &Known { origin, position: state.slot.map(|_| cx.writer.progress.position) },
-                &found,
-            )
+            identity::judge(&Known { origin, position: state.slot.map(|_| writer.progress.position) }, &found)
         });
         let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
         self.refused = verdict.is_err().then_some(database);
@@ -84,7 +147,7 @@ impl Recorder {
             Err(_) if self.adopted == Some(database) => highest.unwrap_or(0) + 1,
             Err(why) => {
                 return Err(await_operator(
-                    cx,
+                    writer,
                     format!(
                         "{address} is not the database that tablets are synced from: {why}. Correct the source in \
                      service.yaml, or run `bucketsync adopt --yes` to make tablets follow this one"
@@ -98,15 +161,15 @@ impl Recorder {
     /// The log must commit what this writes, and then the source the succession's watermarks, before [`Self::succeed`].
     pub fn plan_succession(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         facts: &SourceFacts,
         origin: Origin,
     ) -> Result<Succession> {
-        let state = cx.state();
+        let state = writer.state();
         let logged = state.identity.watermarks.as_ref();
         let leader = Successor {
             history: state.history,
-            incarnation: cx.incarnation,
+            incarnation: self.incarnation,
             origin,
             server_started_us: facts.server.started_us,
             logged,
@@ -116,68 +179,70 @@ impl Recorder {
             early_deploy: state
                 .identity
                 .early_deploy
-                .filter(|it| it.incarnation == cx.incarnation)
+                .filter(|it| it.incarnation == self.incarnation)
                 .map(|it| it.hash),
-            last_id: cx.writer.progress.last_id,
+            last_id: writer.progress.last_id,
             era_opened_ms: state.era_opened_ms,
             eras_paid_ms: state.eras_paid_ms,
             is_founder: logged.is_none() && state.era_opened_ms == 0,
             era_mark: facts.era_mark,
-            now_ms: cx.writer.now.unix_ms(),
-            era_length: cx.options.era_length,
+            now_ms: writer.now.unix_ms(),
+            era_length: self.eras.length(),
         };
         let succession = leader.succeed(facts.watermarks.as_ref());
         ensure_ids_are_left(succession.next_id)?;
-        account_for(cx, succession.watermarks.config, succession.required_config);
+        account_for(writer, succession.watermarks.config, succession.required_config);
         Ok(succession)
     }
 
     /// Moves past all that the log may have lost.
     pub fn succeed(
         &mut self,
-        cx: &mut Context,
+        writer: &mut Writer,
         Succession { watermarks, next_id, eras_paid_ms, renames_buckets, is_founding, .. }: Succession,
-    ) {
-        let (origin, logged) = (watermarks.origin, cx.state().identity.watermarks.as_ref());
-        let is_cold_start = logged.is_none_or(|logged| logged.incarnation != cx.incarnation);
+    ) -> Aftermath {
+        let (origin, logged) = (watermarks.origin, writer.state().identity.watermarks.as_ref());
+        let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
-        let last_id = cx.writer.progress.last_id;
+        let last_id = writer.progress.last_id;
         if next_id > last_id {
-            cx.writer.skip_to(next_id);
+            writer.skip_to(next_id);
         }
         if is_cold_start && !is_founding {
-            Loss::note_cold_start(cx, last_id);
+            let next_id = writer.progress.last_id;
+            writer.state_mut().identity.loss.note_cold_start(last_id, next_id);
         }
-        let state = cx.writer.state_mut();
+        let state = writer.state_mut();
         (state.era_opened_ms, state.identity.watermarks) = (watermarks.era_opened_ms, Some(watermarks));
         (state.eras_paid_ms, state.identity.early_deploy) = (eras_paid_ms, None);
         state.identity.is_unproven = (state.identity.is_unproven || is_cold_start) && !renames_buckets;
         if renames_buckets {
-            Loss::assume(cx);
-            deploy::rename_buckets(cx);
+            assume_loss(writer);
         }
         if has_moved {
-            self.remember_address(cx);
+            self.remember_address(writer);
         }
-        if self.adopted.take() == Some(origin.database) {
-            cx.abandon_slot("an operator adopted another database");
-        } else if cx.state().slot.is_some_and(|it| it.wal_id.system_id != origin.database.wal_id.system_id) {
-            cx.abandon_slot("Postgres was upgraded");
-        }
+        let system_id = origin.database.wal_id.system_id;
+        let is_upgraded = writer.state().slot.is_some_and(|it| it.wal_id.system_id != system_id);
+        let lost_slot = match self.adopted.take() == Some(origin.database) {
+            true => Some("an operator adopted another database"),
+            false => is_upgraded.then_some("Postgres was upgraded"),
+        };
+        Aftermath { renames_buckets, lost_slot }
     }
 
     /// The stream is known to continue the log, or starts from a new slot.
-    pub fn note_continuity(&mut self, cx: &mut Context) {
-        if cx.state().identity.is_unproven {
-            cx.writer.state_mut().identity.is_unproven = false;
+    pub fn note_continuity(&mut self, writer: &mut Writer) {
+        if writer.state().identity.is_unproven {
+            writer.state_mut().identity.is_unproven = false;
         }
-        self.remember_address(cx);
+        self.remember_address(writer);
     }
 
-    fn remember_address(&self, cx: &mut Context) {
-        if !cx.state().identity.addresses.contains(&self.address) {
-            let addresses = &mut cx.writer.state_mut().identity.addresses;
+    fn remember_address(&self, writer: &mut Writer) {
+        if !writer.state().identity.addresses.contains(&self.address) {
+            let addresses = &mut writer.state_mut().identity.addresses;
             addresses.push(self.address.clone());
             addresses.drain(..addresses.len().saturating_sub(ADDRESSES_REMEMBERED));
         }
@@ -185,16 +250,16 @@ impl Recorder {
 
     /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that it has and those
     /// that it must have before [`Self::note_renaming`].
-    pub fn plan_renaming(&self, cx: &Context) -> Option<(Watermarks, Watermarks)> {
-        let logged = logged_watermarks(cx);
+    pub fn plan_renaming(&self, writer: &Writer) -> Option<(Watermarks, Watermarks)> {
+        let logged = writer.state().identity.logged_watermarks();
         let renamed = Watermarks { renamings: logged.renamings + 1, ..logged.clone() };
-        cx.state().identity.is_unproven.then(|| (logged.clone(), renamed))
+        writer.state().identity.is_unproven.then(|| (logged.clone(), renamed))
     }
 
-    pub fn note_renaming(&self, cx: &mut Context, marks: Watermarks) {
-        let identity = &mut cx.writer.state_mut().identity;
+    /// The caller must rename every bucket in the same entry.
+    pub fn note_renaming(&self, writer: &mut Writer, marks: Watermarks) {
+        let identity = &mut writer.state_mut().identity;
         (identity.watermarks, identity.is_unproven) = (Some(marks), false);
-        deploy::rename_buckets(cx);
     }
 
     /// Takes an operator's word for the database that was last refused, and for no other.
@@ -211,96 +276,98 @@ impl Recorder {
     }
 
     /// Opens an era if this one is full, old or unwanted, and keeps ids reserved.
-    pub fn tend_eras(&mut self, cx: &mut Context) -> Result {
+    pub fn tend_eras(&mut self, writer: &mut Writer) -> Result {
         if !self.is_writing
-            && let Some(marks) = self.eras.tend(cx)?
+            && let Some(marks) = self.eras.tend(writer)?
         {
-            self.write(cx, marks);
+            self.write(writer, marks);
         }
         Ok(())
     }
 
     /// Keeps the source's mark in step with the configs, and returns whether it is. If so, and `is_activating`, the
     /// caller must switch to the pending config at once.
-    pub fn record_configs(&mut self, cx: &mut Context, is_activating: bool) -> Result<bool> {
-        let state = cx.state();
+    pub fn record_configs(&mut self, writer: &mut Writer, is_activating: bool) -> Result<bool> {
+        let state = writer.state();
         let Some(newest) = state.configs.newest() else { return Ok(true) };
         let now = (newest.version, is_activating || state.configs.pending.is_none());
         if self.recorded_config == Some(now) && !state.identity.awaits_config() {
             return Ok(true);
         }
-        ensure_config_is_current(cx)?;
+        ensure_config_is_current(writer)?;
         if self.is_writing {
             return Ok(false);
         }
-        let mut marks = logged_watermarks(cx).clone();
-        marks.note_configs(&cx.state().configs);
+        let mut marks = writer.state().identity.logged_watermarks().clone();
+        marks.note_configs(&writer.state().configs);
         marks.config.is_active |= now.1;
-        if marks != *logged_watermarks(cx) {
+        if marks != *writer.state().identity.logged_watermarks() {
             let is_same =
                 |(next, _): &(Watermarks, _)| (next.config, &next.files) == (marks.config, &marks.files);
             let entry =
                 self.next_config.take().filter(is_same).map(|(_, entry)| entry).unwrap_or_else(|| {
-                    account_for(cx, marks.config, cx.state().identity.required_config);
-                    cx.writer.seal()
+                    account_for(writer, marks.config, writer.state().identity.required_config);
+                    writer.seal()
                 });
-            match cx.writer.applied() >= entry {
-                true => self.write(cx, marks),
+            match writer.applied() >= entry {
+                true => self.write(writer, marks),
                 false => self.next_config = Some((marks, entry)),
             }
             return Ok(false);
         }
         // This goes into the same entry as the switch.
-        if now.1 && cx.state().identity.awaits_config() {
-            cx.writer.state_mut().identity.required_config = None;
+        if now.1 && writer.state().identity.awaits_config() {
+            writer.state_mut().identity.required_config = None;
         }
         self.recorded_config = Some(now);
         Ok(true)
     }
 
     /// Changes the watermarks in the source. The log's follow in [`Self::note_written`].
-    fn write(&mut self, cx: &mut Context, marks: Watermarks) {
-        let before = logged_watermarks(cx).clone();
+    fn write(&mut self, writer: &Writer, marks: Watermarks) {
+        let before = writer.state().identity.logged_watermarks().clone();
         assert!(
             marks.id_ceiling >= before.id_ceiling && marks.config >= before.config,
             "watermarks went back, from {before:?} to {marks:?}"
         );
-        cx.actions.push(Action::WriteWatermarks { expected: before.into(), marks: marks.into() });
+        self.unsent = Some(WatermarkWrite { expected: before, marks }.into());
         self.is_writing = true;
     }
 
-    pub fn note_written(&mut self, cx: &mut Context, marks: Watermarks) {
-        (cx.writer.state_mut().identity.watermarks, self.is_writing) = (Some(marks), false);
-        self.eras.note_written(cx);
+    /// The write that [`Self::tend_eras`] or [`Self::record_configs`] has asked for.
+    pub fn take_write(&mut self) -> Option<Box<WatermarkWrite>> {
+        self.unsent.take()
+    }
+
+    pub fn note_written(&mut self, writer: &mut Writer, marks: Watermarks) {
+        (writer.state_mut().identity.watermarks, self.is_writing) = (Some(marks), false);
+        self.eras.note_written(writer);
     }
 
     /// A write that was under way may or may not have been made, and the next connect finds out.
     pub fn end_session(&mut self) {
         (self.recorded_config, self.next_config, self.is_writing) = (None, None, false);
+        self.unsent = None;
         self.eras.end_session();
     }
 }
 
-pub(super) fn logged_watermarks(cx: &Context) -> &Watermarks {
-    cx.state().identity.watermarks.as_ref().expect("they are written at each connect")
-}
-
 /// Logs all that follows from a mark. Once that is committed, the mark may be written to the source.
-fn account_for(cx: &mut Context, mark: ConfigMark, required: Option<ConfigMark>) {
-    let identity = &cx.state().identity;
+fn account_for(writer: &mut Writer, mark: ConfigMark, required: Option<ConfigMark>) {
+    let identity = &writer.state().identity;
     let known = identity.known_config.max(Some(mark));
     if (identity.known_config, identity.required_config) != (known, required) {
-        let state = cx.writer.state_mut();
+        let state = writer.state_mut();
         (state.identity.known_config, state.identity.required_config) = (known, required);
         state.configs.skip_versions(mark.version);
     }
 }
 
-pub fn ensure_config_is_current(cx: &mut Context) -> Result {
-    let state = cx.state();
+pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
+    let state = writer.state();
     match state.identity.required_config.filter(|required| !required.is_of(state.configs.newest())) {
         Some(required) => Err(await_operator(
-            cx,
+            writer,
             format!(
                 "sync config {} was deployed, and these nodes have lost it, as after a restore. Nobody is served \
              until you run `bucketsync deploy` with the current config",
@@ -308,23 +375,18 @@ pub fn ensure_config_is_current(cx: &mut Context) -> Result {
             ),
         )),
         None => {
-            cx.writer.report(ProblemKind::SourceIdentity, None);
+            writer.report(ProblemKind::SourceIdentity, None);
             Ok(())
         }
     }
 }
 
-fn await_operator(cx: &mut Context, problem: String) -> Stop {
-    cx.writer.report(ProblemKind::SourceIdentity, [problem.clone()]);
+fn await_operator(writer: &mut Writer, problem: String) -> Stop {
+    writer.report(ProblemKind::SourceIdentity, [problem.clone()]);
     Stop::Blocked(problem)
 }
 
-/// Nodes serve only while the log names their own incarnation as current, so naming another stops them all. That
-/// takes no checkpoint, so it works inside a transaction or a repair too.
-pub fn stop_serving(cx: &mut Context) {
-    if cx.state().confirmed_incarnation == Some(cx.incarnation) {
-        cx.writer.state_mut().confirmed_incarnation = None;
-        cx.writer.event(Event::ConfirmIncarnation { incarnation: !cx.incarnation, lost_before: None });
-        cx.writer.seal();
-    }
+fn assume_loss(writer: &mut Writer) {
+    let last_id = writer.progress.last_id;
+    writer.state_mut().identity.loss.assume(last_id);
 }

@@ -1,0 +1,395 @@
+//! Deploys. A config is first recorded as pending. The stream then feeds its new definitions along with the
+//! active ones, while their tables are copied, and one checkpoint switches to it when no table is left.
+//!
+//! | File | Decides |
+//! | --- | --- |
+//! | `admission` | Whether a config may be deployed, given the source's tables |
+//! | `takeover`, `census` | Which edited definitions keep the buckets of those that they replace |
+//! | `rebuild` | When a definition that lacks a new column gets new buckets |
+//! | `standby` | How long a replaced config is kept up for a rollback |
+//! | `upgrade` | What to do about a stored config whose meaning has changed |
+
+mod admission;
+mod census;
+mod rebuild;
+mod standby;
+mod takeover;
+mod upgrade;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_model::Event;
+use bucketsync_row_index::TableId;
+use bucketsync_rules::Plan;
+use bucketsync_source::Publication;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+pub use self::admission::{IfMissing, admit, compile};
+pub use self::census::{Census, Count, MAX_EDITED_ROWS, Watch, keeps_enough};
+use self::takeover::Takeovers;
+use crate::recorder::Recorder;
+use crate::request::Responder;
+use crate::rules::{ReaderIndex, Rules};
+use crate::shared_status::SharedStatus;
+use crate::state::{State, Urgency};
+use crate::stop::{self, Stop};
+use crate::writer::Writer;
+use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
+
+/// Gives every node time to move its tablets to the new config before the old buckets go.
+const RETIREMENT: Duration = Duration::from_secs(2);
+
+/// A request that brings a sync config.
+pub struct Proposal {
+    pub request: Request,
+    pub responder: Responder,
+}
+
+impl Proposal {
+    pub fn config(&self) -> &str {
+        match &self.request {
+            Request::Deploy { config }
+            | Request::DeployBeforeMigration { config }
+            | Request::OfferConfig { config, .. } => config,
+            other => unreachable!("{other:?} brings no config"),
+        }
+    }
+}
+
+pub struct Deploys {
+    /// The stored configs, compiled. They are replaced whenever the configs change.
+    rules: Arc<Rules>,
+    /// As last reviewed, while there is a session.
+    publication: Option<Arc<Publication>>,
+    incarnation: u64,
+    standby_time: Duration,
+    status: Arc<SharedStatus>,
+    /// Draws the names of new buckets.
+    rng: StdRng,
+    /// Why the stored configs do not compile, which leaves the rules empty.
+    broken_config: Option<String>,
+    /// Why the pending config cannot become active even once its tables are copied.
+    obstacle: Option<String>,
+    takeovers: Takeovers,
+    /// The version that has become active, while its readers wait for the repair of these tables.
+    switch: Option<(u64, Vec<TableId>)>,
+    /// Whether the tables have been reviewed since rebuilds were last started.
+    may_need_rebuilds: bool,
+    /// Whether the last review found that a standby reads something that is gone.
+    standby_lost_a_name: bool,
+    /// The rules that the tables were last reviewed under, and since when.
+    reviewed: (Arc<Rules>, Instant),
+}
+
+impl Deploys {
+    /// Compiles the stored configs.
+    pub fn open(
+        writer: &mut Writer,
+        incarnation: u64,
+        standby_time: Duration,
+        status: Arc<SharedStatus>,
+        rng: StdRng,
+    ) -> Self {
+        let configs = &writer.state().configs;
+        status.update(|status| status.config_version = configs.active.as_ref().map_or(0, |it| it.version));
+        let rules = Rules::compile(configs);
+        let mut deploys = Self {
+            broken_config: rules.as_ref().err().cloned(),
+            rules: Arc::new(rules.unwrap_or_default()),
+            publication: None,
+            incarnation,
+            standby_time,
+            status,
+            rng,
+            obstacle: None,
+            takeovers: Takeovers::default(),
+            switch: None,
+            may_need_rebuilds: false,
+            standby_lost_a_name: false,
+            reviewed: (Arc::default(), writer.now.instant),
+        };
+        if deploys.broken_config.is_none() {
+            if writer.state().configs.has_unused_definitions() {
+                let state = writer.state_mut();
+                state.configs.retire_unused();
+                state.untidy.extend(state.tables.keys());
+                deploys.recompile(writer);
+            }
+            deploys.show(writer.state(), None);
+            deploys.hold_changed_definitions(writer);
+        }
+        deploys
+    }
+
+    pub fn rules(&self) -> &Arc<Rules> {
+        &self.rules
+    }
+
+    /// The census that [`Self::tend`] has asked for.
+    pub fn take_census(&mut self) -> Option<Census> {
+        self.takeovers.take_census()
+    }
+
+    /// Says which column tablets lack because one of the `failures` stops a rebuild, and gives that failure.
+    pub fn stalled_rebuild<'f>(
+        &self,
+        state: &State,
+        failures: &[(TableId, &'f str)],
+    ) -> Option<(String, &'f str)> {
+        rebuild::find_failure(state, &self.rules, failures)
+    }
+
+    pub fn check_stored_configs(&self) -> stop::Result {
+        self.broken_config.clone().map_or(Ok(()), |why| Err(Stop::Blocked(why)))
+    }
+
+    /// Those that need a copy only if a takeover falls through.
+    pub fn postponed_tables(&self) -> &BTreeSet<TableId> {
+        self.takeovers.postponed_tables()
+    }
+
+    pub fn accept_count(&mut self, count: Count) {
+        self.takeovers.accept_count(count);
+    }
+
+    pub fn end_session(&mut self) {
+        self.publication = None;
+        self.takeovers.end_session();
+    }
+
+    /// The tables have been reviewed against this description, under the present rules.
+    pub fn note_review(&mut self, writer: &mut Writer, publication: Arc<Publication>) {
+        let find_obstacle =
+            |plan| admission::find_obstacle(&writer.state().configs, Some(&publication), plan);
+        self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
+        self.takeovers.note_review(writer, &self.rules);
+        self.may_need_rebuilds = true;
+        self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &publication);
+        self.publication = Some(publication);
+        if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
+            self.reviewed = (self.rules.clone(), writer.now.instant);
+        }
+    }
+
+    /// Takes the next step, if it can. The tables must have been reviewed under the present rules. `failures` are
+    /// the tables whose copies fail.
+    pub fn tend(
+        &mut self,
+        writer: &mut Writer,
+        recorder: &mut Recorder,
+        failures: &[(TableId, &str)],
+    ) -> stop::Result {
+        self.finish_switch(writer);
+        let (rules, rng) = (&self.rules, &mut self.rng);
+        if standby::tend(writer, rules, rng, failures, self.standby_lost_a_name)
+            || std::mem::take(&mut self.may_need_rebuilds) && rebuild::start(writer, rules, rng)
+        {
+            self.recompile(writer);
+            return Ok(());
+        }
+        if let Some(catalog) = rebuild::finish(writer, rules) {
+            self.announce(writer, catalog.version);
+            writer.event(Event::Activate(catalog));
+            self.recompile(writer);
+            return Ok(());
+        }
+        let publication = self.publication.as_ref().expect("the tables have been reviewed");
+        let is_activating = self.takeovers.tend(writer, rules, publication, self.obstacle.is_some());
+        if recorder.record_configs(writer, is_activating)? && is_activating {
+            self.activate(writer);
+            return Ok(());
+        }
+        let configs = &writer.state().configs;
+        if !configs.is_abandoned()
+            && !configs.retired.is_empty()
+            && writer.now.instant >= self.reviewed.1 + RETIREMENT
+        {
+            for prefix in std::mem::take(&mut writer.state_mut().configs.retired) {
+                writer.event(Event::DropBuckets { prefix });
+            }
+        }
+        Ok(())
+    }
+
+    /// Switches to the pending config. Every table that it reads must be complete, or postponed.
+    fn activate(&mut self, writer: &mut Writer) {
+        upgrade::check_kept_buckets(writer, &self.rules);
+        let (now_ms, deadline) = (writer.now.unix_ms(), standby::deadline(writer, self.standby_time));
+        let (takeovers, repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
+        let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
+        let catalog = catalog.expect("a config is pending");
+        self.switch = Some((catalog.version, repaired));
+        writer.event(Event::Activate(catalog));
+        self.finish_switch(writer);
+        self.recompile(writer);
+        self.hold_changed_definitions(writer);
+    }
+
+    fn hold_changed_definitions(&mut self, writer: &mut Writer) {
+        if upgrade::hold_changed_definitions(writer, &self.rules) {
+            self.recompile(writer);
+        }
+    }
+
+    /// A deploy shows as finished once its rows can reach tablets.
+    fn finish_switch(&mut self, writer: &mut Writer) {
+        let is_due =
+            |id| writer.state().tables.get(id).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
+        let Some((version, tables)) = &self.switch else { return };
+        if !tables.iter().any(is_due) {
+            self.announce(writer, *version);
+            self.switch = None;
+        }
+    }
+
+    pub fn propose(&mut self, writer: &mut Writer, Proposal { request, responder }: Proposal) {
+        match request {
+            Request::Deploy { config } => self.deploy(writer, &config, IfMissing::Refuse, responder),
+            Request::DeployBeforeMigration { config } => {
+                self.deploy(writer, &config, IfMissing::Wait, responder)
+            }
+            Request::OfferConfig { config, previous } => self.offer(writer, &config, previous, responder),
+            other => unreachable!("{other:?} brings no config"),
+        }
+    }
+
+    fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
+        let outcome = self.start_deploy(writer, config, if_missing);
+        if outcome.is_ok() {
+            let (incarnation, state) = (self.incarnation, writer.state_mut());
+            state.torn_down = None;
+            state.identity.accept_config(config, incarnation);
+        }
+        answer(writer, outcome, responder);
+    }
+
+    fn offer(&mut self, writer: &mut Writer, config: &str, previous: Option<u64>, responder: Responder) {
+        let (configs, file) = (&writer.state().configs, config_hash(config));
+        let is_news = configs.is_news(file, previous);
+        if !is_news || !writer.state().identity.admits_file(file) {
+            let version = configs.newest().map_or(0, |newest| newest.version);
+            if is_news {
+                writer.state_mut().configs.note_file(file);
+            }
+            return answer(
+                writer,
+                Ok(DeployReply { version, started: false, warnings: Vec::new() }),
+                responder,
+            );
+        }
+        let outcome = self.start_deploy(writer, config, IfMissing::Wait);
+        if outcome.is_ok() {
+            writer.state_mut().configs.note_file(file);
+        }
+        answer(writer, outcome, responder);
+    }
+
+    fn start_deploy(
+        &mut self,
+        writer: &mut Writer,
+        config: &str,
+        if_missing: IfMissing,
+    ) -> Result<DeployReply, Refusal> {
+        let plan = compile(config)?;
+        let warnings = admit(&writer.state().configs, self.publication.as_deref(), &plan, if_missing)?;
+        if let Some(newest) = writer.state().configs.newest()
+            && newest.config == config
+            && newest.language_revision == plan.revision() as u32
+            && self.broken_config.is_none()
+        {
+            return Ok(DeployReply { version: newest.version, started: false, warnings });
+        }
+
+        let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, &plan);
+        renamed.extend(standby::make_way_for(writer, &self.rules, &plan));
+        let state = writer.state_mut();
+        if self.broken_config.take().is_some() {
+            state.abandon_configs();
+        }
+        let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
+        let readers = ReaderIndex::new(&plan);
+        for table in state.tables.values_mut() {
+            if readers.of(table.names()).iter().any(|reader| new.binary_search(reader).is_ok()) {
+                table.require(Urgency::Extend, &format!("sync config {version} is being deployed"));
+            }
+        }
+        tracing::info!(version, new_definitions = new.len(), "deploying a sync config");
+        self.recompile(writer);
+        self.show(writer.state(), None);
+        Ok(DeployReply { version, started: true, warnings })
+    }
+
+    /// Has `status` show this version as active, from the next checkpoint.
+    fn announce(&self, writer: &mut Writer, version: u64) {
+        let shared = self.status.clone();
+        writer.when_published(move |_| {
+            tracing::info!(version, "a sync config is active");
+            shared.update(|status| {
+                status.config_version = status.config_version.max(version);
+                status.deploy.take_if(|deploy| deploy.version <= version);
+            });
+        });
+    }
+
+    /// Builds the newest config again under new bucket names. Nothing is published until that is done.
+    pub fn rename_buckets(&mut self, writer: &mut Writer) {
+        let state = writer.state_mut();
+        let Some(newest) = state.configs.newest().cloned() else { return };
+        tracing::warn!("nothing proves which op ids tablets have seen, so every bucket gets a new name");
+        state.abandon_configs();
+        let plan = Plan::compile_stored(&newest).expect("it has compiled in this process");
+        state.configs.propose(&newest.config, &plan, &[], &mut self.rng);
+        self.recompile(writer);
+        self.show(writer.state(), None);
+    }
+
+    /// Puts the pending config in `status`, with what keeps it from becoming active, or else the `failure` of a copy.
+    pub fn show_progress(&self, state: &State, failure: Option<&str>) {
+        self.show(state, self.obstacle.as_deref().or(failure));
+    }
+
+    fn show(&self, state: &State, error: Option<&str>) {
+        let Some(pending) = &state.configs.pending else { return };
+        let new_definitions = state.configs.count_new_definitions();
+        let kept_definitions = pending.prefixes.len() - new_definitions;
+        let deploy = DeployStatus {
+            version: pending.version,
+            new_definitions,
+            kept_definitions,
+            error: error.map(str::to_owned),
+        };
+        self.status.update(|status| status.deploy = Some(deploy));
+    }
+
+    /// Follows a change of configs. Tables that have lost a reader are left to be tidied, and those that have
+    /// none left are forgotten, since the stream no longer keeps them up.
+    fn recompile(&mut self, writer: &mut Writer) {
+        writer.is_reviewed = false;
+        let state = writer.state_mut();
+        state.layout_version += 1;
+        let rules = Rules::compile(&state.configs).expect("the configs have compiled in this process");
+        let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
+        state.suspended.retain(|&id, _| self.rules.target(id).is_some());
+        state.untidy.extend(state.parked.keys());
+        state
+            .parked
+            .retain(|_, table| table.readers.iter().flatten().any(|&id| self.rules.target(id).is_some()));
+        state.tables.retain(|&id, table| {
+            // One that may be wrong can have rows in buckets that its present names do not explain.
+            let is_read =
+                self.rules.readers(table.names()).next().is_some() || table.urgency() >= Some(Urgency::Check);
+            if !is_read || earlier.readers(table.names()).any(|reader| self.rules.target(reader.id).is_none())
+            {
+                state.untidy.insert(id);
+            }
+            is_read
+        });
+    }
+}
+
+fn answer(writer: &mut Writer, outcome: Result<DeployReply, Refusal>, responder: Responder) {
+    writer.when_committed(|_| _ = responder.send(outcome.map(Reply::Deploy)));
+}

@@ -1,0 +1,93 @@
+//! Builds definitions again under new names, while tablets go on reading the old ones.
+//!
+//! That is how a large table's readers get a column that was added with a default. A rebuild is no part of a deploy,
+//! which may wait for a migration for any length of time. Either can finish first.
+
+use std::collections::BTreeSet;
+
+use bucketsync_model::Catalog;
+use bucketsync_row_index::TableId;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+
+use crate::record::DefinitionId;
+use crate::rules::Rules;
+use crate::state::{State, Tracked, Urgency};
+use crate::writer::Writer;
+
+const DEFAULTED: &str = "a column was added with a default";
+
+/// Starts on each definition that lacks a new column and is served, or will be. Returns whether the configs have changed.
+pub fn start(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> bool {
+    let configs = &writer.state().configs;
+    let withheld = writer.state().tables.values().flat_map(|it| it.evolution.withheld_columns.values());
+    let outdated = withheld.flatten().filter(|id| !configs.rebuilds.contains_key(id));
+    let is_active = |id: &DefinitionId| rules.target(*id).is_some_and(|target| target.is_active);
+    let (active, mut pending): (BTreeSet<_>, BTreeSet<_>) = outdated.copied().partition(is_active);
+    pending.retain(|&id| configs.is_in_newest(id));
+    if active.is_empty() && pending.is_empty() {
+        return false;
+    }
+    active.iter().for_each(|&id| writer.state_mut().configs.start_rebuild(id, rng));
+    require_tables(writer, rules, &active, DEFAULTED);
+    in_pending_config(writer, rules, rng, &pending, DEFAULTED);
+    true
+}
+
+/// Gives these definitions of the pending config new buckets.
+pub fn in_pending_config(
+    writer: &mut Writer,
+    rules: &Rules,
+    rng: &mut StdRng,
+    definitions: &BTreeSet<DefinitionId>,
+    reason: &str,
+) {
+    writer.state_mut().configs.rename(definitions, rng);
+    require_tables(writer, rules, definitions, reason);
+}
+
+fn require_tables(writer: &mut Writer, rules: &Rules, definitions: &BTreeSet<DefinitionId>, reason: &str) {
+    for table in writer.state_mut().tables.values_mut() {
+        if rules.readers(table.names()).any(|reader| definitions.contains(&reader.id)) {
+            table.require(Urgency::Extend, reason);
+        }
+    }
+}
+
+/// Switches to the buckets that are complete. Returns the catalog to activate, if any are.
+pub fn finish(writer: &mut Writer, rules: &Rules) -> Option<Catalog> {
+    let state = writer.state();
+    // A hold keeps the rows of a table that is out of reach, and the new buckets lack those.
+    let is_complete = |&(&old, &new): &(&DefinitionId, &DefinitionId)| {
+        !state.awaits_operator(old) && !writer.tables_in_need().any(|(_, table)| delays(rules, table, new))
+    };
+    let complete = state.configs.rebuilds.iter().filter(is_complete).map(|(&old, _)| old).collect_vec();
+    if complete.is_empty() {
+        return None;
+    }
+    let now_ms = writer.now.unix_ms();
+    let catalog = writer.state_mut().configs.finish_rebuilds(&complete, now_ms);
+    Some(catalog.expect("only active definitions are rebuilt"))
+}
+
+/// A partition that has left no longer has the names under which it was read.
+fn delays(rules: &Rules, table: &Tracked, definition: DefinitionId) -> bool {
+    table.description.is_none() || rules.readers(table.names()).any(|reader| reader.id == definition)
+}
+
+/// Says which column tablets lack because a copy fails, and why that does. One that gets on shows only as a copy.
+pub fn find_failure<'c>(
+    state: &State,
+    rules: &Rules,
+    failures: &[(TableId, &'c str)],
+) -> Option<(String, &'c str)> {
+    state.configs.rebuilds.iter().find_map(|(old, &new)| {
+        let is_cause = |id| state.tables.get(&id).is_some_and(|table| delays(rules, table, new));
+        let (_, failure) = failures.iter().copied().find(|&(id, _)| is_cause(id))?;
+        let (table, column) = state.tables.values().find_map(|table| {
+            let (column, _) = table.evolution.withheld_columns.iter().find(|(_, from)| from.contains(old))?;
+            Some((&table.name, column))
+        })?;
+        Some((format!("tablets lack column {column} of {table} until its buckets are built again"), failure))
+    })
+}

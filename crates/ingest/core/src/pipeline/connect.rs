@@ -1,0 +1,118 @@
+//! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
+
+use bucketsync_source::{Position, Publication, WalId};
+
+use super::Pipeline;
+use crate::clock::Now;
+use crate::identity::{Origin, Succession, Watermarks};
+use crate::overlay::EntryNumber;
+use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
+use crate::state::{Progress, SlotOrigin};
+use crate::stop::Result;
+
+impl Pipeline {
+    /// Names our slot in the source.
+    pub fn history(&self) -> u64 {
+        self.writer.state().history
+    }
+
+    /// How many attempts to connect have failed or ended in this term.
+    pub fn reconnects(&self) -> u64 {
+        self.writer.counters.reconnects
+    }
+
+    /// Gives the calls below the time, since none of them is an event.
+    pub fn set_time(&mut self, now: Now) {
+        self.writer.now = now;
+    }
+
+    /// Returns the entry with whose commit all that has been decided so far is on record.
+    pub fn seal(&mut self) -> EntryNumber {
+        self.writer.seal()
+    }
+
+    /// Where the server stands in our history. Fails if it is not known to be our source.
+    pub fn judge_source(&mut self, facts: &SourceFacts) -> Result<Origin> {
+        self.recorder.judge_source(&mut self.writer, facts)
+    }
+
+    /// We have the right to read the source. After a cold start, nodes serve once the stream has caught up.
+    pub fn note_claim_held(&mut self) {
+        if !self.recorder.is_serving(&self.writer) {
+            self.markers.await_catch_up();
+        }
+    }
+
+    /// Another cluster reads the source, so our nodes must stop serving.
+    pub fn note_claim_taken(&mut self) {
+        self.recorder.stop_serving(&mut self.writer);
+    }
+
+    /// The log must commit what this writes, and then the source the succession's watermarks, before [`Self::succeed`].
+    pub fn plan_succession(&mut self, facts: &SourceFacts, origin: Origin) -> Result<Succession> {
+        self.recorder.plan_succession(&mut self.writer, facts, origin)
+    }
+
+    /// Moves past all that the log may have lost.
+    pub fn succeed(&mut self, succession: Succession) {
+        let Aftermath { renames_buckets, lost_slot } = self.recorder.succeed(&mut self.writer, succession);
+        if renames_buckets {
+            self.deploys.rename_buckets(&mut self.writer);
+        }
+        if let Some(reason) = lost_slot {
+            self.abandon_slot(reason);
+        }
+    }
+
+    /// Takes the record's ceiling of write checkpoints. Returns a higher one if the record must have that first.
+    pub fn take_up_write_ceiling(&mut self, found: u64) -> Result<Option<u64>> {
+        self.write_checkpoints.take_up(&self.writer, found, self.recorder.is_serving(&self.writer))
+    }
+
+    pub fn note_write_ceiling(&mut self, ceiling: u64) {
+        self.write_checkpoints.note_raised(ceiling);
+    }
+
+    /// Fails while the source's record names a deploy that the log has lost.
+    pub fn ensure_config_is_current(&mut self) -> Result {
+        ensure_config_is_current(&mut self.writer)
+    }
+
+    pub fn has_slot(&self) -> bool {
+        self.writer.state().slot.is_some()
+    }
+
+    pub fn note_new_slot(&mut self, origin: SlotOrigin, position: Position) {
+        self.recorder.note_new_slot(&mut self.writer);
+        self.writer.state_mut().slot = Some(origin);
+        self.writer.progress.position = position;
+    }
+
+    /// Where the stream has to resume, and in which WAL. Fails if the slot was made for another publication.
+    pub fn resume_point(&self, publication: &Publication) -> Result<(WalId, Progress)> {
+        Ok((self.writer.state().check_origin(publication)?.wal_id, self.writer.progress))
+    }
+
+    /// This WAL is proven to continue the one that the log was read from.
+    pub fn note_wal(&mut self, wal_id: WalId) {
+        if let Some(origin) = self.writer.state().slot.filter(|origin| origin.wal_id != wal_id) {
+            self.writer.state_mut().slot = Some(SlotOrigin { wal_id, ..origin });
+        }
+    }
+
+    /// The stream is known to continue the log, or starts from a new slot.
+    pub fn note_continuity(&mut self) {
+        self.recorder.note_continuity(&mut self.writer);
+    }
+
+    /// The source has been rolled back. If every bucket needs a new name, returns the watermarks that the source has, and
+    /// those that it must have before [`Self::note_renaming`].
+    pub fn plan_renaming(&self) -> Option<(Watermarks, Watermarks)> {
+        self.recorder.plan_renaming(&self.writer)
+    }
+
+    pub fn note_renaming(&mut self, marks: Watermarks) {
+        self.recorder.note_renaming(&mut self.writer, marks);
+        self.deploys.rename_buckets(&mut self.writer);
+    }
+}

@@ -1,0 +1,243 @@
+//! Records clients' write checkpoints, each once a marker has shown that its write is in the log.
+//!
+//! The rules for the numbers are in [`WriteCheckpoint`]. A user keeps the records of its newest
+//! [`Options::clients_per_user`](crate::Options::clients_per_user) client ids. Forgetting an older one is safe, since a
+//! client without a record is enrolled again when it connects.
+
+mod ceiling;
+mod quota;
+
+use bucketsync_model::codec::Malformed;
+use bucketsync_model::{
+    Event, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
+    write_checkpoint_bucket,
+};
+use bucketsync_row_index::{Key, TableId};
+
+use self::ceiling::WriteCeiling;
+use self::quota::{Cost, Quotas, WaitingPermit};
+use crate::outputs::Outputs;
+use crate::record::RowRecord;
+use crate::request::Responder;
+use crate::rules::{Rules, WRITE_CHECKPOINTS};
+use crate::stop::Result;
+use crate::writer::{NewRow, Writer};
+use crate::{Refusal, Reply};
+
+const MAX_ID_BYTES: usize = 1024;
+/// In the row index, marks a [`WriteCheckpoint::Chosen`]. No number has this bit.
+const CHOSEN_BIT: u64 = LAST_WRITE_CHECKPOINT + 1;
+
+/// A request that has been admitted, and waits for its marker.
+pub struct Pending {
+    user_id: String,
+    bucket: String,
+    request: WriteRequest,
+    responder: Responder,
+    place: WaitingPermit,
+}
+
+impl Pending {
+    pub fn needs_number(&self) -> bool {
+        !matches!(self.request, WriteRequest::Choose(_))
+    }
+}
+
+/// The values that are kept in the row index, each as if it were a row.
+#[derive(Clone, Copy)]
+enum Entry<'a> {
+    Floor,
+    /// A client's record, by the name of its bucket.
+    Client(&'a str),
+    /// How many client ids a user has had.
+    ClientCount {
+        user_id: &'a str,
+    },
+    /// The key of one of a user's records. The slots are filled in turn, round and round.
+    Slot {
+        user_id: &'a str,
+        slot: u64,
+    },
+}
+
+pub struct WriteCheckpoints {
+    clients_per_user: u32,
+    quotas: Quotas,
+    ceiling: WriteCeiling,
+    /// Those of no config. They have the one definition that every record belongs to.
+    rules: Rules,
+}
+
+impl WriteCheckpoints {
+    pub fn new(clients_per_user: u32) -> Self {
+        let rules = Rules::compile(&Default::default()).expect("there is no config to fail");
+        Self { clients_per_user, quotas: Quotas::default(), ceiling: WriteCeiling::default(), rules }
+    }
+
+    /// Takes the ceiling that a new connection has `found` in the source's record. Returns a higher one that the record must
+    /// be given first, if it was rolled back. `is_serving` is false until a cold start has caught up.
+    pub fn take_up(&mut self, writer: &Writer, found: u64, is_serving: bool) -> Result<Option<u64>> {
+        Ok(self.ceiling.take_up(found, write_floor(writer)?, is_serving, writer.now))
+    }
+
+    /// The ceiling that the record must be given before [`Self::advance_floor`] can go on.
+    pub fn take_raise(&mut self) -> Option<u64> {
+        self.ceiling.take_raise()
+    }
+
+    pub fn note_raised(&mut self, ceiling: u64) {
+        self.ceiling.note_raised(ceiling);
+    }
+
+    /// The last number that was assigned.
+    pub fn floor(&self, writer: &Writer) -> Result<WriteFloor> {
+        write_floor(writer)
+    }
+
+    /// Assigns a new number, or returns `None` if none is reserved yet. The caller has just met a marker.
+    pub fn advance_floor(&mut self, writer: &mut Writer, is_serving: bool) -> Result<Option<WriteFloor>> {
+        let next = self.ceiling.number_after(write_floor(writer)?, is_serving, writer.now);
+        next.map(|next| self.raise_floor(writer, next).map(|()| next)).transpose()
+    }
+
+    /// Refuses a request at once, or returns it to wait for a marker.
+    pub fn admit(
+        &mut self,
+        writer: &Writer,
+        user_id: String,
+        client_id: &str,
+        request: WriteRequest,
+        responder: Responder,
+    ) -> Result<Option<Pending>> {
+        let bucket = write_checkpoint_bucket(&user_id, client_id);
+        let admitted = if user_id.len().max(client_id.len()) > MAX_ID_BYTES {
+            Err(Refusal::Invalid(format!("a user or client id is over {MAX_ID_BYTES} bytes")))
+        } else if let WriteRequest::Choose(0 | CHOSEN_BIT..) = request {
+            Err(Refusal::Invalid(format!("a checkpoint request must be from 1 to {LAST_WRITE_CHECKPOINT}")))
+        } else {
+            let cost = match (client_record(writer, &bucket)?, request) {
+                (Some(_), _) => Cost::Request,
+                (None, WriteRequest::Enroll) => Cost::Enrollment,
+                (None, _) => Cost::NewClient,
+            };
+            self.quotas.admit(&user_id, cost, writer.now.instant.into_std())
+        };
+        match admitted {
+            Ok(place) => return Ok(Some(Pending { user_id, bucket, request, responder, place })),
+            Err(refusal) => _ = responder.send(Err(refusal)),
+        }
+        Ok(None)
+    }
+
+    /// Carries out a request whose marker has come, and answers it once that is published.
+    pub fn record(
+        &self,
+        writer: &mut Writer,
+        Pending { user_id, bucket, request, responder, place }: Pending,
+        floor: WriteFloor,
+    ) -> Result {
+        let before = client_record(writer, &bucket)?;
+        let after = WriteCheckpoint::after(before, request, floor);
+        if before.is_none() {
+            self.take_slot(writer, &user_id, &bucket)?;
+        }
+        if before != Some(after) {
+            self.set_client_record(writer, &bucket, after)?;
+        }
+        writer.counters.write_checkpoints += u64::from(request != WriteRequest::Enroll);
+        writer.when_published(move |_| {
+            drop(place);
+            _ = responder.send(Ok(Reply::WriteCheckpoint(after.carried(floor))));
+        });
+        Ok(())
+    }
+
+    fn raise_floor(&self, writer: &mut Writer, floor: WriteFloor) -> Result {
+        self.set_entry(writer, Entry::Floor, &floor.number().to_le_bytes(), &Outputs::default(), 0)?;
+        writer.event(Event::RaiseWriteFloor(floor));
+        Ok(())
+    }
+
+    /// The record is both the data of the bucket's one row, and that row's kept value.
+    fn set_client_record(&self, writer: &mut Writer, bucket: &str, record: WriteCheckpoint) -> Result {
+        let bits = match record {
+            WriteCheckpoint::Assigned(number) => number,
+            WriteCheckpoint::Chosen(number) => number + CHOSEN_BIT,
+        };
+        let output = bucketsync_rules::Output {
+            definition: 0,
+            parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],
+            object_type: "",
+            object_id: "",
+            discriminator: 0,
+            data: &record.to_string(),
+        };
+        let (mut outputs, entry) = (Outputs::default(), Entry::Client(bucket));
+        let target = self.rules.target(WRITE_CHECKPOINTS).expect("it is always defined");
+        outputs.push(key_of(writer, entry), "", target, output);
+        self.set_entry(writer, entry, &bits.to_le_bytes(), &outputs, 1)
+    }
+
+    /// Gives a new client the user's next slot, and forgets the client that had it.
+    fn take_slot(&self, writer: &mut Writer, user_id: &str, bucket: &str) -> Result {
+        let count = entry(writer, Entry::ClientCount { user_id })?.map_or(0, u64::from_le_bytes);
+        let slot = Entry::Slot { user_id, slot: count % u64::from(self.clients_per_user) };
+        if let Some(oldest) = entry(writer, slot)?.map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))) {
+            let stored = writer.get(oldest)?;
+            writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?);
+        }
+        let (newest, none) = (key_of(writer, Entry::Client(bucket)), Outputs::default());
+        self.set_entry(writer, slot, &newest.bits().to_le_bytes(), &none, 0)?;
+        self.set_entry(writer, Entry::ClientCount { user_id }, &(count + 1).to_le_bytes(), &none, 0)
+    }
+
+    fn set_entry(
+        &self,
+        writer: &mut Writer,
+        entry: Entry,
+        kept: &[u8],
+        outputs: &Outputs,
+        output_count: usize,
+    ) -> Result {
+        let key = key_of(writer, entry);
+        let stored = writer.get(key)?;
+        let row = NewRow {
+            outputs: outputs.get(0..output_count),
+            kept,
+            inputs: &[],
+            copies: 1,
+            omission: None,
+            lapsed: &[],
+        };
+        writer.write(&self.rules, "", key, &RowRecord::decode(&stored)?, row);
+        Ok(())
+    }
+}
+
+fn write_floor(writer: &Writer) -> Result<WriteFloor> {
+    Ok(WriteFloor(entry(writer, Entry::Floor)?.map(u64::from_le_bytes)))
+}
+
+fn client_record(writer: &Writer, bucket: &str) -> Result<Option<WriteCheckpoint>> {
+    Ok(entry(writer, Entry::Client(bucket))?.map(|bytes| match u64::from_le_bytes(bytes) {
+        bits @ CHOSEN_BIT.. => WriteCheckpoint::Chosen(bits - CHOSEN_BIT),
+        number => WriteCheckpoint::unmarked(number),
+    }))
+}
+
+fn key_of(writer: &Writer, entry: Entry) -> Key {
+    let key = |identity: &[_]| Key::record(TableId::WRITE_CHECKPOINTS, writer.state().seed, identity);
+    match entry {
+        Entry::Floor => key(&[None]),
+        Entry::Client(bucket) => key(&[Some(bucket)]),
+        Entry::ClientCount { user_id } => key(&[Some(user_id), None]),
+        Entry::Slot { user_id, slot } => key(&[Some(user_id), Some(&slot.to_string())]),
+    }
+}
+
+fn entry<const LEN: usize>(writer: &Writer, entry: Entry) -> Result<Option<[u8; LEN]>> {
+    match &*writer.get(key_of(writer, entry).kept())? {
+        [] => Ok(None),
+        bytes => Ok(Some(bytes.try_into().map_err(|_| Malformed("a write checkpoint is damaged"))?)),
+    }
+}
