@@ -13,8 +13,8 @@ use tokio::sync::{Mutex, OnceCell};
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
     ConnectOptions, Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record,
-    Replication, Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source, Stream,
-    StreamOptions, Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
+    Replication, RestartPoint, Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source,
+    Stream, StreamOptions, Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
 };
 
 /// The most that a leader must hold at once.
@@ -63,7 +63,14 @@ impl source::Source for Database {
         let (slot, sql) =
             (SlotName::new(&self.slot_prefix, history)?, Source::connect(&self.connection).await?);
         let catalog = Mutex::new(CatalogReader::new(sql.clone(), &self.publication));
-        Ok(Arc::new(Connection { database: self.clone(), slot, sql, catalog, probe: OnceCell::new() }))
+        Ok(Arc::new(Connection {
+            database: self.clone(),
+            slot,
+            sql,
+            catalog,
+            restart_point: Mutex::default(),
+            probe: OnceCell::new(),
+        }))
     }
 
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)> {
@@ -84,6 +91,7 @@ struct Connection {
     slot: SlotName,
     sql: Source,
     catalog: Mutex<CatalogReader>,
+    restart_point: Mutex<RestartPoint>,
     probe: OnceCell<Mutex<CatalogProbe>>,
 }
 
@@ -139,7 +147,8 @@ impl source::Connection for Connection {
     }
 
     async fn shorten_restart(&self) -> Result<()> {
-        Ok(self.sql.log_running_transactions().await.map(drop)?)
+        let mut restart_point = self.restart_point.lock().await;
+        Ok(restart_point.advance(&self.sql, &self.database.connection, &self.slot).await.map(drop)?)
     }
 
     async fn drop_slot(&self, history: u64) -> Result<()> {

@@ -24,6 +24,7 @@ mod pace;
 mod pgoutput;
 mod record;
 mod replication;
+mod restart_point;
 mod slot;
 mod snapshot;
 mod sql;
@@ -48,6 +49,7 @@ pub use options::{AuthMethod, ConnectOptions, HostAddress, LastReached, Secret, 
 pub use pgoutput::parse_message;
 pub use record::Record;
 pub use replication::Replication;
+pub use restart_point::RestartPoint;
 pub use slot::{Blocker, Fence, SlotName};
 pub use snapshot::{Copier, Snapshot, TableCopy};
 pub use sql::Source;

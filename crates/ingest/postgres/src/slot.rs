@@ -87,17 +87,6 @@ impl Source {
         Ok(self.query_as(&status_query(slot)).await?.pop())
     }
 
-    /// A new stream decodes again from the slot's restart point. That moves only to a list of running transactions in the
-    /// WAL, and Postgres writes one every 15 s. This writes one now, if the server and the role allow it.
-    pub async fn log_running_transactions(&self) -> Result<bool> {
-        const FUNCTION: &str = "pg_catalog.pg_log_standby_snapshot()";
-        let check = format!("SELECT WHERE has_function_privilege('{FUNCTION}', 'EXECUTE')");
-        if self.version < 160_000 || self.query(&check).await?.is_empty() {
-            return Ok(false);
-        }
-        self.query(&format!("SELECT {FUNCTION}")).await.map(|_| true)
-    }
-
     /// Every history that has a slot in this database, or an era mark and no slot, under `prefix`. Other deployments
     /// may share the prefix, so these are not the caller's to drop unasked.
     pub async fn slots(&self, prefix: &str) -> Result<Vec<SlotName>> {

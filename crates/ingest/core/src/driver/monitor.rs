@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_source::{Connection, Error, Position, Source};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::record;
 use crate::rules::Rules;
@@ -26,6 +26,7 @@ pub async fn run(
     mut rules: watch::Receiver<Arc<Rules>>,
     status: Arc<SharedStatus>,
 ) -> Result<Infallible> {
+    let has_moved_far = Notify::new();
     let watch_slot = async {
         let mut shortened_at = None;
         loop {
@@ -35,11 +36,17 @@ pub async fn run(
                 && confirmed >= *shortened_at.get_or_insert(confirmed) + RESTART_BYTES
             {
                 shortened_at = Some(confirmed);
-                if let Err(error) = connection.shorten_restart().await {
-                    tracing::debug!(%error, "cannot move the slot's restart point");
-                }
+                has_moved_far.notify_one();
             }
             tokio::time::sleep(SLOT_INTERVAL).await;
+        }
+    };
+    let shorten_restart = async {
+        loop {
+            has_moved_far.notified().await;
+            if let Err(error) = connection.shorten_restart().await {
+                tracing::debug!(%error, "cannot move the slot's restart point");
+            }
         }
     };
     let watch_record = async {
@@ -71,6 +78,7 @@ pub async fn run(
     tokio::select! {
         failed = watch_slot => failed,
         failed = watch_record => failed,
+        never = shorten_restart => never,
         never = check => never,
     }
 }

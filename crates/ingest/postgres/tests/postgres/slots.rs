@@ -168,3 +168,55 @@ async fn the_restart_point_follows_the_acknowledgements_if_the_role_may_log_runn
         }
     }
 }
+
+#[tokio::test]
+async fn without_that_right_a_passing_slot_moves_it_but_never_the_last_free_one_or_twice_beside_an_open_write()
+ {
+    let db = Db::start(&format!("{TABLE}; CREATE ROLE plain LOGIN REPLICATION PASSWORD 'x'")).await;
+    let options =
+        ConnectOptions { user: "plain".into(), password: Some("x".to_owned().into()), ..db.options.clone() };
+    let (plain, mut point) = (Source::connect(&options).await.unwrap(), RestartPoint::default());
+    let mut stream = db.try_stream(db.create_slot().await).await.unwrap();
+    let mut write_far = async || {
+        db.sql(
+            "SELECT pg_logical_emit_message(true, 'other', repeat('x', 1 << 20)) FROM generate_series(1, 20)",
+        );
+        let end = db.sql("SELECT pg_current_wal_flush_lsn()");
+        db.drain(&mut stream).await;
+        stream.acknowledger().acknowledge(db.source.slot(&db.slot).await.unwrap().unwrap().current);
+        let is_confirmed =
+            format!("SELECT bool_or(confirmed_flush_lsn >= '{end}') FROM pg_replication_slots");
+        wait_for("the acknowledgement", async || (db.sql(&is_confirmed) == "t").then_some(())).await.unwrap();
+    };
+    let mut advance = async || point.advance(&plain, &options, &db.slot).await;
+
+    // A single burst is not worth a slot. Postgres may also move the point by itself, and then none is needed.
+    write_far().await;
+    assert!(!advance().await.unwrap() && !advance().await.unwrap());
+    while !advance().await.unwrap() {
+        write_far().await;
+    }
+    let created_at = db.sql("SELECT pg_current_wal_insert_lsn()");
+    write_far().await;
+    let is_close = format!("SELECT restart_lsn > '{created_at}'::pg_lsn - 100000 FROM pg_replication_slots");
+    assert_eq!((db.sql(&is_close), db.sql(SLOTS)), ("t".into(), db.slot.to_string()));
+
+    let open = db.postgres.client().await.unwrap();
+    open.batch_execute("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+    let mut attempts = 0;
+    for _ in 0..8 {
+        write_far().await;
+        attempts += u32::from(!matches!(advance().await, Ok(false)));
+    }
+    assert_eq!((attempts, db.sql(SLOTS)), (1, db.slot.to_string()));
+
+    open.batch_execute("ROLLBACK; BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
+    db.sql(
+        "SELECT pg_create_physical_replication_slot('other' || n)
+         FROM generate_series(3, current_setting('max_replication_slots')::int) n",
+    );
+    for _ in 0..4 {
+        write_far().await;
+        assert!(!advance().await.unwrap());
+    }
+}
