@@ -305,7 +305,7 @@ impl Cluster {
     pub async fn recover(&self) -> Result<(), Error> {
         let node = self.node.clone();
         let recovery = async move {
-            node.supervisor.force_start().await?;
+            node.investigator.force_start().await?;
             while node.barrier.pass().await.is_err() {}
             Ok(())
         };

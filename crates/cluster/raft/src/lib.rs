@@ -13,7 +13,8 @@
 //! | --- | --- |
 //! | `cluster`, `service` | Requests from this process, and from peers |
 //! | `supervisor` | Moves the node between phases |
-//! | `leadership`, `election`, `replica`, `cold_start` | What a leader, a follower, a read replica and a coordinator do |
+//! | `leadership`, `election`, `replica`, `rejoin` | What a leader, a follower, a read replica and a recovering node do |
+//! | `cold_start`, `investigation` | What a coordinator does, and what a node without a leader finds out |
 //! | `succession`, `placement` | Their decisions: when to stand, and whom to copy or follow |
 //! | `membership` | Changes of voters |
 //! | `survey`, `report` | What other nodes say of themselves, and what this one says |
@@ -34,6 +35,7 @@ mod feed;
 mod gossip;
 pub mod host;
 mod identity;
+mod investigation;
 mod leader;
 mod leadership;
 mod leases;
@@ -45,6 +47,7 @@ mod peer;
 mod phase;
 mod placement;
 mod raft;
+mod rejoin;
 mod replica;
 mod report;
 mod roster;

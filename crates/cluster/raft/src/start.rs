@@ -15,6 +15,7 @@ use crate::feed::Feeder;
 use crate::gossip::Gossip;
 use crate::host::{Host, Network};
 use crate::identity::{Given, NodeIdentity};
+use crate::investigation::Investigator;
 use crate::leadership::Leadership;
 use crate::leases::Pins;
 use crate::log::Log;
@@ -23,6 +24,7 @@ use crate::membership::{MAX_VOTERS, Reconfigurer, check_name};
 use crate::peer::{self, Credentials, Endpoint, Liveness, Peers};
 use crate::phase::Lifecycle;
 use crate::raft::named;
+use crate::rejoin::Rejoiner;
 use crate::replica::Replica;
 use crate::report::Reporter;
 use crate::service::{Connection, Service};
@@ -49,7 +51,7 @@ pub struct Parts {
     pub reporter: Arc<Reporter>,
     pub surveyor: Arc<Surveyor>,
     pub leadership: Arc<Leadership>,
-    pub supervisor: Arc<Supervisor>,
+    pub investigator: Arc<Investigator>,
     pub importer: Arc<Importer>,
     pub trimmer: Arc<Trimmer>,
     pub service: Arc<Service>,
@@ -177,20 +179,29 @@ pub fn start(
         write_bytes: tuning.batch_bytes as u64,
         history: Default::default(),
     };
+    let investigator = Arc::new(Investigator::new(identity.clone(), witness.clone(), surveyor.clone()));
+    let rejoiner = Rejoiner {
+        process: identity.process(),
+        lifecycle: lifecycle.clone(),
+        storage: storage.clone(),
+        peers: peers.clone(),
+        investigator: investigator.clone(),
+        coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
+        tasks: tasks.clone(),
+    };
     let supervisor = Arc::new(Supervisor {
         identity: identity.clone(),
         lifecycle: lifecycle.clone(),
         storage: storage.clone(),
         touch: touch.clone(),
         peers: peers.clone(),
-        witness: witness.clone(),
         surveyor: surveyor.clone(),
         importer: importer.clone(),
         leadership: leadership.clone(),
-        coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
+        investigator: investigator.clone(),
+        rejoiner,
         replica,
         tasks: tasks.clone(),
-        is_forced: Default::default(),
     });
     let service = Arc::new(Service {
         identity: identity.clone(),
@@ -231,7 +242,7 @@ pub fn start(
         touch: touch.clone(),
     };
     tasks.spawn(contact.keep());
-    tasks.spawn_to_end(supervisor.clone().run());
+    tasks.spawn_to_end(supervisor.run());
     Ok(Parts {
         tasks,
         network,
@@ -245,7 +256,7 @@ pub fn start(
         reporter,
         surveyor,
         leadership,
-        supervisor,
+        investigator,
         importer,
         trimmer,
         service,
