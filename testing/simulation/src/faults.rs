@@ -20,6 +20,15 @@ type Strike = fn(&mut Faults, &mut World, usize);
 
 type Sequel = Box<dyn FnOnce(&mut Faults, &mut World)>;
 
+/// A step of a fault that waits for a state, and not for a time.
+struct Trigger {
+    is_so: Box<dyn Fn(&World) -> bool>,
+    until: u64,
+    step: Sequel,
+}
+
+const TRIGGER_LIFE: u64 = 3000;
+
 /// Each is given a victim, which is often the leader.
 const KINDS: [(&str, Strike); 24] = [
     ("fault: kill", |_, world, node| kill(world, node)),
@@ -72,7 +81,7 @@ const KINDS: [(&str, Strike); 24] = [
 ];
 
 /// These strike on a schedule of their own, beside the others.
-const SIDE_KINDS: [(&str, Strike); 11] = [
+const SIDE_KINDS: [(&str, Strike); 13] = [
     ("fault: witness down", |faults, world, _| faults.cut_off_from_witness(world, 0..world.nodes.len())),
     ("fault: node cut off from the witness", |faults, world, node| {
         faults.cut_off_from_witness(world, [node])
@@ -107,6 +116,8 @@ const SIDE_KINDS: [(&str, Strike); 11] = [
         let witness = &world.around.witness.record;
         witness.replace(witness.record().map(|record| Owner { may_be_copy: true, ..record }));
     }),
+    ("fault: a laggard is the first back from a power cut", Faults::restart_laggard_first),
+    ("fault: ever longer pauses", Faults::pause_ever_longer),
 ];
 
 /// An operator's command that is still running.
@@ -130,6 +141,7 @@ pub struct Faults {
     command: Option<Command>,
     /// The later steps of a fault that has several, each with its time.
     sequels: Vec<(u64, Sequel)>,
+    triggers: Vec<Trigger>,
     /// For `SIDE_KINDS`.
     rng: SmallRng,
     side_kinds: Vec<(&'static str, Strike)>,
@@ -153,6 +165,7 @@ impl Faults {
             heal_at: 0,
             command: None,
             sequels: Vec::new(),
+            triggers: Vec::new(),
             side_kinds: SIDE_KINDS.into_iter().filter(|_| own_rng.random_bool(0.3)).collect(),
             side_next_at: own_rng.random_range(0..6000),
             witness_heal_at: 0,
@@ -167,6 +180,10 @@ impl Faults {
         self.step_side(world);
         if let Some(due) = self.sequels.iter().position(|(at, _)| *at <= world.now) {
             self.sequels.remove(due).1(self, world);
+        }
+        self.triggers.retain(|trigger| world.now < trigger.until);
+        if let Some(due) = self.triggers.iter().position(|trigger| (trigger.is_so)(world)) {
+            (self.triggers.remove(due).step)(self, world);
         }
         if world.now >= self.heal_at {
             self.heal(world);
@@ -326,6 +343,52 @@ impl Faults {
             faults.heal(world);
         };
         self.sequels.push((world.now + self.rng.random_range(100..1500), Box::new(sequel)));
+    }
+
+    /// The same, but each step waits for its effect: the power fails once the others have committed without the laggard,
+    /// and it is up again no later than they are. So the cold start always has a log that it must not choose.
+    fn restart_laggard_first(&mut self, world: &mut World, node: usize) {
+        self.once(world, World::is_serving, move |faults, world| {
+            let voters = Vec::from_iter(world.excuses.voters.iter().copied());
+            let laggard = voters[if faults.rng.random() { 0 } else { node % voters.len() }];
+            faults.block(world, |from, to, _| from == laggard || to == laggard);
+            let enough = world.counted("appends acknowledged") + faults.rng.random_range(2..20);
+            let is_behind = move |world: &World| world.counted("appends acknowledged") >= enough;
+            faults.once(world, is_behind, move |faults, world| {
+                for node in 0..world.nodes.len() {
+                    world.cut_power(node);
+                    let back = world.now + if node == laggard { 0 } else { faults.rng.random_range(0..900) };
+                    world.nodes[node].idle_until = world.nodes[node].idle_until.max(back);
+                }
+                faults.heal(world);
+            });
+        });
+    }
+
+    /// Teaches the others to be patient with a node, so that their calls then wait long for it.
+    fn pause_ever_longer(&mut self, world: &mut World, node: usize) {
+        let mut at = world.now;
+        for pause in [300, 600, 1200, self.rng.random_range(1000..6000)] {
+            let sequel = move |_: &mut Faults, world: &mut World| {
+                world.nodes[node].idle_until = world.nodes[node].idle_until.max(world.now + pause);
+            };
+            self.sequels.push((at, Box::new(sequel)));
+            at += pause + 300;
+        }
+    }
+
+    /// Takes a step as soon as `is_so`, unless that takes too long.
+    fn once(
+        &mut self,
+        world: &World,
+        is_so: impl Fn(&World) -> bool + 'static,
+        step: impl FnOnce(&mut Faults, &mut World) + 'static,
+    ) {
+        self.triggers.push(Trigger {
+            is_so: Box::new(is_so),
+            until: world.now + TRIGGER_LIFE,
+            step: Box::new(step),
+        });
     }
 
     /// Empties one node after another, and then kills the leader, too quickly for each to have caught up.

@@ -38,14 +38,10 @@ fn time_until(world: &mut World, is_done: impl Fn(&World) -> bool) -> u64 {
     world.now - began
 }
 
-fn count(world: &World, what: &str) -> u64 {
-    world.around.judge.lock().counts.get(what).copied().unwrap_or(0)
-}
-
 /// Cuts the power of all of `failing`, and brings back all but the first `lost`. A machine without power does not even
 /// refuse calls, so each survey has to wait for it.
 fn time_to_serve_again(mut world: World, failing: &[usize], lost: usize) -> u64 {
-    let incarnations = count(&world, "incarnations");
+    let incarnations = world.counted("incarnations");
     failing.iter().for_each(|&at| world.cut_power(at));
     failing[..lost].iter().for_each(|&at| world.nodes[at].idle_until = FOR_EVER);
     let running: Vec<_> = (0..world.nodes.len()).filter(|at| !failing[..lost].contains(at)).collect();
@@ -54,7 +50,7 @@ fn time_to_serve_again(mut world: World, failing: &[usize], lost: usize) -> u64 
         world.nodes[at].process.as_ref().is_some_and(|it| it.workload.cluster.incarnation() == record)
     };
     time_until(&mut world, |world| {
-        count(world, "incarnations") > incarnations
+        world.counted("incarnations") > incarnations
             && are_ready(world, &running)
             && running.iter().all(|&at| is_current(world, at))
     })
@@ -130,7 +126,7 @@ fn an_emptied_node_that_lists_only_itself_and_is_cut_off_founds_nothing() {
 
         world.around.network.weather(|weather| weather.blocked.clear());
         time_until(&mut world, |world| are_ready(world, &[0, 1, 2]));
-        assert_eq!(count(&world, "incarnations"), 1);
+        assert_eq!(world.counted("incarnations"), 1);
     }
 }
 
@@ -138,7 +134,7 @@ fn an_emptied_node_that_lists_only_itself_and_is_cut_off_founds_nothing() {
 fn with_no_fault_the_first_leader_stays() {
     for mut world in clusters(1, 0).take(2).chain(clusters(3, 1).take(2)) {
         time_until(&mut world, |world| world.now > 20_000);
-        assert_eq!(count(&world, "leaderships"), 1);
+        assert_eq!(world.counted("leaderships"), 1);
     }
 }
 
@@ -165,13 +161,13 @@ fn a_replica_that_reaches_only_a_minority_lets_its_readers_go() {
 /// Runs for so long, and fails if the leader changes or any node is not ready for a moment.
 fn expect_calm(world: &mut World, time: u64, mut load: impl FnMut(&mut World)) {
     let (all, end) = (Vec::from_iter(0..world.nodes.len()), world.now + time);
-    let leaderships = count(world, "leaderships");
+    let leaderships = world.counted("leaderships");
     while world.now < end {
         load(world);
         world.tick();
         assert_eq!(world.around.judge.lock().breach, None);
         assert!(are_ready(world, &all), "at {} ms: {:#?}", world.now, statuses(world));
-        assert_eq!(count(world, "leaderships"), leaderships, "at {} ms", world.now);
+        assert_eq!(world.counted("leaderships"), leaderships, "at {} ms", world.now);
     }
 }
 
@@ -193,9 +189,9 @@ fn full_links_cause_no_election_and_no_loss_of_readiness() {
             congest(&world, full.clone(), 100, 0.0);
             expect_calm(&mut world, 500, |_| {});
             congest(&world, full, 100, 0.1);
-            let appends = count(&world, "appends acknowledged");
+            let appends = world.counted("appends acknowledged");
             expect_calm(&mut world, 20_000, |_| {});
-            assert!(count(&world, "appends acknowledged") > appends);
+            assert!(world.counted("appends acknowledged") > appends);
         }
     }
 }
@@ -309,7 +305,7 @@ fn a_cold_start_hears_the_best_voter_although_its_surveys_wait_for_a_late_one() 
         world.nodes[late].idle_until = FOR_EVER;
         world.replace_disks(leader, Disks::empty());
         let running = [leader, best, laggards[0], laggards[1]];
-        time_until(&mut world, |world| count(world, "incarnations") > 1 && are_ready(world, &running));
+        time_until(&mut world, |world| world.counted("incarnations") > 1 && are_ready(world, &running));
         run_for(&mut world, 500);
     }
 }
@@ -326,13 +322,13 @@ fn one_wrong_clock_does_not_put_cold_starts_in_the_wrong_order() {
 
 fn forget_a_start(fast_clock: fn(usize) -> Option<usize>) {
     let restart_without = |world: &mut World, absent: usize| {
-        let incarnations = count(world, "incarnations");
+        let incarnations = world.counted("incarnations");
         for at in 0..3 {
             world.stop(at);
             world.nodes[at].idle_until = if at == absent { FOR_EVER } else { 0 };
         }
         let running = Vec::from_iter((0..3).filter(|&at| at != absent));
-        time_until(world, |world| count(world, "incarnations") > incarnations && are_ready(world, &running));
+        time_until(world, |world| world.counted("incarnations") > incarnations && are_ready(world, &running));
         run_for(world, 1000);
     };
     // The forgotten start is made by nodes 0 and 2, and the later one by 1 and 2.
@@ -374,7 +370,7 @@ fn a_cold_start_hears_the_best_voter_although_it_is_in_the_middle_of_a_long_surv
         run_for(&mut world, 600);
         let running = [leader, best, laggards[0], laggards[1]];
         running.into_iter().for_each(|at| world.nodes[at].idle_until = 0);
-        time_until(&mut world, |world| count(world, "incarnations") > 1 && are_ready(world, &running));
+        time_until(&mut world, |world| world.counted("incarnations") > 1 && are_ready(world, &running));
         run_for(&mut world, 500);
     }
 }

@@ -158,6 +158,10 @@ impl World {
         self.around.judge.lock().count(what);
     }
 
+    pub fn counted(&self, what: &str) -> u64 {
+        self.around.judge.lock().counts.get(what).copied().unwrap_or(0)
+    }
+
     fn condemn(&self, breach: impl std::fmt::Display) {
         self.around.judge.lock().condemn(breach);
     }
