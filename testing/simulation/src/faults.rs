@@ -181,10 +181,7 @@ impl Faults {
         if let Some(due) = self.sequels.iter().position(|(at, _)| *at <= world.now) {
             self.sequels.remove(due).1(self, world);
         }
-        self.triggers.retain(|trigger| world.now < trigger.until);
-        if let Some(due) = self.triggers.iter().position(|trigger| (trigger.is_so)(world)) {
-            (self.triggers.remove(due).step)(self, world);
-        }
+        self.step_triggers(world);
         if world.now >= self.heal_at {
             self.heal(world);
         }
@@ -206,6 +203,25 @@ impl Faults {
             world.count(name);
             strike(self, world, node);
         }
+    }
+
+    fn step_triggers(&mut self, world: &mut World) {
+        self.triggers.retain(|trigger| world.now < trigger.until);
+        if let Some(due) = self.triggers.iter().position(|trigger| (trigger.is_so)(world)) {
+            (self.triggers.remove(due).step)(self, world);
+        }
+    }
+
+    /// One more fault, which no other interrupts or excuses. Some harm that a storm did to a log shows only at a cold start.
+    pub fn strike_last(&mut self, world: &mut World) {
+        tracing::warn!(ms = world.now, "the last fault: a laggard is the first back from a power cut");
+        let node = self.rng.random_range(0..world.nodes.len());
+        self.restart_laggard_first(world, node);
+        while !self.triggers.is_empty() {
+            self.step_triggers(world);
+            world.tick();
+        }
+        self.heal(world);
     }
 
     fn step_side(&mut self, world: &mut World) {
@@ -259,10 +275,11 @@ impl Faults {
     }
 
     /// Ends every fault.
-    pub fn end(mut self, world: &mut World) {
+    pub fn end(&mut self, world: &mut World) {
         tracing::warn!(ms = world.now, "the faults end");
         self.heal(world);
         world.around.witness.heal();
+        self.triggers.clear();
         if let Some(command) = self.command.take() {
             command.outcome.abort();
         }

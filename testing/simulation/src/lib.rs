@@ -1,8 +1,8 @@
 //! A whole cluster on one thread: the real cluster, store, row index and stream code, with a simulated
 //! network, disks, witness and clock. Everything follows from one seed, so a failure repeats.
 //!
-//! A run is a stretch of random faults and then a calm, in which the cluster must recover. Throughout,
-//! the `judge` checks what writers and readers see, and tablets compare their rows with the source.
+//! A run is a stretch of random faults and then a calm, in which the cluster must recover, from that and from one last power cut.
+//! Throughout, the `judge` checks what writers and readers see, and tablets compare their rows with the source.
 //!
 //! Its leaders write made-up batches. The real [`ingest`] has a scenario of its own.
 

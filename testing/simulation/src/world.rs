@@ -132,6 +132,22 @@ impl World {
             self.tick();
         }
         faults.end(&mut self);
+        self.await_recovery();
+        if !self.is_condemned() {
+            faults.strike_last(&mut self);
+            self.await_recovery();
+        }
+        (0..self.nodes.len()).for_each(|node| self.stop(node));
+        let judge = self.around.judge.lock();
+        Outcome {
+            seed: self.seed,
+            breach: judge.breach.clone(),
+            counts: judge.counts.clone(),
+            digest: judge.digest,
+        }
+    }
+
+    fn await_recovery(&mut self) {
         let calm_since = self.now;
         while !self.is_condemned() && !self.has_recovered(calm_since) {
             self.tick();
@@ -143,14 +159,6 @@ impl World {
                 tracing::error!("{statuses:#?}");
                 self.condemn("the cluster has not recovered");
             }
-        }
-        (0..self.nodes.len()).for_each(|node| self.stop(node));
-        let judge = self.around.judge.lock();
-        Outcome {
-            seed: self.seed,
-            breach: judge.breach.clone(),
-            counts: judge.counts.clone(),
-            digest: judge.digest,
         }
     }
 
