@@ -77,8 +77,8 @@ impl Following {
         if self.hub.store().rewinds() == self.rewinds { Ok(()) } else { Err(Error::Rewound) }
     }
 
-    pub fn watch(&self, name: String, view: &View) -> Result<Watched, Error> {
-        self.watch_prefetched(BucketKey::new(name), view, &Prefetched::default())
+    pub fn watch(&self, key: BucketKey, view: &View) -> Result<Watched, Error> {
+        self.watch_prefetched(key, view, &Prefetched::default())
     }
 
     /// Follows first and reads the head second, so that no change falls between the two. It may read the disk.

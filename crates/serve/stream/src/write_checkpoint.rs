@@ -1,7 +1,7 @@
 //! The write checkpoint that a session's checkpoints carry.
 
 use bucketsync_model::{OpId, WriteCheckpoint, WriteFloor};
-use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
+use bucketsync_store::{BucketKey, ChangedBuckets, CheckpointGuard, View};
 
 use crate::Error;
 use crate::following::{Following, Watched};
@@ -38,7 +38,9 @@ impl WriteRecord {
     pub fn read(&mut self, following: &Following, view: &View) -> Result<bool, Error> {
         let bucket = match &mut self.bucket {
             Some(bucket) => bucket,
-            unwatched => unwatched.insert(following.watch(std::mem::take(&mut self.name), view)?),
+            unwatched => {
+                unwatched.insert(following.watch(BucketKey::new(std::mem::take(&mut self.name)), view)?)
+            }
         };
         let before = self.record;
         if self.read_at != bucket.head.last_op {

@@ -11,7 +11,7 @@ mod shared;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
+use bucketsync_store::{BucketKey, ChangedBuckets, CheckpointGuard, View};
 
 use self::own::OwnLookup;
 use self::results::Difference;
@@ -37,8 +37,13 @@ fn is_worth_sharing(watched: &Watched) -> bool {
 }
 
 impl Lookup {
-    pub fn new(watched: Watched) -> Self {
-        Self::Own(OwnLookup::new(watched))
+    /// At the session's checkpoint, which `view` is of. It may read the disk.
+    pub fn open(name: &str, following: &Following, view: &View) -> Result<Self, Error> {
+        let (Following { hub, follower, rewinds, .. }, key) = (following, BucketKey::new(name));
+        Ok(match hub.lookups.join_existing(&key, view, follower, *rewinds)? {
+            Some(reader) => Self::Shared(Box::new(reader)),
+            None => Self::Own(OwnLookup::new(following.watch(key, view)?)),
+        })
     }
 
     pub fn name(&self) -> Cow<'_, str> {

@@ -79,24 +79,28 @@ impl LookupSet {
         following.hub.counters.resolutions.fetch_add(1, Relaxed);
         let named = |entry: Entry| ((entry.definition, entry.lookup.name().into_owned()), entry.lookup);
         let mut unused: BTreeMap<_, _> = self.0.drain(..).map(named).collect();
-        let (mut read, mut is_held) = (Ok(()), false);
+        let (mut used, mut read, mut is_held) = (Vec::new(), Ok(()), false);
         let reached = querier.reach(&rules.plan, following.hub.limits, |definition, key, visit| {
             let wanted = (definition, rules.bucket_name(definition, key));
             if scope.is_held(&wanted.1) {
                 is_held = true;
             } else if read.is_ok() {
                 let known = unused.remove(&wanted);
-                read = known.map_or_else(|| following.watch(wanted.1, view).map(Lookup::new), Ok).and_then(
+                read = known.map_or_else(|| Lookup::open(&wanted.1, following, view), Ok).and_then(
                     |mut lookup| {
                         let read = lookup.read(following, view, visit);
-                        self.0.push(Entry { definition, lookup, paths: 0 });
+                        used.push((wanted, lookup));
                         read
                     },
                 );
             }
         });
         unused.into_values().for_each(|lookup| lookup.leave(following));
-        self.0.sort_by_cached_key(|entry| (entry.definition, entry.lookup.name().into_owned()));
+        used.sort_by(|(a, _), (b, _)| a.cmp(b));
+        self.0 = used
+            .into_iter()
+            .map(|((definition, _), lookup)| Entry { definition, lookup, paths: 0 })
+            .collect();
         self.0.shrink_to_fit();
         read?;
         if is_held {
@@ -182,7 +186,7 @@ impl LookupSet {
             Ok(at) => at,
             Err(_) if scope.is_held(&name) => return Ok(false),
             Err(at) => {
-                let lookup = Lookup::new(scope.following.watch(name, scope.view)?);
+                let lookup = Lookup::open(&name, scope.following, scope.view)?;
                 self.0.insert(at, Entry { definition, lookup, paths: 0 });
                 at
             }

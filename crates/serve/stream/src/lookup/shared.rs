@@ -100,16 +100,25 @@ impl SharedLookups {
         if is_new {
             lookup.waker().wake();
         }
-        advanced?;
-        let mut readers = lookup.readers.lock();
-        let (slot, share_bytes) =
-            (readers.insert(follower.clone()), lookup.bytes.load(Relaxed) / readers.len());
-        drop(readers);
-        let reader = Reader { lookup, slot, head, seen: head.last_op, share_bytes };
-        if reader.has_newer_results() {
-            follower.recheck(key);
+        advanced.map(|()| Reader::new(lookup, key, head, follower))
+    }
+
+    /// Joins a lookup that is shared already, which needs no following of its bucket.
+    pub(super) fn join_existing(
+        &self,
+        key: &BucketKey,
+        view: &View,
+        follower: &Arc<Follower>,
+        rewinds: u64,
+    ) -> Result<Option<Reader>, Error> {
+        let found = self.all.lock().get(&(key.name().to_owned(), rewinds)).and_then(Weak::upgrade);
+        let Some(lookup) = found else { return Ok(None) };
+        let mut head = self.store.snapshot().head(lookup.followed());
+        if head.last_op > view.checkpoint() {
+            head = view.head(&self.store, key)?;
         }
-        Ok(reader)
+        lookup.advance(view, head)?;
+        Ok(Some(Reader::new(lookup, key, head, follower)))
     }
 
     fn find_or_add(
@@ -253,6 +262,19 @@ impl Drop for SharedLookup {
 }
 
 impl Reader {
+    /// The lookup has had every op through `head`.
+    fn new(lookup: Arc<SharedLookup>, key: &BucketKey, head: Head, follower: &Arc<Follower>) -> Self {
+        let mut readers = lookup.readers.lock();
+        let (slot, share_bytes) =
+            (readers.insert(follower.clone()), lookup.bytes.load(Relaxed) / readers.len());
+        drop(readers);
+        let reader = Self { lookup, slot, head, seen: head.last_op, share_bytes };
+        if reader.has_newer_results() {
+            follower.recheck(key);
+        }
+        reader
+    }
+
     pub fn name(&self) -> Cow<'_, str> {
         self.lookup.followed().name()
     }
