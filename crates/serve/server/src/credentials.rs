@@ -1,15 +1,23 @@
 //! The keys that verify clients, and the certificate that identifies the node. Both can be replaced while it serves.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 
-use crate::auth::Authenticator;
+use crate::auth::{Authenticator, Principal};
+use crate::refusal::Refusal;
 use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, tls};
 
-pub struct Credentials(RwLock<Current>);
+/// One wrong setting fails every client, so a sample of the refusals says enough.
+const REFUSAL_LOG_GAP: Duration = Duration::from_secs(5);
+
+pub struct Credentials {
+    current: RwLock<Current>,
+    cluster_secret: String,
+    refusal_logged: Mutex<Option<Instant>>,
+}
 
 struct Current {
     auth: AuthOptions,
@@ -18,8 +26,8 @@ struct Current {
     revocations: u64,
 }
 
-impl Credentials {
-    pub fn new(
+impl Current {
+    fn new(
         auth: AuthOptions,
         tls: Option<&TlsOptions>,
         cluster_secret: &str,
@@ -27,11 +35,38 @@ impl Credentials {
     ) -> Result<Self, InvalidOptions> {
         let authenticator = Arc::new(Authenticator::new(&auth, timeouts)?);
         let tls = tls.map(|tls| tls::config(tls, cluster_secret)).transpose()?;
-        Ok(Self(RwLock::new(Current { auth, authenticator, tls, revocations: 0 })))
+        Ok(Self { auth, authenticator, tls, revocations: 0 })
+    }
+}
+
+impl Credentials {
+    pub fn new(
+        auth: AuthOptions,
+        tls: Option<&TlsOptions>,
+        cluster_secret: String,
+        timeouts: &Timeouts,
+    ) -> Result<Self, InvalidOptions> {
+        let current = Current::new(auth, tls, &cluster_secret, timeouts)?.into();
+        Ok(Self { current, cluster_secret, refusal_logged: Mutex::default() })
+    }
+
+    pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Principal, Refusal> {
+        self.authenticator().authenticate(authorization).await
+    }
+
+    /// Logs why a token was refused, unless one was a moment ago.
+    pub fn log_refusal(&self, refusal: &Refusal) {
+        let mut logged = self.refusal_logged.lock();
+        if logged.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_GAP) {
+            *logged = Some(Instant::now());
+            drop(logged);
+            let (reason, expected) = (refusal.reason.name(), self.authenticator().expectations());
+            tracing::info!(reason, why = ?refusal.description, expected, "refused a token");
+        }
     }
 
     pub fn authenticator(&self) -> Arc<Authenticator> {
-        self.0.read().authenticator.clone()
+        self.current.read().authenticator.clone()
     }
 
     /// Fetches published keys as they grow old, even while no token comes. A node that was idle all night then has keys
@@ -44,17 +79,23 @@ impl Credentials {
     }
 
     pub fn tls(&self) -> Option<Arc<ServerConfig>> {
-        self.0.read().tls.clone()
+        self.current.read().tls.clone()
     }
 
     /// How many replacements have taken trust away. A token that was verified before one may no longer be good.
     pub fn revocations(&self) -> u64 {
-        self.0.read().revocations
+        self.current.read().revocations
     }
 
     /// Returns whether this took trust away. On an error, nothing has changed.
-    pub fn replace(&self, Self(new): Self) -> Result<bool, InvalidOptions> {
-        let (new, mut current) = (new.into_inner(), self.0.write());
+    pub fn replace(
+        &self,
+        auth: AuthOptions,
+        tls: Option<&TlsOptions>,
+        timeouts: &Timeouts,
+    ) -> Result<bool, InvalidOptions> {
+        let new = Current::new(auth, tls, &self.cluster_secret, timeouts)?;
+        let mut current = self.current.write();
         if new.tls.is_some() != current.tls.is_some() {
             return Err(InvalidOptions("turning `tls` on or off needs a restart".into()));
         }

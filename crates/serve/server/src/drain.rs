@@ -37,7 +37,7 @@ impl Drain {
     pub(crate) async fn run(self, shared: &Shared) {
         let start = Instant::now();
         let longest_open = self.limit - CLOSING.min(self.limit / 4);
-        shared.draining.cancel();
+        shared.availability.begin_drain();
 
         let streams = shared.registry.open();
         let leaving: Vec<_> = streams.iter().map(Arc::downgrade).collect();
@@ -54,7 +54,7 @@ impl Drain {
         };
         let _ = timeout_at(start + longest_open, async { tokio::join!(streams_left, noticed) }).await;
 
-        shared.closed.cancel();
+        shared.port.close();
         let is_idle = || {
             shared.registry.open().iter().for_each(|record| record.dismiss(End::Drained));
             shared.metrics.unanswered.get() == 0 && shared.metrics.streams.get() == 0

@@ -61,9 +61,10 @@ pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamReque
         return Ok(());
     }
     shared
+        .availability
         .ask(shared.backend.write_checkpoint(user_id.into(), client_id.clone(), WriteRequest::Enroll))
         .await?;
-    shared.ask(shared.backend.read_barrier()).await
+    shared.availability.ask(shared.backend.read_barrier()).await
 }
 
 /// For a client that has no record. `is_new` means that it holds no bucket.

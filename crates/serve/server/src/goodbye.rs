@@ -2,21 +2,27 @@
 
 use bucketsync_wire::{Body, Line};
 
+use crate::Backend;
 use crate::link::Link;
 use crate::referral::{self, LAST_PATIENCE, PATIENCE};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
-use crate::server::Shared;
 
 /// Without a `body`, no further line can be sent. `failure` is why the session failed, if it did.
-pub async fn say(shared: &Shared, link: &mut Link, body: Option<Body>, end: End, failure: Option<&Refusal>) {
+pub async fn say(
+    backend: &dyn Backend,
+    link: &mut Link,
+    body: Option<Body>,
+    end: End,
+    failure: Option<&Refusal>,
+) {
     if end == End::Stalled || end == End::ClientLeft && !link.expects_goodbye() {
         return;
     }
     if let Some(mut body) = body {
         let patience = match end {
             End::KeysChanged | End::Referred => Some(LAST_PATIENCE),
-            End::Drained | End::NotReady if shared.backend.has_ready_peer().await => Some(LAST_PATIENCE),
+            End::Drained | End::NotReady if backend.has_ready_peer().await => Some(LAST_PATIENCE),
             // A node that is no peer of this one may be taking its place.
             End::Drained => Some(PATIENCE),
             _ => None,

@@ -137,7 +137,7 @@ pub async fn serve(
                 }
             };
             let link = Link::http(socket, version, opened.format.content_type(), opened.encoding);
-            Box::pin(Pump::start(shared, opened, link)).await
+            Box::pin(opened.into_pump(shared, link)).await
         }
         Some(Handoff::Snapshot { snapshot, version }) => {
             Box::pin(snapshot.send(shared, socket, version)).await;

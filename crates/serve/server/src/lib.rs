@@ -1,6 +1,6 @@
 //! The client port: PowerSync's endpoints, and the probes.
 //!
-//! A connection starts in the HTTP library (`http`, `routes`). A request for a stream is admitted, authenticated
+//! A connection is accepted (`port`), and starts in the HTTP library (`http`, `routes`). A request for a stream is admitted, authenticated
 //! and held at the read barrier (`opening`). Then its socket is taken over (`link`), and one small task moves
 //! lines from its session to it (`pump`) until it ends.
 //!
@@ -9,11 +9,13 @@
 //! - Past its capacity the node queues, and no kind of work starves another (`overload`).
 
 mod auth;
+mod availability;
 mod backend;
 mod budget;
 mod catch_up;
 mod charged;
 mod credentials;
+mod downloads;
 mod drain;
 mod enrollment;
 mod goodbye;
@@ -22,9 +24,12 @@ mod line_size;
 mod link;
 mod metrics;
 mod negotiate;
+mod notices;
+mod open_stream;
 mod opening;
 mod options;
 mod overload;
+mod port;
 mod priority;
 mod pump;
 mod referral;

@@ -9,9 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use bucketsync_wire::{Effort, Format};
-
-use crate::server::Shared;
+use bucketsync_wire::Format;
 
 const LINE_TIME: Duration = Duration::from_secs(5);
 
@@ -21,7 +19,7 @@ const WORTH_JOINING: usize = 256 << 10;
 /// What a phone is asked to hold of the lines that it reads ahead. The JavaScript SDKs read 10, and Kotlin's 64.
 const READ_AHEAD_BYTES: usize = 80 << 20;
 
-/// About 3 Mbit/s once it is compressed. A faster link would wait longer for [`Effort::Thorough`] than for the bytes that it
+/// About 3 Mbit/s once it is compressed. A faster link would wait longer for thorough compression than for the bytes that it
 /// saves.
 const SLOW_BYTES_A_SECOND: f64 = 1.5e6;
 
@@ -34,16 +32,6 @@ pub struct LineSize {
     allowed: usize,
     was_slow: bool,
     last_written: Instant,
-}
-
-/// Spends CPU on bytes when the link is the limit and the node has CPU to spare.
-pub fn effort(shared: &Shared, is_link_slow: bool) -> Effort {
-    // Headroom is measured over a while, and a queue shows at once that a wave has begun.
-    if is_link_slow && shared.overload.decisions().has_headroom && shared.catch_ups.waiting() == 0 {
-        Effort::Thorough
-    } else {
-        Effort::Quick
-    }
 }
 
 impl LineSize {

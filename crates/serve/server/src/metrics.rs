@@ -26,8 +26,6 @@ pub struct Metrics {
     /// Streams that wait for the read barrier or for their session.
     pub applicants: Gauge,
     pub bytes_unsent: Gauge,
-    /// Steps that are making a long line.
-    pub long_steps: Gauge,
     pub streams_asked: AtomicU64,
     pub streams_started: AtomicU64,
     pub bytes_sent: AtomicU64,

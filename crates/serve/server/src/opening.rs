@@ -16,16 +16,17 @@ use crate::auth::Principal;
 use crate::budget::{Charge, Turn};
 use crate::catch_up::Stage;
 use crate::charged::{ChargedSession, STREAM_BYTES};
-use crate::enrollment::{self, Enrollment};
 use crate::http::MAX_HEAD_BYTES;
 use crate::link::{Content, Event, Link};
 use crate::metrics::Share;
-use crate::pump::{FirstStep, Pump, SessionOutput};
+use crate::notices::Notices;
+use crate::open_stream::OpenStream;
+use crate::pump::{Begun, Pump, SessionOutput};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
-use crate::waiting::{Queued, SILENT_WAIT};
-use crate::{line_size, referral, request};
+use crate::waiting::{self, Queued, SILENT_WAIT};
+use crate::{enrollment, line_size, referral, request};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -54,18 +55,11 @@ pub struct Asked {
     pub encoding: Encoding,
 }
 
-pub enum Start<'a> {
+enum Start<'a> {
     Now(Begun),
     Queued(Queued<'a>),
     /// It is first asked to try another node.
     Referred(Box<Applicant>),
-}
-
-/// A session that has taken its first step.
-pub struct Begun {
-    pub source: Box<SessionOutput>,
-    pub first_step: FirstStep,
-    pub enrollment: Enrollment,
 }
 
 /// Who asks, and for what.
@@ -76,16 +70,34 @@ pub struct Applicant {
 }
 
 pub struct Opened<'a> {
-    pub start: Start<'a>,
+    start: Start<'a>,
     pub format: Format,
     pub encoding: Encoding,
-    pub token_expires: Instant,
-    pub registration: Registration,
-    pub admission: StreamPermit,
+    token_expires: Instant,
+    registration: Registration,
+    admission: StreamPermit,
+}
+
+impl Opened<'_> {
+    /// Answers the stream over `link`. None if it ended before it had a session.
+    pub async fn into_pump(self: Box<Self>, shared: &Shared, link: Link) -> Option<Box<Pump>> {
+        let Self { start, format, encoding, token_expires, registration, admission } = *self;
+        let notices = Notices::new(Instant::now().into(), token_expires.into(), shared.timeouts.keepalive);
+        let mut stream = OpenStream::new(link, notices, registration);
+        let begun = match start {
+            Start::Now(begun) => begun,
+            Start::Queued(queued) => waiting::wait(shared, queued, &mut stream).await?,
+            Start::Referred(applicant) => {
+                Box::pin(waiting::refer(shared, *applicant, Body::new(format, encoding), &mut stream)).await?
+            }
+        };
+        stream.notices.postpone(Instant::now().into());
+        Some(Pump::new(&shared.streaming, begun, stream, admission))
+    }
 }
 
 pub async fn admit(shared: &Shared) -> Result<StreamPermit, Refusal> {
-    if let Err(unavailable) = shared.readiness()
+    if let Err(unavailable) = shared.availability.readiness()
         && !shared.backend.has_ready_peer().await
     {
         return Err(unavailable.into());
@@ -124,7 +136,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     charge.set(Footprint::own(waiting)).inspect_err(|refusal| registration.refuse(refusal))?;
     let applicant = Applicant { identity, request, charge };
     let mut body = Body::new(format, encoding);
-    body.effort = line_size::effort(shared, registration.record.origin.is_far);
+    body.effort = shared.downloads.effort(registration.record.origin.is_far);
     let start = applicant.refer_or_serve(shared, &registration.record, body).await;
     let start = start.inspect_err(|refusal| registration.refuse(refusal))?;
     Ok(Box::new(Opened { start, format, encoding, token_expires, registration, admission }))
@@ -138,9 +150,9 @@ impl Applicant {
         body: Body,
     ) -> Result<Start<'a>, Refusal> {
         let has_quota = || shared.referrals.take(record);
-        let is_referred = match shared.readiness() {
+        let is_referred = match shared.availability.readiness() {
             Ok(()) => referral::is_due(shared) && has_quota(),
-            Err(_) => shared.may_serve().is_ok() && has_quota(),
+            Err(_) => shared.availability.may_serve().is_ok() && has_quota(),
         };
         if !is_referred {
             match self.prepare(shared, record).await {
@@ -165,8 +177,8 @@ impl Applicant {
     pub async fn prepare(&self, shared: &Shared, record: &StreamInfo) -> Result<Share, Refusal> {
         let (began, place) = (Instant::now(), shared.metrics.applicants.add(1));
         // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
-        shared.may_serve()?;
-        shared.ask(shared.backend.read_barrier()).await?;
+        shared.availability.may_serve()?;
+        shared.availability.ask(shared.backend.read_barrier()).await?;
         shared.metrics.read_barrier.record(began.elapsed());
         enrollment::renew_if_back(shared, &self.identity.user_id, &self.request).await?;
         if record.dismissal() == Some(End::NotReady) {
@@ -190,14 +202,14 @@ impl Applicant {
         let session = Box::pin(async move {
             let _place = place;
             let opened = Turn::wait(user).await.run(&shared.catch_ups, record.origin.arrived, stage, open);
-            let (source, first_step) =
+            let (output, first_step) =
                 opened.await.map_err(|_| Reason::Failed.because("The request failed"))??;
-            shared.catch_ups.charge(source.unsent());
+            shared.catch_ups.charge(output.unsent());
             shared.metrics.streams_started.fetch_add(1, Relaxed);
-            record.note_asker(source.session().asker());
-            let lacks_record = !source.session().has_write_record();
+            record.note_asker(output.session().asker());
+            let lacks_record = !output.session().has_write_record();
             let enrollment = lacks_record.then(|| enrollment::enroll_later(shared, record, is_new));
-            Ok(Begun { source, first_step, enrollment })
+            Ok(Begun { output, first_step, enrollment })
         });
         Queued { session, body }
     }
@@ -206,7 +218,7 @@ impl Applicant {
 /// Takes a new WebSocket through RSocket's SETUP and REQUEST_STREAM.
 pub async fn over_rsocket(shared: &Shared, mut link: Link, origin: Origin) -> Option<Box<Pump>> {
     match rsocket_handshake(shared, &mut link, origin).await {
-        Ok(Some(opened)) => return Pump::start(shared, opened, link).await,
+        Ok(Some(opened)) => return opened.into_pump(shared, link).await,
         Ok(None) => link.close(None).await,
         Err(refusal) => {
             shared.count_refusal(&refusal);
@@ -263,7 +275,7 @@ async fn rsocket_handshake<'a>(
         }
     };
     let Credentials { token, user_agent } = credentials.parse()?;
-    let identity = shared.authenticate(token.as_deref()).await?;
+    let identity = shared.credentials.authenticate(token.as_deref()).await?;
     if let Some(user_agent) = user_agent {
         origin.user_agent = excerpt(&user_agent).into();
     }
@@ -277,11 +289,11 @@ async fn rsocket_handshake<'a>(
         Event::Setup { .. } => return Err(out_of_order()),
         Event::Left => return Ok(None),
     };
-    let (Route { path }, charge) = request::parse(shared, charge, route).await?;
+    let (Route { path }, charge) = request::parse(&shared.downloads, charge, route).await?;
     if path != "/sync/stream" {
         return Err(Reason::NotFound.because("There is nothing at this path"));
     }
-    let (request, charge) = request::parse(shared, charge, request).await?;
+    let (request, charge) = request::parse(&shared.downloads, charge, request).await?;
     let (format, encoding) = (Format::Bson, link.rsocket_encoding());
     let asked = Asked { admission, origin, identity, request, charge, format, encoding };
     open(shared, Box::new(asked)).await.map(Some)

@@ -7,9 +7,9 @@ use serde::de::DeserializeOwned;
 
 use crate::budget::Charge;
 use crate::catch_up::Stage;
+use crate::downloads::Downloads;
 use crate::link::Content;
 use crate::refusal::{Reason, Refusal};
-use crate::server::Shared;
 
 /// A request for a write checkpoint is smaller, and is taken even by a node that is full.
 const FREE_BYTES: usize = 1024;
@@ -25,7 +25,7 @@ pub fn charge_for(charge: &mut Charge, bytes: usize) -> Result<(), Refusal> {
 
 /// The charge then covers what is returned.
 pub async fn parse<T: DeserializeOwned + Send + 'static>(
-    shared: &Shared,
+    downloads: &Downloads,
     mut charge: Charge,
     content: Content,
 ) -> Result<(T, Charge), Refusal> {
@@ -41,5 +41,5 @@ pub async fn parse<T: DeserializeOwned + Send + 'static>(
         charge_for(&mut charge, tree_bytes)?;
         Ok((content.parse()?, charge))
     };
-    if is_bulky { shared.run_for(user, Instant::now(), Stage::Sent(0), parse).await? } else { parse() }
+    if is_bulky { downloads.run_for(user, Instant::now(), Stage::Sent(0), parse).await? } else { parse() }
 }

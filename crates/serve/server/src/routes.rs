@@ -108,7 +108,7 @@ pub fn response(shared: &Shared, outcome: Result<Response, Refusal>) -> Response
         ([(header::CONNECTION, "close")], refusal).into_response()
     });
     // A pooled connection would go on bringing requests that the load balancer now sends elsewhere.
-    let last = shared.draining.is_cancelled().then_some([(header::CONNECTION, "close")]);
+    let last = shared.availability.is_draining().then_some([(header::CONNECTION, "close")]);
     (FOR_BROWSERS, last, response).into_response()
 }
 
@@ -151,7 +151,7 @@ pub fn probes(shared: Arc<Shared>) -> Router {
 }
 
 fn probe(shared: &Shared, kind: Probe) -> Response {
-    let mut readiness = shared.readiness();
+    let mut readiness = shared.availability.readiness();
     if let (Probe::Room, Some(why)) = (kind, shared.overload.decisions().no_room) {
         readiness = readiness.and(Err(Unavailable(why.to_string())));
     }
@@ -177,7 +177,7 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
     }
     let origin = origin("http");
     let admission = opening::admit(shared).await?;
-    let identity = shared.authenticate(text(headers, header::AUTHORIZATION)).await?;
+    let identity = shared.credentials.authenticate(text(headers, header::AUTHORIZATION)).await?;
     let (request, charge) = json_body(shared, body, &identity).await?;
     let (format, encoding) = (negotiate::format(headers), negotiate::encoding(headers));
     let asked = Box::new(Asked { admission, origin, identity, request, charge, format, encoding });
@@ -187,9 +187,9 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
 async fn snapshot(shared: &Shared, request: Request) -> Result<Handoff, Refusal> {
     let (head, body) = request.into_parts();
     // Unlike a stream, it cannot be referred to another node.
-    shared.readiness()?;
+    shared.availability.readiness()?;
     let admission = opening::admit(shared).await?;
-    let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let wanted = json_body(shared, body, &identity).await?;
     let snapshot =
         snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers)).await?;
@@ -204,7 +204,7 @@ async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response,
     }
 
     let (head, _) = request.into_parts();
-    let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let Query(Parameters { client_id }) =
         Query::try_from_uri(&head.uri).map_err(|error| Reason::BadRequest.because(error.body_text()))?;
     let number = record_write_checkpoint(shared, identity.user_id, client_id, WriteRequest::Assign).await?;
@@ -219,7 +219,7 @@ async fn checkpoint_request(shared: &Shared, request: Request) -> Result<Respons
     }
 
     let (head, body) = request.into_parts();
-    let identity = shared.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let (Wanted { client_id, checkpoint_request_id: id }, _charge) =
         json_body(shared, body, &identity).await?;
     let requested = (id.as_i64().or_else(|| id.as_str()?.parse().ok()))
@@ -238,7 +238,8 @@ async fn record_write_checkpoint(
     request: WriteRequest,
 ) -> Result<u64, Refusal> {
     opening::check_client_id(&client_id)?;
-    let number = shared.ask(shared.backend.write_checkpoint(user_id, client_id, request)).await?;
+    let number =
+        shared.availability.ask(shared.backend.write_checkpoint(user_id, client_id, request)).await?;
     shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
     Ok(number)
 }
@@ -272,5 +273,5 @@ async fn json_body<T: DeserializeOwned + Send + 'static>(
     };
     let late = |_| Reason::TooSlow.because("The request's body did not arrive in time");
     let content = tokio::time::timeout(shared.timeouts.request, read).await.map_err(late)??;
-    request::parse(shared, charge, content).await
+    request::parse(&shared.downloads, charge, content).await
 }

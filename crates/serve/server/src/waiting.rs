@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::goodbye;
-use crate::link::Link;
-use crate::opening::{Applicant, Begun};
-use crate::pump::{keepalive, next_notice};
+use crate::open_stream::OpenStream;
+use crate::opening::Applicant;
+use crate::pump::Begun;
 use crate::referral::{self, LAST_PATIENCE, PATIENCE, RENEWAL_NOTICE};
 use crate::refusal::Refusal;
-use crate::registry::{End, Registration};
+use crate::registry::End;
 use crate::server::Shared;
 
 /// Until then a stream is not answered, so that a failure can still have its HTTP status. It is also how often a tablet that
@@ -40,22 +40,17 @@ pub async fn refer(
     shared: &Shared,
     applicant: Applicant,
     mut body: Body,
-    link: &mut Link,
-    registration: &mut Registration,
-    token_expires: Instant,
+    stream: &mut OpenStream,
 ) -> Option<Begun> {
-    let patience = if shared.may_serve().is_ok() { PATIENCE } else { LAST_PATIENCE };
-    if referral::ask_to_reconnect(&mut body, link, patience).await {
-        note_end(shared, registration, End::Referred);
-        goodbye::say(shared, link, None, End::ClientLeft, None).await;
+    let patience = if shared.availability.may_serve().is_ok() { PATIENCE } else { LAST_PATIENCE };
+    if referral::ask_to_reconnect(&mut body, &mut stream.link, patience).await {
+        stream.note_end(&shared.metrics, End::Referred, None);
+        goodbye::say(&*shared.backend, &mut stream.link, None, End::ClientLeft, None).await;
         return None;
     }
-    match applicant.prepare(shared, &registration.record).await {
-        Ok(place) => {
-            let queued = applicant.queue(shared, place, registration.record.clone(), body);
-            wait(shared, queued, link, registration, token_expires).await
-        }
-        Err(refusal) => refuse(shared, refusal, Some(body), link, registration).await,
+    match applicant.prepare(shared, stream.info()).await {
+        Ok(place) => wait(shared, applicant.queue(shared, place, stream.info().clone(), body), stream).await,
+        Err(refusal) => refuse(shared, refusal, Some(body), stream).await,
     }
 }
 
@@ -63,64 +58,56 @@ pub async fn refer(
 pub async fn wait(
     shared: &Shared,
     Queued { mut session, body }: Queued<'_>,
-    link: &mut Link,
-    registration: &mut Registration,
-    token_expires: Instant,
+    stream: &mut OpenStream,
 ) -> Option<Begun> {
-    let mut notice_due = next_notice(Instant::now(), token_expires, shared.timeouts.keepalive);
     let mut was_referred = false;
     let end = loop {
-        let event = poll_fn(|cx| match (link.poll_end(cx), registration.record.poll_dismissal(cx)) {
-            (Poll::Ready(end), _) | (_, Poll::Ready(end)) => Poll::Ready(Err(end)),
-            _ => session.as_mut().poll(cx).map(Ok),
+        let patience = SILENT_WAIT.min(stream.notices.next() - Instant::now());
+        let event = poll_fn(|cx| match stream.poll_end(cx) {
+            Poll::Ready(end) => Poll::Ready(Err(end)),
+            Poll::Pending => session.as_mut().poll(cx).map(Ok),
         });
-        let now = match timeout(SILENT_WAIT.min(notice_due - Instant::now()), event).await {
+        let notice = match timeout(patience, event).await {
             Ok(Ok(Ok(begun))) => return Some(begun),
             Ok(Ok(Err(refusal))) => {
                 let body = body.lock().take();
-                return refuse(shared, refusal, body, link, registration).await;
+                return refuse(shared, refusal, body, stream).await;
             }
-            Ok(Err(end)) => break end,
-            Err(_) => Instant::now(),
+            Ok(Err(end)) => Err(end),
+            Err(_) => stream.check_clock(false),
         };
-        if now >= token_expires {
-            break End::TokenExpired;
-        }
-        let line = if now >= notice_due {
-            notice_due = next_notice(now, token_expires, shared.timeouts.keepalive);
-            keepalive(now, token_expires)
-        } else if !was_referred && referral::is_due_while_waiting(shared, &registration.record) {
-            was_referred = true;
-            Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32)
-        } else {
-            continue;
+        let line = match notice {
+            Err(end) => break end,
+            Ok(Some(notice)) => notice,
+            Ok(None) if !was_referred && referral::is_due_while_waiting(shared, stream.info()) => {
+                was_referred = true;
+                Line::TokenExpiresIn(RENEWAL_NOTICE.as_secs() as i32)
+            }
+            Ok(None) => continue,
         };
         if let Some(body) = &mut *body.lock() {
             body.line(&line);
-            link.queue(body.take());
+            stream.link.queue(body.take());
         }
     };
     drop(session);
-    note_end(shared, registration, if was_referred && end == End::ClientLeft { End::Referred } else { end });
+    stream.note_end(
+        &shared.metrics,
+        if was_referred && end == End::ClientLeft { End::Referred } else { end },
+        None,
+    );
     let body = body.lock().take();
-    goodbye::say(shared, link, body, end, None).await;
+    goodbye::say(&*shared.backend, &mut stream.link, body, end, None).await;
     None
-}
-
-fn note_end(shared: &Shared, registration: &mut Registration, end: End) {
-    shared.metrics.ended.count(end.name());
-    registration.end(end.name(), None);
 }
 
 async fn refuse(
     shared: &Shared,
     refusal: Refusal,
     body: Option<Body>,
-    link: &mut Link,
-    registration: &mut Registration,
+    stream: &mut OpenStream,
 ) -> Option<Begun> {
     shared.count_refusal(&refusal);
-    registration.refuse(&refusal);
-    goodbye::say(shared, link, body, End::Failed, Some(&refusal)).await;
+    stream.refuse(&*shared.backend, &refusal, body).await;
     None
 }

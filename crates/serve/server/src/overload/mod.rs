@@ -97,7 +97,7 @@ pub async fn control(shared: &Shared) {
         }
         shared.overload.gate.delay_crowds(decisions.crowd_delay);
         shared.backend.set_busy(decisions.lacks_cpu);
-        shared.backend.report_load(shared.readiness().is_ok().then_some(decisions.load));
+        shared.backend.report_load(shared.availability.readiness().is_ok().then_some(decisions.load));
         shared.registry.dismiss_some(decisions.streams_to_shed, End::Referred);
     }
 }

@@ -80,7 +80,7 @@ pub async fn build(
     let gather = async {
         let (place, deadline) =
             (snapshots.admissions.enter(user_id)?, Instant::now() + shared.timeouts.snapshot_queue);
-        shared.ask(shared.backend.read_barrier()).await?;
+        shared.availability.ask(shared.backend.read_barrier()).await?;
         let mut holdings = Holdings { deadline, charge, place, builder: None };
         let mut was_overtaken = false;
         loop {
@@ -90,7 +90,8 @@ pub async fn build(
                 hub.contents(stream, claims).map(|it| (Arc::new(FilePlan::new(&it, schema, packed)), it))
             };
             let user = holdings.charge.user().clone();
-            let (plan, contents) = shared.run_for(user, Instant::now(), Stage::Opening, open).await??;
+            let (plan, contents) =
+                shared.downloads.run_for(user, Instant::now(), Stage::Opening, open).await??;
             holdings.charge.set(contents.footprint())?;
 
             let (tenure, contents) = (lease.tenure.clone(), Arc::new(Mutex::new(contents)));
@@ -209,7 +210,12 @@ impl Request<'_> {
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T, Refusal>> {
-        self.shared.run_for(self.holdings.charge.user().clone(), Instant::now(), Stage::Sent(0), step)
+        self.shared.downloads.run_for(
+            self.holdings.charge.user().clone(),
+            Instant::now(),
+            Stage::Sent(0),
+            step,
+        )
     }
 }
 

@@ -61,7 +61,7 @@ impl Snapshot {
         for (written, first) in &self.parts {
             let read = |offset| {
                 let written = written.clone();
-                shared.run_for(self.charge.user().clone(), began, Stage::Sent(offset), move || {
+                shared.downloads.run_for(self.charge.user().clone(), began, Stage::Sent(offset), move || {
                     written.file.read(offset, encoding)
                 })
             };

@@ -1,0 +1,114 @@
+//! Lends a session to a catch-up thread for one step, and tends its stream until that step begins.
+//!
+//! Behind a crowd of downloads, a step can wait for longer than a client waits for a line, or than its token lasts. So the
+//! step takes the session only as it begins. Until then the stream can send keepalives, or take the session back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bucketsync_stream::Progress;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::output::{SessionOutput, Step};
+use crate::budget::{Reservation, Turn};
+use crate::catch_up::Stage;
+use crate::downloads::Downloads;
+use crate::line_size::LineSize;
+use crate::open_stream::OpenStream;
+use crate::refusal::Refusal;
+use crate::registry::End;
+
+/// A step's progress and the memory for its lines, or why the session failed.
+pub type Outcome = Result<(Progress, Reservation), Refusal>;
+
+/// How far a tablet has got since it last was up to date, which ranks its steps and sizes its lines.
+pub struct Download {
+    began: Instant,
+    /// The bytes that the connection had sent by then.
+    sent_before: u64,
+    line_size: LineSize,
+}
+
+impl Download {
+    pub fn begin(stream: &OpenStream) -> Self {
+        let (began, sent_before) = (Instant::now(), stream.info().bytes_sent.load(Relaxed));
+        Self { began, sent_before, line_size: LineSize::new(began.into()) }
+    }
+
+    /// Notes that the socket has taken a step's lines, which were this long before compression.
+    pub fn wrote(&mut self, bytes: usize) {
+        self.line_size.wrote(bytes, Instant::now().into());
+    }
+
+    /// `slot` holds the session again afterwards, unless the step panicked. `has_small_updates` is whether this tablet's last
+    /// live update was short.
+    pub async fn step(
+        &self,
+        downloads: &Downloads,
+        stream: &mut OpenStream,
+        slot: &mut Option<Box<SessionOutput>>,
+        mut reservation: Reservation,
+        has_small_updates: bool,
+    ) -> Result<Outcome, End> {
+        let output = slot.as_mut().expect("no other step is running");
+        let turn = stream.unless_ended(Turn::wait(output.charged.charge.user().clone())).await?;
+        stream.check_clock(false)?.inspect(|notice| output.body.line(notice));
+
+        let long_line_bytes = self.line_size.next(output.body.format(), stream.link.lines_ahead());
+        let long_line_bytes = long_line_bytes.filter(|_| downloads.has_room_for_long_lines());
+        let long_step = long_line_bytes.and_then(|_| downloads.begin_long_step());
+        let step = Step { long_line_bytes, may_make_long_line: long_step.is_some(), ..Step::DOWNLOAD };
+        output.body.effort = downloads.effort(self.line_size.is_slow(stream.info().origin.is_far));
+        let sent = stream.info().bytes_sent.load(Relaxed) - self.sent_before;
+        let stage = if sent == 0 && has_small_updates { Stage::Update } else { Stage::Sent(sent) };
+
+        let waiting = Arc::new(Mutex::new(slot.take()));
+        let handed_over = waiting.clone();
+        let mut running = turn.run(downloads.threads(), self.began.into(), stage, move || {
+            let mut output = handed_over.lock().take()?;
+            let outcome = output.step(&mut reservation, step);
+            drop(long_step);
+            Some((output, outcome.map(|progress| (progress, reservation))))
+        });
+        let (done, ended) = loop {
+            let ended = match stream.unless_ended(timeout_at(stream.notices.next(), &mut running)).await {
+                Ok(Ok(done)) => break (done, None),
+                other => other.err(),
+            };
+            if !tend(stream, &waiting, slot, ended)? {
+                break (running.await, ended);
+            }
+        };
+        let (output, outcome) = done.ok().flatten().ok_or(End::Failed)?;
+        downloads.threads().charge(output.unsent());
+        *slot = Some(output);
+        match ended {
+            // The lines of a step that has failed must not be sent with the goodbye.
+            Some(end) if outcome.is_ok() => Err(end),
+            _ => Ok(outcome),
+        }
+    }
+}
+
+/// Sends a keepalive, or takes the session back to `slot` if the stream has ended. False if the step has begun.
+fn tend(
+    stream: &mut OpenStream,
+    waiting: &Mutex<Option<Box<SessionOutput>>>,
+    slot: &mut Option<Box<SessionOutput>>,
+    ended: Option<End>,
+) -> Result<bool, End> {
+    let mut waiting = waiting.lock();
+    let Some(output) = &mut *waiting else { return Ok(false) };
+    match ended.map_or_else(|| stream.check_clock(false), Err) {
+        Ok(notice) => {
+            notice.inspect(|notice| output.body.line(notice));
+            stream.link.queue(output.body.take());
+            Ok(true)
+        }
+        Err(end) => {
+            *slot = waiting.take();
+            Err(end)
+        }
+    }
+}
