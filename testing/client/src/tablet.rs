@@ -227,6 +227,10 @@ impl Tablet {
         self.verified
     }
 
+    pub fn set_client_id(&mut self, client_id: String) {
+        self.client_id = client_id;
+    }
+
     pub fn client_id(&self) -> &str {
         &self.client_id
     }

@@ -98,11 +98,10 @@ impl Bench {
     /// Tells tablets which buckets are theirs now, if the sync config has them name their own.
     pub async fn list_buckets(&self, devices: &mut [Device]) -> Result<()> {
         if self.service.rules.needs_listing(self.database.layout().shape) {
-            let users: Vec<_> = devices.iter().map(|device| device.tablet().client_id()).collect();
+            let users: Vec<_> = devices.iter().map(Device::user).collect();
+            let users: Vec<_> = users.iter().map(String::as_str).collect();
             let mut listings = Listing::read(&self.database, self.service.rules, &users).await?;
-            devices
-                .iter_mut()
-                .for_each(|device| device.listing = listings.remove(device.tablet().client_id()));
+            devices.iter_mut().for_each(|device| device.listing = listings.remove(&device.user()));
         }
         Ok(())
     }

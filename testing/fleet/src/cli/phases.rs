@@ -1,5 +1,6 @@
 //! The benchmark's phases as commands of their own, for a fleet that is spread over many machines.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -127,6 +128,9 @@ pub struct Wave {
     /// Save the tablets afterwards. Otherwise the file is left as it was, for another wave
     #[arg(long, requires = "state")]
     save: bool,
+    /// Play each technician's nth spare tablet, a copy of the saved one, so that a shard can run on several machines
+    #[arg(long, conflicts_with = "save", value_name = "N")]
+    spare: Option<NonZeroU32>,
     /// The Unix time at which the wave starts, the same for all shards [default: now]
     #[arg(long, value_parser = unix_time, value_name = "SECONDS")]
     start_at: Option<SystemTime>,
@@ -159,6 +163,9 @@ impl Wave {
                 None => shard.devices(&layout, self.tablets.sample),
             };
             bench.list_buckets(&mut devices).await?;
+            if let Some(spare) = self.spare {
+                devices.iter_mut().for_each(|device| device.make_spare(spare));
+            }
             let now = SystemTime::now();
             let start = self.start_at.unwrap_or(now);
             // A late shard would charge its own lateness to the servers.

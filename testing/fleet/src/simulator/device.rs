@@ -1,6 +1,7 @@
 //! A technician's tablet, which also knows what Fieldline's rows mean. No I/O happens here.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bucketsync_client::{Counters, Data, Event, Fault, Format, Mode, OpKind, RowChange, Tablet};
@@ -114,7 +115,22 @@ impl Device {
         Class::of(self.number)
     }
 
-    /// Its client id is also its user's id.
+    /// The id of its technician.
+    pub fn user(&self) -> String {
+        technician_id(self.number)
+    }
+
+    /// Makes this another tablet of the same technician, with the same rows and a client id of its own.
+    pub fn make_spare(&mut self, spare: NonZeroU32) {
+        self.tablet.set_client_id(format!("{}-{spare}", self.user()));
+    }
+
+    /// The share of a wave that passes before it is due.
+    pub(super) fn arrival(&self) -> f64 {
+        let suffix = &self.tablet.client_id()[self.user().len()..];
+        lot(self.number, &format!("arrival{suffix}"))
+    }
+
     pub fn tablet(&self) -> &Tablet {
         &self.tablet
     }
@@ -130,7 +146,7 @@ impl Device {
     }
 
     pub(super) fn claims(&self) -> serde_json::Value {
-        let mut claims = TokenSigner::claims(self.tablet.client_id(), Duration::from_hours(12));
+        let mut claims = TokenSigner::claims(&self.user(), Duration::from_hours(12));
         self.listing.iter().for_each(|listing| listing.add_claims(&mut claims));
         claims
     }

@@ -36,7 +36,7 @@ async fn judge_share(database: Database, devices: Vec<Arc<Mutex<Device>>>) -> Re
     let query = client.prepare(&expected_rows()).await?;
     let mut tally = Tally::default();
     for device in devices {
-        let user = device.lock().tablet().client_id().to_owned();
+        let user = device.lock().user();
         let listed = device.lock().listing.as_ref().map(|listing| listing.work_orders.clone());
         let rows = client.query(&query, &[&user, &listed]).await?;
         let expected = rows.iter().map(|row| ((row.get(0), row.get(1)), row.get(2))).collect();

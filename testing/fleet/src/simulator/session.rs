@@ -52,8 +52,9 @@ struct Session {
 
 pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: usize) {
     let number = device.lock().number();
+    let arrival = device.lock().arrival();
     let (due_us, _turn) = match shared.arrival {
-        Arrival::Wave { start, over } => (clock::micros(start + over.mul_f64(lot(number, "arrival"))), None),
+        Arrival::Wave { start, over } => (clock::micros(start + over.mul_f64(arrival)), None),
         Arrival::Visit { .. } => {
             let turn = shared.visitors.acquire().await;
             (clock::now(), Some(turn))
