@@ -1,12 +1,7 @@
 //! Runs the steps of downloads, which may read the disk and compress, on threads of their own.
 //!
-//! Each [`Stage`] of work has an equal share of the threads' time, so none can starve another. Within a share, the step that
-//! is due first runs first: a download is due when it began, plus a delay for each byte that it has had. So small ones
-//! finish ahead of big ones, equals finish in the order they came rather than all at the end, and none waits for ever.
-//!
-//! A download holds a thread only while a step computes, never while its socket is full. Opening includes the first step,
-//! which is all of a night's changes as a rule, so a node that is behind lets whole tablets wait rather than doing half the
-//! work of each.
+//! Each class of [`Stage`] has an equal share of the threads' time, so none can starve another. A download holds a thread only
+//! while a step computes, never while its socket is full.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -15,54 +10,16 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::overload::{FairQueue, RESERVE_THREADS};
+use crate::overload::{RESERVE_THREADS, Stage, StageQueue};
 use crate::priority::{DOWNLOAD_THREAD, Priority};
 
-/// A night's changes (half a megabyte) give way for 0.1 s, and a fresh tablet's 5 MB for a second.
-const DELAY_PER_BYTE: Duration = Duration::from_nanos(200);
-/// A download's step is due at most this far before or after it is queued, so that its keepalives are not held up.
-const MAX_SHIFT: Duration = Duration::from_secs(1);
-/// A download counts as large once it has sent this much.
-const LARGE_BYTES: u64 = 512 << 10;
 /// Under a limit on bytes, this much unused time is saved up.
 const BURST: Duration = Duration::from_millis(20);
-
-/// How far the work that a step belongs to has got.
-#[derive(Clone, Copy)]
-pub enum Stage {
-    /// The first step of a connected tablet's update, which has to read.
-    Update,
-    /// For a tablet that names few buckets. Its first step is short.
-    SmallOpening,
-    Opening,
-    /// It has sent this many bytes.
-    Sent(u64),
-}
-
-impl Stage {
-    const CLASSES: usize = 5;
-
-    const fn class(self) -> usize {
-        match self {
-            Self::Update => 0,
-            Self::SmallOpening => 1,
-            Self::Opening => 2,
-            Self::Sent(..LARGE_BYTES) => 3,
-            Self::Sent(_) => 4,
-        }
-    }
-
-    fn due(self, began: Instant, now: Instant) -> Instant {
-        let Self::Sent(bytes) = self else { return began };
-        let due = began + DELAY_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX);
-        due.clamp(now.checked_sub(MAX_SHIFT).unwrap_or(now), now + MAX_SHIFT)
-    }
-}
 
 type Step = Box<dyn FnOnce() + Send>;
 
 struct Queue {
-    steps: FairQueue<Instant, Step, { Stage::CLASSES }>,
+    steps: StageQueue<Step>,
     running: usize,
     max_running: usize,
     /// The limit in bytes a second, and when the bytes made so far will have been paid for.
@@ -101,8 +58,8 @@ impl CatchUps {
     }
 
     fn without_threads(max_running: usize) -> Self {
-        let (steps, running, pace, totals, closed) = Default::default();
-        let queue = Mutex::new(Queue { steps, running, max_running, pace, totals, closed });
+        let (running, pace, totals, closed) = Default::default();
+        let queue = Mutex::new(Queue { steps: Stage::queue(), running, max_running, pace, totals, closed });
         Self(Arc::new(Pool { queue, wake: Condvar::new() }))
     }
 
@@ -223,7 +180,7 @@ mod tests {
         let stages =
             [Stage::Update, Stage::SmallOpening, Stage::Opening, Stage::Sent(0), Stage::Sent(1 << 30)];
         for (crowd, one) in stages.iter().flat_map(|crowd| stages.iter().map(move |one| (*crowd, *one))) {
-            let (pool, long_ago) = (CatchUps::without_threads(1), Instant::now() - 10 * MAX_SHIFT);
+            let (pool, long_ago) = (CatchUps::without_threads(1), Instant::now() - Duration::from_secs(10));
             let _crowd: Vec<_> = (0..1000).map(|_| pool.run(long_ago, crowd, || ())).collect();
             (0..10).for_each(|_| run_next(&pool, Duration::from_millis(1)));
             let mut result = pool.run(Instant::now(), one, || ());

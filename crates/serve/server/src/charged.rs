@@ -5,7 +5,8 @@ use std::time::Instant;
 use bucketsync_stream::{Footprint, Session};
 
 use crate::budget::Charge;
-use crate::catch_up::{CatchUps, Stage};
+use crate::catch_up::CatchUps;
+use crate::overload::Stage;
 use crate::refusal::Refusal;
 
 /// For a stream's task and record (2.5 kB), its TLS state (1.2 kB) and its socket in the kernel.

@@ -7,9 +7,9 @@ use bucketsync_wire::Effort;
 use tokio::time::timeout;
 
 use crate::budget::{Turn, User};
-use crate::catch_up::{CatchUps, Stage};
+use crate::catch_up::CatchUps;
 use crate::metrics::{Gauge, Metrics, Share};
-use crate::overload::Overload;
+use crate::overload::{Overload, Stage};
 use crate::refusal::{Reason, Refusal};
 use crate::{Limits, Timeouts};
 

@@ -14,13 +14,13 @@ use tokio::time::timeout;
 
 use crate::auth::Principal;
 use crate::budget::{Charge, Turn};
-use crate::catch_up::Stage;
 use crate::charged::{ChargedSession, STREAM_BYTES};
 use crate::http::MAX_HEAD_BYTES;
 use crate::link::{Content, Event, Link};
 use crate::metrics::Share;
 use crate::notices::Notices;
 use crate::open_stream::OpenStream;
+use crate::overload::Stage;
 use crate::pump::{Begun, Pump, SessionOutput};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
@@ -30,9 +30,6 @@ use crate::{enrollment, line_size, referral, request};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
-
-/// A tablet that names no more than this many is not made to wait behind those that name more.
-const FEW_BUCKETS: usize = 8;
 
 /// A position was charged as a JSON object, but is kept as a struct that is this much smaller.
 const POSITION_SAVING: usize = 700;
@@ -192,7 +189,7 @@ impl Applicant {
         let (hub, Self { identity, request, charge }) = (shared.hub.clone(), self);
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
-        let stage = if request.buckets.len() <= FEW_BUCKETS { Stage::SmallOpening } else { Stage::Opening };
+        let stage = Stage::opening(&request);
         let open = move || {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             // Its stream may have ended just now.

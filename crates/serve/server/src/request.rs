@@ -6,9 +6,9 @@ use bucketsync_stream::Footprint;
 use serde::de::DeserializeOwned;
 
 use crate::budget::Charge;
-use crate::catch_up::Stage;
 use crate::downloads::Downloads;
 use crate::link::Content;
+use crate::overload::Stage;
 use crate::refusal::{Reason, Refusal};
 
 /// A request for a write checkpoint is smaller, and is taken even by a node that is full.

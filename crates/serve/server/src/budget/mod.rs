@@ -202,7 +202,7 @@ mod tests {
         let mut third = Turn::wait(budget.user("ann")).boxed();
         assert!((&mut third).now_or_never().is_none());
         assert!(Turn::wait(budget.user("bob")).now_or_never().is_some());
-        first.run(&catch_ups, Instant::now(), crate::catch_up::Stage::Opening, || ()).await.unwrap();
+        first.run(&catch_ups, Instant::now(), crate::overload::Stage::Opening, || ()).await.unwrap();
         third.await;
     }
 }

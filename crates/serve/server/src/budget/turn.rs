@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::User;
-use crate::catch_up::{CatchUps, Stage};
+use crate::catch_up::CatchUps;
+use crate::overload::Stage;
 
 /// A user whose steps take more than one part in this many of a thread, computing or reading, runs up a debt.
 const FAIR_SHARE: u32 = 4;

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+const LEAST_COST: Duration = Duration::from_nanos(1);
+
 /// Within a class, jobs leave in the order of their keys, and equal keys in the order of arrival.
 pub struct FairQueue<K, T, const CLASSES: usize> {
     classes: [Class<K, T>; CLASSES],
@@ -19,14 +21,31 @@ struct Class<K, T> {
     clock: Duration,
     /// A moving average of its jobs' time.
     usual_cost: Duration,
-    /// Present if it is served from both ends in turn. It says whether the last job goes next.
-    last_is_next: Option<bool>,
+    /// Present if it is served from both ends.
+    ends: Option<Ends>,
+}
+
+/// Shares a class's time between its first jobs and its last.
+struct Ends {
+    front_weight: u32,
+    /// The last job goes next once the first ones have had this much more time.
+    owed_to_front: Duration,
+}
+
+impl Ends {
+    /// Replaces what a job was `paid` for with its `cost`.
+    fn charge(&mut self, is_last: bool, paid: Duration, cost: Duration) {
+        let (more, less) =
+            if is_last { (self.front_weight * cost, self.front_weight * paid) } else { (paid, cost) };
+        self.owed_to_front = (self.owed_to_front + more).saturating_sub(less);
+    }
 }
 
 /// Says what a class was charged in advance for a job, so that parallel workers do not all pick the same class.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Receipt {
     class: usize,
+    is_last: bool,
     paid: Duration,
 }
 
@@ -38,12 +57,8 @@ impl Receipt {
 
 impl<K, T, const CLASSES: usize> Default for FairQueue<K, T, CLASSES> {
     fn default() -> Self {
-        let class = |_| Class {
-            jobs: BTreeMap::new(),
-            clock: Duration::ZERO,
-            usual_cost: Duration::ZERO,
-            last_is_next: None,
-        };
+        let class =
+            |_| Class { jobs: BTreeMap::new(), clock: Duration::ZERO, usual_cost: LEAST_COST, ends: None };
         Self { classes: std::array::from_fn(class), now: Duration::ZERO, arrivals: 0 }
     }
 }
@@ -52,10 +67,10 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
     /// One job that was held up, by the disk or the kernel, delays its class by no more than this.
     const MAX_COST: Duration = Duration::from_millis(50);
 
-    /// Has the class served from its two ends in turn. A job that comes after a crowd then need not wait for it, and no job
-    /// waits for ever.
-    pub fn with_both_ends(mut self, class: usize) -> Self {
-        self.classes[class].last_is_next = Some(false);
+    /// Has the class served from both ends, the front for `front_weight` times as long. A job that comes after a crowd then
+    /// need not wait for it, and no job waits for ever.
+    pub fn with_both_ends(mut self, class: usize, front_weight: u32) -> Self {
+        self.classes[class].ends = Some(Ends { front_weight, owed_to_front: LEAST_COST });
         self
     }
 
@@ -73,14 +88,17 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
         let (index, class) = candidates.min_by_key(|(_, class)| class.clock)?;
         self.now = self.now.max(class.clock);
         class.clock = self.now + class.usual_cost;
-        let from_end = class.last_is_next.as_mut().is_some_and(|last| std::mem::replace(last, !*last));
-        let (_, job) = if from_end { class.jobs.pop_last() } else { class.jobs.pop_first() }?;
-        Some((job, Receipt { class: index, paid: class.usual_cost }))
+        let (is_last, paid) =
+            (class.ends.as_ref().is_some_and(|ends| ends.owed_to_front.is_zero()), class.usual_cost);
+        class.ends.iter_mut().for_each(|ends| ends.charge(is_last, Duration::ZERO, paid));
+        let (_, job) = if is_last { class.jobs.pop_last() } else { class.jobs.pop_first() }?;
+        Some((job, Receipt { class: index, is_last, paid }))
     }
 
-    pub fn settle(&mut self, Receipt { class, paid }: Receipt, cost: Duration) {
-        let (class, cost) = (&mut self.classes[class], cost.min(Self::MAX_COST));
+    pub fn settle(&mut self, Receipt { class, is_last, paid }: Receipt, cost: Duration) {
+        let (class, cost) = (&mut self.classes[class], cost.clamp(LEAST_COST, Self::MAX_COST));
         class.clock = (class.clock + cost).saturating_sub(paid);
+        class.ends.iter_mut().for_each(|ends| ends.charge(is_last, paid, cost));
         class.usual_cost = (class.usual_cost * 7 + cost) / 8;
     }
 
@@ -132,9 +150,21 @@ mod tests {
 
     #[test]
     fn a_class_can_be_served_from_both_ends() {
-        let mut queue = FairQueue::<(), u8, 1>::default().with_both_ends(0);
+        let mut queue = FairQueue::<(), u8, 1>::default().with_both_ends(0, 1);
         (1..=5).for_each(|job| queue.push(0, (), job));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(queue.pop(|_, _| true)?.0))), [1, 5, 2, 4, 3]);
+    }
+
+    #[test]
+    fn cheap_jobs_that_come_after_a_costly_crowd_soon_run_and_cost_it_little() {
+        let mut queue = FairQueue::default().with_both_ends(0, 7);
+        (0..1000).for_each(|_| queue.push(0, (), 10_000));
+        run(&mut queue, 100);
+        (0..20).for_each(|_| queue.push(0, (), 100));
+        run(&mut queue, 32);
+        assert!(queue.classes[0].jobs.values().all(|&cost| cost == 10_000));
+        let (&(_, first), _) = queue.classes[0].jobs.first_key_value().unwrap();
+        assert!((95..=101).contains(&first), "seven in eight of the 112 were the oldest: {first}");
     }
 
     #[test]

@@ -86,7 +86,7 @@ pub struct Pass {
 impl Gate {
     pub fn new(turns: usize) -> Arc<Self> {
         // Before its handshake, a probe or an upload cannot be told from the herd ahead of it.
-        let tickets = FairQueue::default().with_both_ends(HANDSHAKES);
+        let tickets = FairQueue::default().with_both_ends(HANDSHAKES, 1);
         Arc::new(Self(Mutex::new(Waiting { tickets, free_turns: turns, crowd_delay: Duration::ZERO })))
     }
 

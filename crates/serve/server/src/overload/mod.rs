@@ -18,6 +18,7 @@ mod load;
 mod referrals;
 #[cfg(test)]
 mod simulation;
+mod stage;
 #[cfg(test)]
 mod tests;
 mod thread_times;
@@ -30,10 +31,11 @@ use parking_lot::RwLock;
 
 use self::controller::{Controller, Decisions, Measurements, PERIOD};
 pub use self::controller::{RESERVE_THREADS, Resource};
-pub use self::fair_queue::FairQueue;
+use self::fair_queue::FairQueue;
 pub use self::gate::{Gate, Pass, Ticket};
 use self::load::Counts;
 pub use self::load::Load;
+pub use self::stage::{Stage, StageQueue};
 use self::thread_times::{Demand, ThreadTimes};
 use crate::catch_up;
 use crate::registry::End;

@@ -25,7 +25,7 @@ use crate::enrollment::Enrollment;
 use crate::metrics::Metrics;
 use crate::open_stream::OpenStream;
 use crate::opening::StreamPermit;
-use crate::overload::{Overload, Pass, Ticket};
+use crate::overload::{Overload, Pass, Stage, Ticket};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
 use crate::{Backend, Timeouts, goodbye};
@@ -77,8 +77,8 @@ impl Pump {
             pass: None,
             update_bytes: None,
             output: Some(output),
+            download: Download::begin(&stream, first_step.stage),
             first_step: Some(first_step),
-            download: Download::begin(&stream),
             stream,
             was_blocked: false,
             failure: None,
@@ -154,7 +154,8 @@ impl Pump {
                 }
             }
         }
-        self.download = Download::begin(&self.stream);
+        let is_small = self.update_bytes <= Some(SHORT_STEP_BYTES);
+        self.download = Download::begin(&self.stream, if is_small { Stage::Update } else { Stage::Sent(0) });
         Ok(())
     }
 
@@ -198,9 +199,8 @@ impl Pump {
             waited_for.map_or_else(|| Reservation::new(output.charged.charge.user().clone()), |boxed| *boxed);
         let outcome = if may_block || output.session().is_catching_up() {
             self.pass = None;
-            let Self { download, stream, output, update_bytes, .. } = self;
-            let has_small_updates = update_bytes.is_some_and(|bytes| bytes <= SHORT_STEP_BYTES);
-            Box::pin(download.step(&node.downloads, stream, output, reservation, has_small_updates)).await?
+            let Self { download, stream, output, .. } = self;
+            Box::pin(download.step(&node.downloads, stream, output, reservation)).await?
         } else {
             output.step(&mut reservation, Step::LIVE).map(|progress| (progress, reservation))
         };

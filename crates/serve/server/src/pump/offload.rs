@@ -12,10 +12,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::output::{SessionOutput, Step};
 use crate::budget::{Reservation, Turn};
-use crate::catch_up::Stage;
 use crate::downloads::Downloads;
 use crate::line_size::LineSize;
 use crate::open_stream::OpenStream;
+use crate::overload::Stage;
 use crate::refusal::Refusal;
 use crate::registry::End;
 
@@ -25,15 +25,16 @@ pub type Outcome = Result<(Progress, Reservation), Refusal>;
 /// How far a tablet has got since it last was up to date, which ranks its steps and sizes its lines.
 pub struct Download {
     began: Instant,
+    first_stage: Stage,
     /// The bytes that the connection had sent by then.
     sent_before: u64,
     line_size: LineSize,
 }
 
 impl Download {
-    pub fn begin(stream: &OpenStream) -> Self {
+    pub fn begin(stream: &OpenStream, first_stage: Stage) -> Self {
         let (began, sent_before) = (Instant::now(), stream.info().bytes_sent.load(Relaxed));
-        Self { began, sent_before, line_size: LineSize::new(began.into()) }
+        Self { began, first_stage, sent_before, line_size: LineSize::new(began.into()) }
     }
 
     /// Notes that the socket has taken a step's lines, which were this long before compression.
@@ -41,15 +42,13 @@ impl Download {
         self.line_size.wrote(bytes, Instant::now().into());
     }
 
-    /// `slot` holds the session again afterwards, unless the step panicked. `has_small_updates` is whether this tablet's last
-    /// live update was short.
+    /// `slot` holds the session again afterwards, unless the step panicked.
     pub async fn step(
         &self,
         downloads: &Downloads,
         stream: &mut OpenStream,
         slot: &mut Option<Box<SessionOutput>>,
         mut reservation: Reservation,
-        has_small_updates: bool,
     ) -> Result<Outcome, End> {
         let output = slot.as_mut().expect("no other step is running");
         let turn = stream.unless_ended(Turn::wait(output.charged.charge.user().clone())).await?;
@@ -61,11 +60,14 @@ impl Download {
         let step = Step { long_line_bytes, may_make_long_line: long_step.is_some(), ..Step::DOWNLOAD };
         output.body.effort = downloads.effort(self.line_size.is_slow(stream.info().origin.is_far));
         let sent = stream.info().bytes_sent.load(Relaxed) - self.sent_before;
-        let stage = if sent == 0 && has_small_updates { Stage::Update } else { Stage::Sent(sent) };
+        let stage = self.first_stage.after(sent);
+        // It keeps the place that its opening had.
+        let is_opening = matches!(stage, Stage::Opening | Stage::LargeOpening);
+        let began = if is_opening { stream.info().origin.arrived } else { self.began.into() };
 
         let waiting = Arc::new(Mutex::new(slot.take()));
         let handed_over = waiting.clone();
-        let mut running = turn.run(downloads.threads(), self.began.into(), stage, move || {
+        let mut running = turn.run(downloads.threads(), began, stage, move || {
             let mut output = handed_over.lock().take()?;
             let outcome = output.step(&mut reservation, step);
             drop(long_step);

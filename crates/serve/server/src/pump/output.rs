@@ -4,12 +4,12 @@ use bucketsync_stream::{Allowance, Progress, Session};
 use bucketsync_wire::{Body, Effort};
 
 use crate::budget::Reservation;
-use crate::catch_up::Stage;
 use crate::charged::ChargedSession;
+use crate::overload::Stage;
 use crate::refusal::Refusal;
 
 const STEP_BYTES: usize = 256 << 10;
-/// For a [`Stage::SmallOpening`], and the most that the last update of a tablet in [`Stage::Update`] may have had.
+/// For an opening that [starts short](Stage::starts_short), and the most that the last update of a tablet in [`Stage::Update`] may have had.
 pub const SHORT_STEP_BYTES: usize = 32 << 10;
 /// A live update that takes more memory than this to make is left to a catch-up thread.
 const LIVE_STEP_BYTES: usize = 512 << 10;
@@ -19,6 +19,7 @@ pub struct FirstStep {
     pub(super) outcome: Box<(Progress, Reservation)>,
     /// Whether the client has had lines of this body before.
     pub(super) follows_others: bool,
+    pub(super) stage: Stage,
 }
 
 pub struct SessionOutput {
@@ -53,9 +54,9 @@ impl SessionOutput {
         let mut reservation = Reservation::new(charged.charge.user().clone());
         let follows_others = body.plain_total() > 0;
         let mut output = Box::new(Self { charged, body });
-        let bytes = if matches!(stage, Stage::SmallOpening) { SHORT_STEP_BYTES } else { STEP_BYTES };
+        let bytes = if stage.starts_short() { SHORT_STEP_BYTES } else { STEP_BYTES };
         let progress = output.step(&mut reservation, Step { bytes, ..Step::DOWNLOAD })?;
-        Ok((output, FirstStep { outcome: Box::new((progress, reservation)), follows_others }))
+        Ok((output, FirstStep { outcome: Box::new((progress, reservation)), follows_others, stage }))
     }
 
     /// The bytes that are ready to be sent.

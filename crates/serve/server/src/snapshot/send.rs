@@ -19,8 +19,8 @@ use super::id::SnapshotId;
 use super::lease::Lease;
 use super::part_file::{PIECE_BYTES, block};
 use crate::budget::Charge;
-use crate::catch_up::Stage;
 use crate::link::Link;
+use crate::overload::Stage;
 use crate::server::Shared;
 use crate::socket::Socket;
 
