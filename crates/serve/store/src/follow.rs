@@ -22,6 +22,9 @@ use crate::key::hash_name;
 use crate::{BucketKey, CheckpointGuard};
 
 const SHARDS: usize = 256;
+/// Followers of different buckets of one definition that change together count as a crowd of one in this many. So an
+/// ordinary checkpoint's few dozen are none.
+const SCATTERED_CROWD: usize = 8;
 
 /// What [`Follower::changed_at`] is counted from, so that it fits in an atomic.
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -97,7 +100,7 @@ impl Follower {
         *EPOCH + Duration::from_micros(self.changed_at_micros.load(Relaxed))
     }
 
-    /// How many followed the bucket whose change last woke it.
+    /// How many followed the bucket whose change last woke it, or a part of all who were woken for its definition.
     pub fn crowd(&self) -> usize {
         self.crowd.load(Relaxed)
     }
@@ -284,8 +287,8 @@ impl TopicState {
         self.trim();
     }
 
-    fn mark(&self, bits: u64, now: Duration, woken: &mut Vec<Arc<Follower>>) {
-        let crowd = self.follower_count();
+    fn mark(&self, bits: u64, now: Duration, least_crowd: usize, woken: &mut Vec<Arc<Follower>>) {
+        let crowd = self.follower_count().max(least_crowd);
         for follower in self.followers().filter(|each| each.mark(bits, now)) {
             follower.crowd.store(crowd, Relaxed);
             woken.push(follower.clone());
@@ -460,10 +463,15 @@ impl Followers {
     pub fn announce(&self) -> Vec<Arc<Follower>> {
         let (changed, mut woken) = (std::mem::take(&mut *self.unannounced.lock()), Vec::new());
         let now = EPOCH.elapsed();
-        for (topic, hash) in changed {
+        let mut by_definition = hashbrown::HashMap::<&str, usize>::new();
+        for (topic, _) in &changed {
+            *by_definition.entry(topic.name.definition()).or_default() += topic.state.lock().follower_count();
+        }
+        for (topic, hash) in &changed {
             let mut state = topic.state.lock();
             state.settle();
-            state.mark(ChangedBuckets::bit(hash), now, &mut woken);
+            let scattered = by_definition[topic.name.definition()] / SCATTERED_CROWD;
+            state.mark(ChangedBuckets::bit(*hash), now, scattered, &mut woken);
         }
         woken
     }
@@ -471,7 +479,7 @@ impl Followers {
     /// As [`Followers::announce`], for something that concerns every follower.
     pub fn mark_all(&self) -> Vec<Arc<Follower>> {
         let (mut woken, now) = (Vec::new(), EPOCH.elapsed());
-        self.all().for_each(|topic| topic.state.lock().mark(u64::MAX, now, &mut woken));
+        self.all().for_each(|topic| topic.state.lock().mark(u64::MAX, now, 0, &mut woken));
         woken
     }
 
@@ -544,6 +552,18 @@ mod tests {
         follower.changes.store(0, SeqCst);
         follower.mark(1, Duration::from_secs(3));
         assert_eq!(follower.changed_at() - *EPOCH, Duration::from_secs(3));
+    }
+
+    #[test]
+    fn followers_of_many_buckets_that_change_together_are_a_crowd_and_a_bystander_is_not() {
+        let followers = Followers::default();
+        let unpublished = Heads { newest: Head { last_op: OpId(2), ..Head::default() }, ..Heads::default() };
+        let names = (0..800).map(|user| format!("own[{user}]")).chain(["other[1]".into()]);
+        let _followed = Vec::from_iter(
+            names.map(|name| followers.add(BucketKey::new(name), unpublished, OpId(1), &Follower::new())),
+        );
+        let crowds = Vec::from_iter(followers.announce().iter().map(|follower| follower.crowd()));
+        assert_eq!((crowds[0], crowds[799], crowds[800]), (100, 100, 1));
     }
 
     #[test]

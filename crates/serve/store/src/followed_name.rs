@@ -39,6 +39,15 @@ impl FollowedName {
         }
     }
 
+    /// What comes before its parameters.
+    pub fn definition(&self) -> &str {
+        let name: &str = match self {
+            Self::Text(name) => name,
+            Self::Uuid(prefix, _) => prefix,
+        };
+        name.split_once('[').map_or(name, |(definition, _)| definition)
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Text(name) => name.len(),
