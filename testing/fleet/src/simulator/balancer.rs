@@ -28,6 +28,12 @@ impl Balancer {
         passed.or_else(|| others().choose(&mut rand::rng())).unwrap_or(0)
     }
 
+    /// For when nothing listens at a server's port. Returns whether there is another to try at once, as HAProxy would.
+    pub fn redispatch(&self, server: usize) -> bool {
+        self.0[server].store(false, Relaxed);
+        self.0.iter().any(|passed| passed.load(Relaxed))
+    }
+
     /// Never returns.
     pub async fn probe(&self, endpoints: &[Endpoint], path: &str) {
         let watch = async |(endpoint, passed): (&Endpoint, &AtomicBool)| loop {
@@ -52,6 +58,7 @@ mod tests {
         assert_eq!((picks(None), picks(Some(1))), (vec![0, 1, 2], vec![0, 2]));
         [0, 2].into_iter().for_each(|server| balancer.0[server].store(false, Relaxed));
         assert_eq!((picks(None), picks(Some(1))), (vec![1], vec![0, 2]));
+        assert!(balancer.redispatch(0) && !balancer.redispatch(1));
         assert_eq!(Balancer::new(1).pick(Some(0)), 0);
     }
 }

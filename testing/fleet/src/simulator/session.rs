@@ -1,5 +1,6 @@
 //! One tablet's life on the network: arrive, sync, drop out, retry.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -80,6 +81,10 @@ impl Session {
                     // A load balancer does not know which server the tablet has just left.
                     last_server = None;
                 }
+                End::Failed(Failure::Transport(TransportError::Io(error)))
+                    if error.kind() == ErrorKind::ConnectionRefused
+                        && self.shared.service.probe.is_some()
+                        && self.shared.balancer.redispatch(server) => {}
                 End::Failed(failure) => {
                     self.record(server, failure);
                     self.cut_off_at = self.cut_off_at.or(self.approach.is_none().then(Instant::now));
