@@ -6,8 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const LEAST_COST: Duration = Duration::from_nanos(1);
-
 /// Within a class, jobs leave in the order of their keys, and equal keys in the order of arrival.
 pub struct FairQueue<K, T, const CLASSES: usize> {
     classes: [Class<K, T>; CLASSES],
@@ -28,16 +26,16 @@ struct Class<K, T> {
 /// Shares a class's time between its first jobs and its last.
 struct Ends {
     front_weight: u32,
-    /// The last job goes next once the first ones have had this much more time.
-    owed_to_front: Duration,
+    /// The front's time, and the back's times the weight. The back goes next while it has had less.
+    clocks: [Duration; 2],
 }
 
 impl Ends {
     /// Replaces what a job was `paid` for with its `cost`.
     fn charge(&mut self, is_last: bool, paid: Duration, cost: Duration) {
-        let (more, less) =
-            if is_last { (self.front_weight * cost, self.front_weight * paid) } else { (paid, cost) };
-        self.owed_to_front = (self.owed_to_front + more).saturating_sub(less);
+        let (clock, weight) =
+            (&mut self.clocks[usize::from(is_last)], if is_last { self.front_weight } else { 1 });
+        *clock = (*clock + weight * cost).saturating_sub(weight * paid);
     }
 }
 
@@ -57,8 +55,12 @@ impl Receipt {
 
 impl<K, T, const CLASSES: usize> Default for FairQueue<K, T, CLASSES> {
     fn default() -> Self {
-        let class =
-            |_| Class { jobs: BTreeMap::new(), clock: Duration::ZERO, usual_cost: LEAST_COST, ends: None };
+        let class = |_| Class {
+            jobs: BTreeMap::new(),
+            clock: Duration::ZERO,
+            usual_cost: Duration::ZERO,
+            ends: None,
+        };
         Self { classes: std::array::from_fn(class), now: Duration::ZERO, arrivals: 0 }
     }
 }
@@ -70,7 +72,7 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
     /// Has the class served from both ends, the front for `front_weight` times as long. A job that comes after a crowd then
     /// need not wait for it, and no job waits for ever.
     pub fn with_both_ends(mut self, class: usize, front_weight: u32) -> Self {
-        self.classes[class].ends = Some(Ends { front_weight, owed_to_front: LEAST_COST });
+        self.classes[class].ends = Some(Ends { front_weight, clocks: [Duration::ZERO; 2] });
         self
     }
 
@@ -89,14 +91,18 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
         self.now = self.now.max(class.clock);
         class.clock = self.now + class.usual_cost;
         let (is_last, paid) =
-            (class.ends.as_ref().is_some_and(|ends| ends.owed_to_front.is_zero()), class.usual_cost);
-        class.ends.iter_mut().for_each(|ends| ends.charge(is_last, Duration::ZERO, paid));
+            (class.ends.as_ref().is_some_and(|ends| ends.clocks[1] < ends.clocks[0]), class.usual_cost);
+        // The ends take turns even before any job's cost is known.
+        class
+            .ends
+            .iter_mut()
+            .for_each(|ends| ends.charge(is_last, Duration::ZERO, paid + Duration::from_nanos(1)));
         let (_, job) = if is_last { class.jobs.pop_last() } else { class.jobs.pop_first() }?;
         Some((job, Receipt { class: index, is_last, paid }))
     }
 
     pub fn settle(&mut self, Receipt { class, is_last, paid }: Receipt, cost: Duration) {
-        let (class, cost) = (&mut self.classes[class], cost.clamp(LEAST_COST, Self::MAX_COST));
+        let (class, cost) = (&mut self.classes[class], cost.min(Self::MAX_COST));
         class.clock = (class.clock + cost).saturating_sub(paid);
         class.ends.iter_mut().for_each(|ends| ends.charge(is_last, paid, cost));
         class.usual_cost = (class.usual_cost * 7 + cost) / 8;
