@@ -51,7 +51,7 @@ impl Stage {
         match request.buckets.len().max(request.streams.subscriptions.len()) {
             ..=FEW_BUCKETS if request.buckets.is_empty() => Self::FreshOpening,
             ..=FEW_BUCKETS => Self::SmallOpening,
-            ..=MANY_BUCKETS => Self::Opening,
+            count if count <= MANY_BUCKETS => Self::Opening,
             _ => Self::LargeOpening,
         }
     }
