@@ -75,7 +75,7 @@ type Lapsed = Option<Arc<[DefinitionId]>>;
 /// A row's fields.
 #[derive(Default)]
 pub struct Fields<'a> {
-    pub all: SmallVec<[Field<'a>; 24]>,
+    pub all: Vec<Field<'a>>,
     /// The columns that arrived as [`Field::Unchanged`], whether or not they have been filled in since.
     pub left_out: SmallVec<[usize; 4]>,
     /// Those of them that are still to be fetched. They are NULL here, and outputs that need them are not made.
@@ -199,7 +199,7 @@ impl Layout {
     }
 
     pub fn fields<'a>(&self, tuple: &'a Tuple) -> Result<Fields<'a>, Error> {
-        let mut fields = Fields::default();
+        let mut fields = Fields { all: Vec::with_capacity(self.columns.len()), ..Fields::default() };
         for field in tuple.fields() {
             let field = field?;
             if field == Field::Unchanged {
@@ -341,8 +341,7 @@ impl Layout {
             &Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => column.ty.decode(text, *values),
             _ => Value::Null,
         };
-        let row: SmallVec<[Value; 24]> =
-            self.columns.iter().zip(&fields.all).zip(table.reads()).map(decode).collect();
+        let row: Vec<Value> = self.columns.iter().zip(&fields.all).zip(table.reads()).map(decode).collect();
         let mut outcome = Ok(());
         let evaluated = table.evaluate_without(&row, unknown, scratch, |output| {
             let Some(target) = &targets[output.definition] else { return };

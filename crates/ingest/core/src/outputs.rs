@@ -10,7 +10,7 @@ use crate::rules::Target;
 use bucketsync_row_index::Key;
 
 /// Column names, and the names of the row and its bucket.
-const BYTES_ADDED_PER_ROW: usize = 160;
+const BYTES_ADDED_PER_ROW: usize = 224;
 
 /// A row in a bucket, with its data.
 #[derive(Clone, Copy, Debug)]

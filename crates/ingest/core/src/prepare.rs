@@ -49,7 +49,8 @@ pub struct PreparedRow {
 }
 
 pub struct PreparedChange {
-    pub removed: Option<Probe>,
+    /// Boxed, since few changes have one and each message of a chunk has room for it.
+    pub removed: Option<Box<Probe>>,
     pub written: Option<PreparedRow>,
 }
 
@@ -65,7 +66,7 @@ impl Changes {
     pub fn keys(&self) -> impl Iterator<Item = Key> {
         let changes = self.messages.iter().filter_map(|(_, change)| change.as_ref());
         changes
-            .flat_map(|it| it.removed.iter().chain(it.written.iter().map(|row| &row.probe)))
+            .flat_map(|it| it.removed.as_deref().into_iter().chain(it.written.iter().map(|row| &row.probe)))
             .map(|probe| probe.key)
     }
 }
@@ -93,7 +94,7 @@ impl Preparer {
             let change =
                 layout.change(old, new).ok().filter(|change| layout.holes(&change.fields).is_empty())?;
             Some(PreparedChange {
-                removed: change.removed.map(Probe::from),
+                removed: change.removed.map(|key| Box::new(key.into())),
                 written: change.written.map(|key| PreparedRow {
                     probe: key.into(),
                     evaluated: layout.evaluate(key, &change.fields, &mut scratch, &mut outputs),
@@ -106,10 +107,9 @@ impl Preparer {
             prepared.push((message, change));
         }
         let changes = prepared.iter_mut().filter_map(|(_, change)| change.as_mut());
-        self.look_up(
-            changes
-                .flat_map(|it| it.removed.iter_mut().chain(it.written.iter_mut().map(|row| &mut row.probe))),
-        );
+        self.look_up(changes.flat_map(|it| {
+            it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.probe))
+        }));
         Changes { messages: prepared, outputs, layouts }
     }
 

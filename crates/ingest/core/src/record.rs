@@ -33,7 +33,7 @@ const IN_ARRAY: Affixes = (b"[\"", b"\"]");
 #[derive(Clone, Copy)]
 pub enum Name<'a> {
     Borrowed(&'a str),
-    Expanded { text: [u8; UUID_LEN + 4], len: u8 },
+    Expanded { uuid: Uuid, text: [u8; UUID_LEN + 4], len: u8 },
 }
 
 impl<'a> Name<'a> {
@@ -47,12 +47,15 @@ impl<'a> Name<'a> {
     fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Borrowed(text) => text.as_bytes(),
-            Self::Expanded { text, len } => &text[..usize::from(*len)],
+            Self::Expanded { text, len, .. } => &text[..usize::from(*len)],
         }
     }
 
     #[inline]
     fn uuid(&self, (prefix, suffix): Affixes) -> Option<Uuid> {
+        if let Self::Expanded { uuid, len, .. } = *self {
+            return (usize::from(len) == prefix.len() + UUID_LEN + suffix.len()).then_some(uuid);
+        }
         let (before, rest) = self.as_bytes().split_at_checked(prefix.len())?;
         let (text, after) = rest.split_at_checked(UUID_LEN)?;
         parse_uuid(text).filter(|_| before.iter().eq(prefix) && after.iter().eq(suffix))
@@ -76,7 +79,7 @@ impl<'a> Name<'a> {
             text[len..len + part.len()].copy_from_slice(part);
             len += part.len();
         }
-        Ok(Self::Expanded { text, len: len as u8 })
+        Ok(Self::Expanded { uuid, text, len: len as u8 })
     }
 }
 

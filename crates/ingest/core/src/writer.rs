@@ -262,7 +262,8 @@ impl Writer {
             };
             let Output { place, bucket, row, digest } = output;
             let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
-            let born = old.map_or(id, |old| old.born);
+            // The record's own names are the same, and need not be parsed again.
+            let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
             old.inspect(|old| assert_precedes(old, id));
             record.outputs.push(Live { place, put: Replaced { id, digest, size: row.size() }, born });
             is_visible |= rules.target(place.definition).is_some_and(|target| target.is_active);

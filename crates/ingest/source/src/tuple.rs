@@ -79,7 +79,7 @@ impl Tuple {
         let mut rest = &self.bytes[..];
         // With no count there is one field, which fails for lack of bytes.
         let (left, rest) = rest.try_get_u16().map_or((1, &[][..]), |count| (count, rest));
-        Fields { rest, left, layout: self.layout }
+        Fields { rest, text: simdutf8::basic::from_utf8(rest).unwrap_or_default(), left, layout: self.layout }
     }
 
     /// A copy that does not keep the receive buffer alive.
@@ -96,6 +96,9 @@ impl Tuple {
 #[derive(Clone, Debug)]
 pub struct Fields<'a> {
     rest: &'a [u8],
+    /// All of the fields' bytes, if they are valid UTF-8 with their lengths between them. One check is quicker than one
+    /// for each field.
+    text: &'a str,
     left: u16,
     layout: Layout,
 }
@@ -109,7 +112,11 @@ impl<'a> Iterator for Fields<'a> {
         let field = take_field(&mut self.rest, self.layout).map(|raw| match raw {
             RawField::Null => Field::Null,
             RawField::Unchanged => Field::Unchanged,
-            RawField::Text(bytes) => str::from_utf8(bytes).map_or(Field::Unprintable, Field::Text),
+            RawField::Text(bytes) => {
+                let end = self.text.len().checked_sub(self.rest.len());
+                let checked = end.and_then(|end| self.text.get(end.checked_sub(bytes.len())?..end));
+                checked.or_else(|| str::from_utf8(bytes).ok()).map_or(Field::Unprintable, Field::Text)
+            }
         });
         if field.is_err() {
             self.left = 0;
@@ -144,5 +151,29 @@ fn take_field<'a>(rest: &mut &'a [u8], layout: Layout) -> Result<RawField<'a>> {
             .split_off(..length as usize)
             .map(RawField::Text)
             .ok_or_else(|| Error::protocol("a value is longer than its row")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_is_text_only_if_it_is_valid_by_itself() {
+        // A length of 195 is the first byte of `é`, so the first row is valid as a whole.
+        let cut = [&[0xa9][..], &[b'a'; 194]].concat();
+        let long = "é".repeat(100);
+        for values in
+            [vec![&cut[..], b"b"], vec![b"", long.as_bytes(), b"\xff", b""], vec!["é".as_bytes(), b"", b"c"]]
+        {
+            let mut bytes = (values.len() as u16).to_be_bytes().to_vec();
+            for value in &values {
+                bytes.put_u32(value.len() as u32);
+                bytes.put_slice(value);
+            }
+            let expected =
+                values.iter().map(|value| str::from_utf8(value).map_or(Field::Unprintable, Field::Text));
+            assert!(Tuple::queried(bytes.into()).fields().map(Result::unwrap).eq(expected));
+        }
     }
 }

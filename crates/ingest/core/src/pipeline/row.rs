@@ -8,7 +8,6 @@ use bucketsync_source::Position;
 
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
-use crate::overlay::Probe;
 use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::reconcile::{Copies, Write};
 use crate::record::RowRecord;
@@ -62,7 +61,7 @@ impl RowWriter {
         let Some((change, outputs)) = prepared else {
             return self.prepare_and_write(writer, copies, layout, row);
         };
-        let probes = change.removed.iter().chain(change.written.iter().map(|row| &row.probe));
+        let probes = change.removed.as_deref().into_iter().chain(change.written.iter().map(|row| &row.probe));
         probes.for_each(|probe| copies.complete(probe.key));
         self.write_change(writer, copies, layout, row, change, outputs)
     }
@@ -104,7 +103,7 @@ impl RowWriter {
             copies,
             layout,
             row,
-            PreparedChange { removed: change.removed.map(Probe::from), written },
+            PreparedChange { removed: change.removed.map(|key| Box::new(key.into())), written },
             &outputs,
         )
     }
@@ -123,7 +122,7 @@ impl RowWriter {
         if let Some((probe, old)) = change.removed.zip(row.old) {
             let key = probe.key;
             copies.touch(key, Write::Delete(old.tuple()));
-            let bytes = writer.get(probe)?;
+            let bytes = writer.get(*probe)?;
             let stored = RowRecord::decode(&bytes)?;
             if stored.copies > 1 {
                 writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
