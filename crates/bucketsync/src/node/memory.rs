@@ -28,7 +28,7 @@ impl Shares {
         let part = |divisor: u64, most_mb: u64| (budget / divisor).min(most_mb * MB);
         let line_cache = line_cache.unwrap_or(part(32, 256));
         let (block_cache, memtable, unsent) = (part(32, 32), part(24, 48), part(12, 512));
-        let (log_cache, index_buffer) = (part(64, 32), part(64, 16));
+        let (log_cache, index_buffer) = (part(64, 32), part(64, 32));
         // For ingest's other buffers, which have fixed limits, for the program, and for the allocator's slack.
         let set_aside = budget / 8;
         // One memtable fills, one is being flushed, and the last one flushed is still read.

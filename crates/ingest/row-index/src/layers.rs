@@ -25,6 +25,10 @@ impl Layers {
         Self { applied, active: Buffer::default(), frozen: None, spilled: None, runs }
     }
 
+    pub fn disk_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.listing.file_bytes).sum()
+    }
+
     /// Those that no run holds.
     pub fn buffers(&self) -> impl Iterator<Item = &Buffer> {
         std::iter::once(&self.active).chain(self.frozen.as_deref())

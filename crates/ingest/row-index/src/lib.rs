@@ -39,6 +39,9 @@ use self::run::{KeySearch, OnMiss, Run};
 use self::tree::{SUSPECT, Tree};
 
 const STAGING: &str = "incoming";
+/// The buffer grows with the index, since a larger one then spares more reads and merges.
+const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
+const LEAST_BUFFER_BYTES: usize = 16 << 20;
 /// Far fewer cache lines than the processor's nearest cache holds.
 const WARMED_AT_ONCE: usize = 128;
 
@@ -86,7 +89,7 @@ impl IndexError {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Changes are written out once they take this much memory. Two such buffers exist at most.
+    /// The most memory that changes take before they are written out. Two such buffers exist at most.
     pub buffer_bytes: usize,
     /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
     pub has_threads: bool,
@@ -94,8 +97,8 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        // About 200,000 records.
-        Self { buffer_bytes: 16 << 20, has_threads: true }
+        // About 350,000 records.
+        Self { buffer_bytes: 32 << 20, has_threads: true }
     }
 }
 
@@ -143,7 +146,9 @@ impl RowIndex {
             }
         }
         layers.applied = index;
-        let is_full = layers.active.bytes() >= self.tree.options.buffer_bytes;
+        let wanted = (layers.disk_bytes() / FILE_BYTES_PER_BUFFER_BYTE) as usize;
+        let is_full =
+            layers.active.bytes() >= wanted.max(LEAST_BUFFER_BYTES).min(self.tree.options.buffer_bytes);
         drop(layers);
         if is_full && !self.tree.options.has_threads {
             self.flush()?;
@@ -324,7 +329,7 @@ impl RowIndex {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.tree.layers.read().runs.iter().map(|run| run.listing.file_bytes).sum()
+        self.tree.layers.read().disk_bytes()
     }
 }
 
