@@ -59,19 +59,20 @@ pub struct Entries<B> {
     key: u128,
     /// The next entry starts at its end.
     value: Range<usize>,
+    has_begun: bool,
 }
 
 impl<B: AsRef<[u8]>> Entries<B> {
     pub fn new(block: B) -> Result<Self, Malformed> {
         match block.as_ref().first() {
-            None => Ok(Self { block, key: 0, value: 0..0 }),
-            Some(&FORMAT) => Ok(Self { block, key: 0, value: 1..1 }),
+            None => Ok(Self { block, key: 0, value: 0..0, has_begun: false }),
+            Some(&FORMAT) => Ok(Self { block, key: 0, value: 1..1, has_begun: false }),
             Some(_) => Err(Malformed("a block has an unknown format")),
         }
     }
 
     /// Moves to the next entry, and returns its key.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Result<Option<Key>, Malformed> {
         let block = self.block.as_ref();
         let mut reader = Reader(&block[self.value.end..]);
@@ -81,12 +82,30 @@ impl<B: AsRef<[u8]>> Entries<B> {
         self.key = self.key.wrapping_add(u128::from(reader.varint()?) << 64 | u128::from(reader.varint()?));
         let len = reader.bytes()?.len();
         let end = block.len() - reader.0.len();
-        self.value = end - len..end;
+        (self.value, self.has_begun) = (end - len..end, true);
         Ok(Some(Key::from_bits(self.key)))
     }
 
     pub fn value(&self) -> &[u8] {
         &self.block.as_ref()[self.value.clone()]
+    }
+
+    /// In a block whose keys ascend, moves on to `key` and returns its value. It never moves back.
+    pub fn seek(&mut self, key: Key) -> Result<Option<&[u8]>, Malformed> {
+        while !self.has_begun || self.key < key.bits() {
+            if self.advance()?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok((self.key == key.bits()).then(|| self.value()))
+    }
+}
+
+impl Entries<Vec<u8>> {
+    /// Of the block in `framed`, which must be exactly one frame.
+    pub fn framed(framed: Vec<u8>) -> Result<Self, Malformed> {
+        let start = FRAME_BYTES + Entries::new(unframe(&framed)?)?.value.end;
+        Ok(Self { block: framed, key: 0, value: start..start, has_begun: false })
     }
 }
 

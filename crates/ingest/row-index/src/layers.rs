@@ -34,6 +34,11 @@ impl Layers {
         std::iter::once(&self.active).chain(self.frozen.as_deref())
     }
 
+    /// The buffers that can answer a lookup, newest first.
+    pub fn in_memory(&self) -> impl Iterator<Item = &Buffer> {
+        self.buffers().chain(self.spilled.as_deref())
+    }
+
     /// Later changes do not affect the result. It may also yield keys near the range, whose values mean nothing.
     pub fn snapshot(&self, keys: &RangeInclusive<Key>) -> Merged {
         let buffers =

@@ -6,6 +6,7 @@
 
 mod block;
 mod buffer;
+mod fences;
 mod key;
 mod layers;
 mod manifest;
@@ -260,7 +261,19 @@ impl RowIndex {
     }
 
     pub fn get(&self, key: Key) -> Result<Value, IndexError> {
-        Ok(self.get_many(&[key])?.pop().expect("each key has an answer"))
+        self.tree.lookups.fetch_add(1, Ordering::Relaxed);
+        let layers = self.tree.layers.read();
+        if let Some(value) = layers.in_memory().find_map(|buffer| buffer.get(key)) {
+            return Ok(Value::from_slice(value));
+        }
+        let (runs, signature) = (layers.runs.clone(), key.signature());
+        drop(layers);
+        for run in runs.iter().filter(|run| run.may_hold(signature)) {
+            if let Some(value) = run.get(key)? {
+                return Ok(value);
+            }
+        }
+        Ok(Value::new())
     }
 
     /// Each key's value. It takes a fraction of the time of asking for one after another, since waits for memory and for
@@ -286,7 +299,7 @@ impl RowIndex {
             return Ok(());
         }
         let layers = self.tree.layers.read();
-        for buffer in layers.buffers().chain(layers.spilled.as_deref()) {
+        for buffer in layers.in_memory() {
             buffer.warm(open.iter().map(|&place| keys[place]));
             open.retain(|&place| {
                 answers[place] = buffer.get(keys[place]).map(Value::from_slice);
@@ -295,11 +308,17 @@ impl RowIndex {
         }
         let runs = layers.runs.clone();
         drop(layers);
-        let lookup = |place: usize| KeySearch { key: keys[place], signature: keys[place].signature(), place };
+        let lookup = |place: usize| KeySearch {
+            key: keys[place],
+            signature: keys[place].signature(),
+            place,
+            is_matched: false,
+        };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
+        let mut matched = Vec::with_capacity(lookups.len());
         for run in &*runs {
-            run.look_up(&mut lookups, on_miss, answers)?;
+            run.look_up(&mut lookups, &mut matched, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers[lookup.place] = Some(Value::new()));
         Ok(())

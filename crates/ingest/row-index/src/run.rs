@@ -6,12 +6,13 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bucketsync_disk::{Appender, Dir, File, Mode};
-use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use bucketsync_model::codec::{Malformed, Reader};
 use bucketsync_model::filter::{Filter, Signature};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Builder, Entries, unframe, write_framed};
+use super::fences::{BlockSearch, Fences};
 use super::manifest::run_name;
 use super::residency::{PART_BYTES, Residency};
 use super::{IndexError, Value};
@@ -40,9 +41,7 @@ pub struct Listing {
 pub struct Run {
     pub listing: Listing,
     file: File,
-    last_keys: Vec<Key>,
-    /// Where each block starts, and where the last ends.
-    offsets: Vec<u64>,
+    fences: Fences,
     filter: Filter,
     residency: Mutex<Residency>,
 }
@@ -55,78 +54,80 @@ pub enum OnMiss {
 }
 
 /// One key of a batch, on its way down through the runs.
+#[derive(Clone, Copy)]
 pub struct KeySearch {
     pub key: Key,
     pub signature: Signature,
     /// Its place among the answers.
     pub place: usize,
+    /// Whether it passed the filter of the run that it has reached.
+    pub is_matched: bool,
 }
 
 impl Run {
-    fn new(listing: Listing, file: File, last_keys: Vec<Key>, offsets: Vec<u64>, filter: Filter) -> Self {
+    fn new(listing: Listing, file: File, fences: Fences, filter: Filter) -> Self {
         file.expect_random_reads();
         let residency = Residency::new(listing.block_bytes).into();
-        Self { listing, file, last_keys, offsets, filter, residency }
+        Self { listing, file, fences, filter, residency }
     }
 
     pub fn open(dir: &Dir, listing: Listing) -> Result<Self, IndexError> {
         let file = dir.open(&run_name(listing.number), Mode::Read).map_err(IndexError::reading)?;
         let trailer = read(&file, listing.block_bytes..listing.file_bytes)?;
         let mut reader = Reader(unframe(&trailer)?);
-        let (filter, mut last_keys, mut offsets) = (Filter::decode(&mut reader)?, Vec::new(), vec![0]);
-        let mut fences = Entries::new(reader.0)?;
-        while let Some(key) = fences.advance()? {
-            last_keys.push(key);
-            offsets.push(Reader(fences.value()).varint()?);
-        }
-        Ok(Self::new(listing, file, last_keys, offsets, filter))
+        let filter = Filter::decode(&mut reader)?;
+        Ok(Self::new(listing, file, Fences::decode(reader.0)?, filter))
+    }
+
+    /// Empty for a removal, and `None` if the run lacks the key.
+    pub fn get(&self, key: Key) -> Result<Option<Value>, IndexError> {
+        let Some(span) = self.fences.span(self.fences.block_of(key)) else { return Ok(None) };
+        let framed =
+            self.read_block(span, OnMiss::Wait, &mut None)?.expect("a read that waits has an answer");
+        Ok(Entries::framed(framed)?.seek(key)?.map(Value::from_slice))
     }
 
     /// Takes out of `lookups`, which are in key order, those that this run decides. Each gets its answer, which is empty
-    /// for a removal, or is left with none if the disk has only been asked for its block.
+    /// for a removal, or is left with none if the disk has only been asked for its block. `matched` is scratch space.
     ///
     /// Each step is done for all keys before the next, so that their cache misses overlap.
     pub fn look_up(
         &self,
         lookups: &mut Vec<KeySearch>,
+        matched: &mut Vec<BlockSearch>,
         on_miss: OnMiss,
         answers: &mut [Option<Value>],
     ) -> Result<(), IndexError> {
-        let matches: Vec<_> = lookups.iter().map(|lookup| self.filter.may_hold(lookup.signature)).collect();
-        let mut matched: Vec<_> =
-            (0..lookups.len()).filter(|&nth| matches[nth]).map(|nth| (nth, 0)).collect();
-        // Binary searches in step.
-        let mut len = self.last_keys.len() + 1;
-        while len > 1 {
-            for (nth, block) in &mut matched {
-                *block += len / 2 * usize::from(self.last_keys[*block + len / 2 - 1] < lookups[*nth].key);
-            }
-            len -= len / 2;
-        }
-        let span =
-            |&(nth, block): &(usize, usize)| Some((nth, self.offsets[block]..*self.offsets.get(block + 1)?));
-        let matched: Vec<_> = matched.iter().filter_map(span).collect();
+        // No branch depends on a filter's word, or it would wait for each in turn.
+        lookups.iter_mut().for_each(|lookup| lookup.is_matched = self.filter.may_hold(lookup.signature));
+        matched.clear();
+        matched.extend(
+            lookups.iter().filter(|lookup| lookup.is_matched).map(|lookup| BlockSearch::new(lookup.key)),
+        );
+        self.fences.search(matched);
 
-        let (mut is_decided, mut claimed) = (vec![false; lookups.len()], None);
-        for group in matched.chunk_by(|a, b| a.1 == b.1) {
-            let Some(framed) = self.read_block(group[0].1.clone(), on_miss, &mut claimed)? else {
-                group.iter().for_each(|&(nth, _)| is_decided[nth] = true);
-                continue;
-            };
-            let mut entries = Entries::new(unframe(&framed)?)?;
-            let mut found = entries.advance()?;
-            for &(nth, _) in group {
-                let KeySearch { key, place, .. } = lookups[nth];
-                while found.is_some_and(|found| found < key) {
-                    found = entries.advance()?;
+        let (mut searches, mut claimed) = (matched.iter(), None);
+        // The block that was read last, and `None` if it is not in the page cache.
+        let mut last: (Range<u64>, Option<Entries<Vec<u8>>>) = (0..0, None);
+        let mut kept = 0;
+        for nth in 0..lookups.len() {
+            let lookup = lookups[nth];
+            let span = lookup.is_matched.then(|| searches.next()).flatten().map(|search| &search.span);
+            if let Some(span) = span.filter(|span| !span.is_empty()) {
+                if last.0 != *span {
+                    let framed = self.read_block(span.clone(), on_miss, &mut claimed)?;
+                    last = (span.clone(), framed.map(Entries::framed).transpose()?);
                 }
-                if found == Some(key) {
-                    (answers[place], is_decided[nth]) = (Some(Value::from_slice(entries.value())), true);
+                let Some(entries) = &mut last.1 else { continue };
+                if let Some(value) = entries.seek(lookup.key)? {
+                    answers[lookup.place] = Some(Value::from_slice(value));
+                    continue;
                 }
             }
+            lookups[kept] = lookup;
+            kept += 1;
         }
-        let mut is_decided = is_decided.into_iter();
-        lookups.retain(|_| is_decided.next() == Some(false));
+        lookups.truncate(kept);
         Ok(())
     }
 
@@ -164,20 +165,17 @@ impl Run {
         self: Arc<Self>,
         keys: &RangeInclusive<Key>,
     ) -> impl Iterator<Item = Result<Vec<u8>, IndexError>> + use<> {
-        let blocks = self.block_of(*keys.start())..self.last_keys.len().min(self.block_of(*keys.end()) + 1);
-        let (limit, mut span, mut span_start) = (self.offsets[blocks.end], Vec::new(), 0);
+        let fences = &self.fences;
+        let blocks = fences.block_of(*keys.start())..fences.len().min(fences.block_of(*keys.end()) + 1);
+        let (limit, mut span, mut span_start) = (fences.start(blocks.end), Vec::new(), 0);
         blocks.map(move |block| {
-            let (start, end) = (self.offsets[block], self.offsets[block + 1]);
+            let (start, end) = (self.fences.start(block), self.fences.start(block + 1));
             if end > span_start + span.len() as u64 {
                 span = read(&self.file, start..(start + SPAN_BYTES as u64).clamp(end, limit))?;
                 span_start = start;
             }
             Ok(unframe(&span[(start - span_start) as usize..(end - span_start) as usize])?.to_vec())
         })
-    }
-
-    fn block_of(&self, key: Key) -> usize {
-        self.last_keys.partition_point(|last| *last < key)
     }
 }
 
@@ -200,8 +198,7 @@ pub struct Writer {
     out: BufWriter<Appender>,
     block: Builder,
     last_key: Option<Key>,
-    last_keys: Vec<Key>,
-    offsets: Vec<u64>,
+    fences: Fences,
     filter: Filter,
     /// They enter the filter together, so that their cache misses overlap.
     signatures: Vec<Signature>,
@@ -220,8 +217,7 @@ impl Writer {
             out: BufWriter::with_capacity(SPAN_BYTES, file),
             block: Builder::default(),
             last_key: None,
-            last_keys: Vec::new(),
-            offsets: vec![0],
+            fences: Fences::default(),
             filter,
             signatures: Vec::with_capacity(SIGNATURES_AT_ONCE),
         })
@@ -261,8 +257,7 @@ impl Writer {
         let Some(last_key) = self.last_key.filter(|_| !self.block.is_empty()) else { return Ok(()) };
         self.listing.block_bytes += write_framed(&mut self.out, self.block.bytes())?;
         self.block.clear();
-        self.last_keys.push(last_key);
-        self.offsets.push(self.listing.block_bytes);
+        self.fences.push(last_key, self.listing.block_bytes);
         Ok(())
     }
 
@@ -270,21 +265,15 @@ impl Writer {
     pub fn finish(mut self) -> Result<Run, IndexError> {
         self.end_block()?;
         self.fill_filter();
-        let Self { mut listing, mut out, mut last_keys, mut offsets, filter, .. } = self;
-        let (mut trailer, mut fences, mut end) = (Vec::new(), Builder::default(), Vec::new());
-        for (key, offset) in last_keys.iter().zip(&offsets[1..]) {
-            end.clear();
-            put_varint(&mut end, *offset);
-            fences.put(*key, &end);
-        }
+        let Self { mut listing, mut out, mut fences, filter, .. } = self;
+        let mut trailer = Vec::new();
         filter.encode(&mut trailer);
-        trailer.extend_from_slice(fences.bytes());
+        trailer.extend(fences.encode());
         listing.file_bytes = listing.block_bytes + write_framed(&mut out, &trailer)?;
         out.flush()?;
         let file = out.into_parts().0.into_file();
         file.sync()?;
-        last_keys.shrink_to_fit();
-        offsets.shrink_to_fit();
-        Ok(Run::new(listing, file, last_keys, offsets, filter))
+        fences.shrink_to_fit();
+        Ok(Run::new(listing, file, fences, filter))
     }
 }
