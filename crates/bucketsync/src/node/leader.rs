@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bucketsync_cluster::{Cluster, Entry, Leader};
-use bucketsync_ingest::{
-    Deposed, Handle, Log, Options, Refusal, Reply, Request, Surroundings, System, config_hash,
-};
+use bucketsync_ingest::{Deposed, Handle, Log, Refusal, Reply, Request, Surroundings, System, config_hash};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -106,8 +104,13 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
         info!(term = leader.term(), "this node leads, and reads from the source");
         let (log, cancel) = (Arc::new(LeaderLog(leader.clone())), stop.child_token());
         let (source, index) = (Arc::new(settings::source(&node.config)), node.machine.index.clone());
-        let surroundings =
-            Surroundings { options: Options::default(), source, log, index, host: Arc::new(System) };
+        let surroundings = Surroundings {
+            options: settings::ingest(&node.config),
+            source,
+            log,
+            index,
+            host: Arc::new(System),
+        };
         let (handle, finished) = bucketsync_ingest::run(surroundings, cancel.clone());
         *node.ingest.local.write() = Some(handle);
         let cancel_at_end = async {

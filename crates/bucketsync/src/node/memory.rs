@@ -16,6 +16,7 @@ pub struct Shares {
     pub memtable: u64,
     pub log_cache: u64,
     pub index_buffer: u64,
+    pub ingest: u64,
     pub unsent: u64,
     pub sessions: u64,
     /// For the whole process. A cgroup also counts sockets and pages that are not written yet.
@@ -29,7 +30,7 @@ impl Shares {
         let line_cache = line_cache.unwrap_or(part(32, 256));
         let (block_cache, memtable, unsent) = (part(32, 32), part(24, 48), part(12, 512));
         let (log_cache, index_buffer) = (part(64, 32), part(64, 32));
-        // For ingest's other buffers, which have fixed limits, for the program, and for the allocator's slack.
+        // For ingest's other buffers, for the program, and for the allocator's slack.
         let set_aside = budget / 8;
         // One memtable fills, one is being flushed, and the last one flushed is still read.
         let buffers = memtable * 5 / 2 + index_buffer * 2;
@@ -40,6 +41,7 @@ impl Shares {
             memtable,
             log_cache,
             index_buffer,
+            ingest: set_aside,
             unsent,
             resident: budget - budget / 8,
             sessions: budget.saturating_sub(taken).max(budget / 4),

@@ -82,6 +82,10 @@ pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
     bucketsync_row_index::Options { buffer_bytes: shares(config).index_buffer as usize, ..Default::default() }
 }
 
+pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
+    bucketsync_ingest::Options::within(shares(config).ingest as usize)
+}
+
 pub fn cluster(config: &Config) -> bucketsync_cluster::Tuning {
     bucketsync_cluster::Tuning { cache_bytes: shares(config).log_cache, ..Default::default() }
 }

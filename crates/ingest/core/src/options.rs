@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Options {
     /// How many chunks of rows are evaluated at once.
     pub workers: usize,
+    /// How much may be in entries that the log has not yet applied.
+    pub in_flight_bytes: usize,
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
@@ -25,11 +27,32 @@ pub struct Options {
     pub standby_time: Duration,
 }
 
+/// A chunk of rows, and the most that rules may make of it.
+const WORKER_BYTES: usize = 10 << 20;
+
+impl Options {
+    /// The defaults, less whatever would not fit in this much memory. Workers get half of it, and entries in flight an
+    /// eighth, since they are also held compressed, in the overlay and by the log.
+    pub fn within(memory_bytes: usize) -> Self {
+        let usual = Self::default();
+        let workers = usual.workers.min(memory_bytes / 2 / WORKER_BYTES).max(1);
+        Self {
+            workers,
+            in_flight_bytes: usual.in_flight_bytes.min(memory_bytes / 8),
+            copy_connections: usual.copy_connections.min(workers.div_ceil(2)),
+            ..usual
+        }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
             workers: cores.clamp(2, 8),
+            // Enough to keep a log with a 50 ms round trip busy, and little enough that a small transaction behind a copy
+            // waits tens of milliseconds at most.
+            in_flight_bytes: 8 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
             checkpoint_interval: Duration::from_millis(5),
             catalog_interval: Duration::from_secs(1),

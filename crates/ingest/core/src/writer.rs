@@ -29,12 +29,9 @@ use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::{self, Progress, State, StateWriter, Tracked, Urgency};
 use crate::stop::Result;
-use crate::{Counters, Problem, ProblemKind, RowIndex};
+use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
-/// Enough to keep a log with a 50 ms round trip busy, and little enough that a small transaction behind a copy
-/// waits tens of milliseconds at most.
-const IN_FLIGHT_BYTES: usize = 8 << 20;
 const IN_FLIGHT_ENTRIES: usize = 16;
 /// An entry costs every node a round of packets and thread switches, whatever its size. One with this much in it shows
 /// that the stream is busy, and may take several checkpoint intervals to fill.
@@ -74,6 +71,7 @@ pub struct Writer {
     committed_id: OpId,
     sealed_at: Instant,
     checkpoint_interval: Duration,
+    in_flight_limit: usize,
     batch: BatchBuilder,
     overlay: Overlay,
     awaiting_commit: Vec<Waiter>,
@@ -112,7 +110,7 @@ impl Writer {
     pub fn open(
         index: &Arc<RowIndex>,
         status: Arc<SharedStatus>,
-        checkpoint_interval: Duration,
+        options: &Options,
         rng: &mut StdRng,
         now: Now,
     ) -> Result<Self> {
@@ -132,7 +130,8 @@ impl Writer {
             sealed_progress: progress,
             committed_id: progress.last_id,
             sealed_at: now.instant,
-            checkpoint_interval,
+            checkpoint_interval: options.checkpoint_interval,
+            in_flight_limit: options.in_flight_bytes,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
             awaiting_commit: Vec::new(),
@@ -430,7 +429,7 @@ impl Writer {
     }
 
     fn has_window(&self) -> bool {
-        self.in_flight.len() < IN_FLIGHT_ENTRIES && self.in_flight_bytes < IN_FLIGHT_BYTES
+        self.in_flight.len() < IN_FLIGHT_ENTRIES && self.in_flight_bytes < self.in_flight_limit
     }
 
     /// Seals the open entry if it is full, and returns [`Self::has_room`]. Call it between rows, in any loop that

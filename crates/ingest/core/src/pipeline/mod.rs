@@ -104,7 +104,7 @@ impl Pipeline {
         mut rng: StdRng,
         now: Now,
     ) -> Result<Self> {
-        let mut writer = Writer::open(&index, status.clone(), options.checkpoint_interval, &mut rng, now)?;
+        let mut writer = Writer::open(&index, status.clone(), options, &mut rng, now)?;
         Ok(Self {
             catalog_interval: options.catalog_interval,
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
