@@ -106,7 +106,8 @@ impl SimMachine {
             bucketsync_store::Options { seed: Some(1), ..Replica::tiny_pages() },
         )
         .map_err(io::Error::other)?;
-        let options = bucketsync_row_index::Options { buffer_bytes: 4 << 10, has_threads: false };
+        let options =
+            bucketsync_row_index::Options { buffer_bytes: 4 << 10, has_threads: false, ..Default::default() };
         let index = RowIndex::open_in(dir.create_dir(INDEX)?, options).map_err(io::Error::other)?;
         let chain: Chain = dir.read(CHAIN)?.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default();
         let machine = Self {

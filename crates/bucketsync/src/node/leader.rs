@@ -119,6 +119,7 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
             cancel.cancel();
         };
         let (outcome, ()) = tokio::join!(finished.inspect(|_| cancel.cancel()), cancel_at_end);
+        node.machine.index.drop_cache();
         outcome.map_err(|error| repair::index_failed(node, error))?;
         info!(term = leader.term(), "this node no longer reads from the source");
         sleep(RETRY_PAUSE).await;

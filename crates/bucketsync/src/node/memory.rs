@@ -16,6 +16,7 @@ pub struct Shares {
     pub memtable: u64,
     pub log_cache: u64,
     pub index_buffer: u64,
+    pub index_cache: u64,
     pub ingest: u64,
     pub unsent: u64,
     pub sessions: u64,
@@ -30,17 +31,19 @@ impl Shares {
         let line_cache = line_cache.unwrap_or(part(32, 256));
         let (block_cache, memtable, unsent) = (part(32, 32), part(24, 48), part(12, 512));
         let (log_cache, index_buffer) = (part(64, 32), part(64, 32));
+        let index_cache = (budget.saturating_sub(2048 * MB) / 2).min(8192 * MB);
         // For ingest's other buffers, for the program, and for the allocator's slack.
         let set_aside = budget / 8;
         // One memtable fills, one is being flushed, and the last one flushed is still read.
         let buffers = memtable * 5 / 2 + index_buffer * 2;
-        let taken = line_cache + block_cache + log_cache + buffers + unsent + set_aside;
+        let taken = line_cache + block_cache + log_cache + index_cache + buffers + unsent + set_aside;
         Self {
             line_cache,
             block_cache,
             memtable,
             log_cache,
             index_buffer,
+            index_cache,
             ingest: set_aside,
             unsent,
             resident: budget - budget / 8,

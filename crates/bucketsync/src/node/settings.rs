@@ -79,7 +79,12 @@ pub fn store(config: &Config) -> bucketsync_store::Options {
 }
 
 pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
-    bucketsync_row_index::Options { buffer_bytes: shares(config).index_buffer as usize, ..Default::default() }
+    let Shares { index_buffer, index_cache, .. } = shares(config);
+    bucketsync_row_index::Options {
+        buffer_bytes: index_buffer as usize,
+        cache_bytes: index_cache as usize,
+        ..Default::default()
+    }
 }
 
 pub fn ingest(config: &Config) -> bucketsync_ingest::Options {

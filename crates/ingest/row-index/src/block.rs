@@ -99,12 +99,10 @@ impl<B: AsRef<[u8]>> Entries<B> {
         }
         Ok((self.key == key.bits()).then(|| self.value()))
     }
-}
 
-impl Entries<Vec<u8>> {
     /// Of the block in `framed`, which must be exactly one frame.
-    pub fn framed(framed: Vec<u8>) -> Result<Self, Malformed> {
-        let start = FRAME_BYTES + Entries::new(unframe(&framed)?)?.value.end;
+    pub fn framed(framed: B) -> Result<Self, Malformed> {
+        let start = FRAME_BYTES + Entries::new(unframe(framed.as_ref())?)?.value.end;
         Ok(Self { block: framed, key: 0, value: start..start, has_begun: false })
     }
 }

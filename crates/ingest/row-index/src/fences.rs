@@ -36,14 +36,13 @@ pub struct Fences {
 /// One key of a batch.
 pub struct BlockSearch {
     key: Key,
-    block: usize,
-    /// Of its block in the file. Empty if the key is past the last.
-    pub span: Range<u64>,
+    /// The number of blocks, if the key is past the last.
+    pub block: usize,
 }
 
 impl BlockSearch {
     pub fn new(key: Key) -> Self {
-        Self { key, block: 0, span: 0..0 }
+        Self { key, block: 0 }
     }
 }
 
@@ -84,12 +83,13 @@ impl Fences {
     }
 
     /// Where a block starts, or where the one before it ends.
-    pub fn start(&self, block: usize) -> u64 {
+    fn start(&self, block: usize) -> u64 {
         block.checked_sub(1).map_or(0, |before| self.all[before].end)
     }
 
-    pub fn span(&self, block: usize) -> Option<Range<u64>> {
-        self.all.get(block).map(|fence| self.start(block)..fence.end)
+    /// Where those of these blocks are that exist.
+    pub fn span(&self, blocks: Range<usize>) -> Range<u64> {
+        self.start(blocks.start.min(self.len()))..self.start(blocks.end.min(self.len()))
     }
 
     /// The first block whose last key is not below `key`, or the number of blocks.
@@ -97,11 +97,11 @@ impl Fences {
         self.all.partition_point(|fence| fence.key() < key)
     }
 
-    /// Finds each key's span. Each step is done for all of them before the next, so that their cache misses overlap.
+    /// Finds each key's block. Each step is done for all of them before the next, so that their cache misses overlap.
     pub fn search(&self, searches: &mut [BlockSearch]) {
         let mut len = self.groups.len() + 1;
         while len > 1 {
-            for BlockSearch { key, block: group, .. } in &mut *searches {
+            for BlockSearch { key, block: group } in &mut *searches {
                 *group += len / 2 * usize::from(self.groups[*group + len / 2 - 1] < *key);
             }
             len -= len / 2;
@@ -111,10 +111,9 @@ impl Fences {
         std::hint::black_box(
             around.filter_map(|block| self.all.get(block)).fold(0, |sum, fence| sum ^ fence.end),
         );
-        for BlockSearch { key, block, span } in searches {
+        for BlockSearch { key, block } in searches {
             *block -= self.all[..*block].iter().rev().take_while(|fence| fence.key() >= *key).count();
             *block += self.all[*block..].iter().take_while(|fence| fence.key() < *key).count();
-            *span = self.span(*block).unwrap_or_default();
         }
     }
 
@@ -151,9 +150,9 @@ mod tests {
             let fences = Fences::decode(&fences.encode()).unwrap();
             let mut searches = Vec::from_iter(keys.iter().chain(&others).map(|&key| BlockSearch::new(Key::from_bits(key))));
             fences.search(&mut searches);
-            for BlockSearch { key, span, .. } in searches {
-                let block = keys.range(..key.bits()).count() as u64;
-                prop_assert_eq!(span, if block < keys.len() as u64 { block..block + 1 } else { 0..0 });
+            for BlockSearch { key, block } in searches {
+                prop_assert_eq!(block, keys.range(..key.bits()).count());
+                prop_assert_eq!(fences.span(block..block + 1), block as u64..keys.len().min(block + 1) as u64);
             }
         }
     }

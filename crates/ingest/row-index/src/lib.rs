@@ -1,11 +1,12 @@
 //! The row index: an ordered map that every voter keeps, changed only by entries of the replicated log.
 //!
-//! It is a log-structured merge tree cut down to that job. The replicated log is its journal and the kernel's page cache
-//! its cache, a change costs one insert into a hash table, and a lookup reads one small block. After a crash the map is as
-//! it was at [`RowIndex::durable`], and the log replays the rest.
+//! It is a log-structured merge tree cut down to that job. The replicated log is its journal, a change costs one insert
+//! into a hash table, and a lookup reads one small block. After a crash the map is as it was at
+//! [`RowIndex::durable`], and the log replays the rest.
 
 mod block;
 mod buffer;
+mod cache;
 mod fences;
 mod key;
 mod layers;
@@ -32,6 +33,7 @@ use smallvec::SmallVec;
 pub use self::block::Builder as Changes;
 use self::block::{Entries, FORMAT};
 pub use self::buffer::Buffer;
+use self::cache::Allowance;
 pub use self::key::{Key, TableId};
 use self::layers::{blocks_of, keys_in};
 use self::manifest::Manifest;
@@ -92,14 +94,24 @@ impl IndexError {
 pub struct Options {
     /// The most memory that changes take before they are written out. Two such buffers exist at most.
     pub buffer_bytes: usize,
+    /// The most of the runs that is kept in memory.
+    pub cache_bytes: usize,
+    /// An index with no more keys than this is left to the page cache.
+    pub uncached_keys: u64,
     /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
     pub has_threads: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        // About 350,000 records.
-        Self { buffer_bytes: 32 << 20, has_threads: true }
+        Self {
+            // About 350,000 records.
+            buffer_bytes: 32 << 20,
+            cache_bytes: 0,
+            // About 500 MB, which a default cloud volume reads in 4 s.
+            uncached_keys: 8 << 20,
+            has_threads: true,
+        }
     }
 }
 
@@ -108,6 +120,7 @@ pub struct RowIndex {
     tree: Arc<Tree>,
     /// The thread that is writing out the frozen buffer. Held to freeze another.
     spiller: Mutex<Option<JoinHandle<()>>>,
+    allowance: Arc<Allowance>,
 }
 
 impl RowIndex {
@@ -118,7 +131,11 @@ impl RowIndex {
 
     /// Like [`RowIndex::open`], on any disk.
     pub fn open_in(dir: Dir, options: Options) -> Result<Arc<Self>, IndexError> {
-        let index = Self { tree: Tree::open(dir.clone(), options)?.into(), spiller: Mutex::default() };
+        let index = Self {
+            tree: Tree::open(dir.clone(), options)?.into(),
+            spiller: Mutex::default(),
+            allowance: Arc::default(),
+        };
         if dir.contains(SUSPECT)? {
             index.scrub()?;
             dir.remove(SUSPECT)?;
@@ -316,9 +333,10 @@ impl RowIndex {
         };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
+        self.allowance.size_for(keys_in(&runs), &self.tree.options);
         let mut matched = Vec::with_capacity(lookups.len());
         for run in &*runs {
-            run.look_up(&mut lookups, &mut matched, on_miss, answers)?;
+            run.look_up(&mut lookups, &mut matched, &self.allowance, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers[lookup.place] = Some(Value::new()));
         Ok(())
@@ -345,6 +363,16 @@ impl RowIndex {
         };
         // A layer that could not be read may have hidden what follows.
         std::iter::from_fn(move || next().transpose()).take_while_inclusive(Result::is_ok)
+    }
+
+    /// Frees the memory that lookups have filled, as when this node stops leading.
+    pub fn drop_cache(&self) {
+        let runs = self.tree.layers.read().runs.clone();
+        runs.iter().for_each(|run| run.drop_cache());
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.allowance.used()
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! A run is a file of small blocks in key order, written once. A trailer, which is kept in memory, holds each block's
 //! last key and a filter, so that a lookup reads one block or none.
 
+use std::borrow::Cow;
 use std::io::{BufWriter, Write};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Builder, Entries, unframe, write_framed};
+use super::cache::{Allowance, CHUNK_BLOCKS, Chunks};
 use super::fences::{BlockSearch, Fences};
 use super::manifest::run_name;
 use super::residency::{PART_BYTES, Residency};
@@ -44,6 +46,8 @@ pub struct Run {
     fences: Fences,
     filter: Filter,
     residency: Mutex<Residency>,
+    /// From the first batch of lookups on.
+    chunks: Mutex<Option<Arc<Chunks>>>,
 }
 
 /// What a lookup does about a block that is not in the page cache.
@@ -68,7 +72,7 @@ impl Run {
     fn new(listing: Listing, file: File, fences: Fences, filter: Filter) -> Self {
         file.expect_random_reads();
         let residency = Residency::new(listing.block_bytes).into();
-        Self { listing, file, fences, filter, residency }
+        Self { listing, file, fences, filter, residency, chunks: Mutex::default() }
     }
 
     pub fn open(dir: &Dir, listing: Listing) -> Result<Self, IndexError> {
@@ -81,9 +85,17 @@ impl Run {
 
     /// Empty for a removal, and `None` if the run lacks the key.
     pub fn get(&self, key: Key) -> Result<Option<Value>, IndexError> {
-        let Some(span) = self.fences.span(self.fences.block_of(key)) else { return Ok(None) };
-        let framed =
-            self.read_block(span, OnMiss::Wait, &mut None)?.expect("a read that waits has an answer");
+        let (block, chunks) = (self.fences.block_of(key), self.chunks.lock().clone());
+        if block == self.fences.len() {
+            return Ok(None);
+        }
+        let framed = match chunks.as_ref().and_then(|chunks| self.cached_block(chunks, block)) {
+            Some(framed) => Cow::Borrowed(framed),
+            None => self
+                .read_block(block, OnMiss::Wait, &mut None)?
+                .expect("a read that waits has an answer")
+                .into(),
+        };
         Ok(Entries::framed(framed)?.seek(key)?.map(Value::from_slice))
     }
 
@@ -95,6 +107,7 @@ impl Run {
         &self,
         lookups: &mut Vec<KeySearch>,
         matched: &mut Vec<BlockSearch>,
+        allowance: &Arc<Allowance>,
         on_miss: OnMiss,
         answers: &mut [Option<Value>],
     ) -> Result<(), IndexError> {
@@ -106,17 +119,27 @@ impl Run {
         );
         self.fences.search(matched);
 
-        let (mut searches, mut claimed) = (matched.iter(), None);
-        // The block that was read last, and `None` if it is not in the page cache.
-        let mut last: (Range<u64>, Option<Entries<Vec<u8>>>) = (0..0, None);
+        let chunks = self
+            .chunks
+            .lock()
+            .get_or_insert_with(|| Chunks::new(self.fences.len(), allowance.clone()).into())
+            .clone();
+        let cached = matched.iter().filter_map(|search| self.cached_block(&chunks, search.block));
+        std::hint::black_box(
+            cached.flat_map(|block| block.iter().step_by(256)).fold(0, |sum, byte| sum ^ byte),
+        );
+
+        let (mut blocks, mut claimed) = (matched.iter().map(|search| search.block), None);
+        // The block that was read last, which has no entries if it is not in the page cache.
+        let mut last = (usize::MAX, None);
         let mut kept = 0;
         for nth in 0..lookups.len() {
             let lookup = lookups[nth];
-            let span = lookup.is_matched.then(|| searches.next()).flatten().map(|search| &search.span);
-            if let Some(span) = span.filter(|span| !span.is_empty()) {
-                if last.0 != *span {
-                    let framed = self.read_block(span.clone(), on_miss, &mut claimed)?;
-                    last = (span.clone(), framed.map(Entries::framed).transpose()?);
+            let block = lookup.is_matched.then(|| blocks.next()).flatten();
+            if let Some(block) = block.filter(|&block| block < self.fences.len()) {
+                if last.0 != block {
+                    let framed = self.load_block(&chunks, block, on_miss, &mut claimed)?;
+                    last = (block, framed.map(Entries::framed).transpose()?);
                 }
                 let Some(entries) = &mut last.1 else { continue };
                 if let Some(value) = entries.seek(lookup.key)? {
@@ -131,29 +154,68 @@ impl Run {
         Ok(())
     }
 
+    pub fn drop_cache(&self) {
+        self.chunks.lock().take();
+    }
+
+    fn chunk_span(&self, chunk: usize) -> Range<u64> {
+        self.fences.span(chunk * CHUNK_BLOCKS..(chunk + 1) * CHUNK_BLOCKS)
+    }
+
+    fn cached_block<'a>(&self, chunks: &'a Chunks, block: usize) -> Option<&'a [u8]> {
+        let (start, bytes) = chunks.get(block / CHUNK_BLOCKS)?;
+        let span = self.fences.span(block..block + 1);
+        Some(&bytes[(span.start - start) as usize..(span.end - start) as usize])
+    }
+
+    /// Caches the block's chunk, if there is room.
+    fn load_block<'a>(
+        &self,
+        chunks: &'a Chunks,
+        block: usize,
+        on_miss: OnMiss,
+        claimed: &mut Option<u64>,
+    ) -> Result<Option<Cow<'a, [u8]>>, IndexError> {
+        let chunk = block / CHUNK_BLOCKS;
+        if let Some(span) = chunks.wanted(chunk, || self.chunk_span(chunk)) {
+            let Some(bytes) = self.read_span(span.clone(), on_miss)? else { return Ok(None) };
+            chunks.insert(chunk, span.start, bytes);
+        }
+        Ok(match self.cached_block(chunks, block) {
+            Some(framed) => Some(framed.into()),
+            None => self.read_block(block, on_miss, claimed)?.map(Cow::Owned),
+        })
+    }
+
     /// `claimed` is the part that this batch fetched last, which may still be on its way.
     fn read_block(
         &self,
-        block: Range<u64>,
+        block: usize,
         on_miss: OnMiss,
         claimed: &mut Option<u64>,
     ) -> Result<Option<Vec<u8>>, IndexError> {
+        let block = self.fences.span(block..block + 1);
         let parts = block.start / PART_BYTES..=(block.end - 1) / PART_BYTES;
         for part in parts.clone().filter(|&part| self.residency.lock().claim(part)) {
             self.file.prefetch(part * PART_BYTES..(part + 1) * PART_BYTES);
             *claimed = Some(part);
         }
-        if let OnMiss::Wait = on_miss {
-            return read(&self.file, block).map(Some);
-        }
-        let framed = self.file.read_cached(block.start, (block.end - block.start) as usize);
-        if *claimed < Some(*parts.start()) {
+        let framed = self.read_span(block, on_miss)?;
+        if matches!(on_miss, OnMiss::Prefetch) && *claimed < Some(*parts.start()) {
             self.residency.lock().note_read(framed.is_none());
         }
-        if framed.is_none() {
-            self.file.prefetch(block);
-        }
         Ok(framed)
+    }
+
+    fn read_span(&self, span: Range<u64>, on_miss: OnMiss) -> Result<Option<Vec<u8>>, IndexError> {
+        if let OnMiss::Wait = on_miss {
+            return read(&self.file, span).map(Some);
+        }
+        let bytes = self.file.read_cached(span.start, (span.end - span.start) as usize);
+        if bytes.is_none() {
+            self.file.prefetch(span);
+        }
+        Ok(bytes)
     }
 
     pub fn may_hold(&self, signature: Signature) -> bool {
@@ -167,9 +229,9 @@ impl Run {
     ) -> impl Iterator<Item = Result<Vec<u8>, IndexError>> + use<> {
         let fences = &self.fences;
         let blocks = fences.block_of(*keys.start())..fences.len().min(fences.block_of(*keys.end()) + 1);
-        let (limit, mut span, mut span_start) = (fences.start(blocks.end), Vec::new(), 0);
+        let (limit, mut span, mut span_start) = (fences.span(blocks.clone()).end, Vec::new(), 0);
         blocks.map(move |block| {
-            let (start, end) = (self.fences.start(block), self.fences.start(block + 1));
+            let Range { start, end } = self.fences.span(block..block + 1);
             if end > span_start + span.len() as u64 {
                 span = read(&self.file, start..(start + SPAN_BYTES as u64).clamp(end, limit))?;
                 span_start = start;

@@ -27,7 +27,11 @@ fn contents(index: &RowIndex) -> (u64, Vec<(Key, Value)>) {
 }
 
 fn with_buffer(directory: &Path, buffer_bytes: usize) -> Arc<RowIndex> {
-    RowIndex::open_in(Dir::existing(directory), Options { buffer_bytes, has_threads: true }).unwrap()
+    RowIndex::open_in(
+        Dir::existing(directory),
+        Options { buffer_bytes, has_threads: true, ..Default::default() },
+    )
+    .unwrap()
 }
 
 fn files(directory: &Path) -> Vec<std::path::PathBuf> {
@@ -266,7 +270,7 @@ fn failed_and_torn_writes_leave_the_index_as_of_one_entry_no_older_than_it_promi
     for seed in 0..150 {
         let (disk, rng, mut promised) = (SimDisk::default(), &mut SmallRng::seed_from_u64(seed), 0);
         for _ in 0..20 {
-            let options = Options { buffer_bytes: 3000, has_threads: false };
+            let options = Options { buffer_bytes: 3000, has_threads: false, ..Default::default() };
             let index = RowIndex::open_in(disk.root(), options).unwrap();
             assert!(index.applied() >= promised, "seed {seed}");
             let mut rows: BTreeMap<_, _> = (1..=index.applied()).flat_map(entry).collect();
@@ -344,7 +348,7 @@ fn a_batch_of_lookups_gives_each_key_its_newest_value_in_any_order() {
 fn merges_wait_while_keys_are_new_and_seldom_looked_up() {
     let runs_after = |spills: u32, step: u32, looks_up: bool| {
         let directory = tempfile::tempdir().unwrap();
-        let options = Options { buffer_bytes: 1, has_threads: false };
+        let options = Options { buffer_bytes: 1, has_threads: false, ..Default::default() };
         let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
         for ids in (0..spills).map(|nth| nth * step..nth * step + 10_000) {
             if looks_up {
@@ -360,4 +364,35 @@ fn merges_wait_while_keys_are_new_and_seldom_looked_up() {
     assert_eq!(runs_after(60, 10_000, false), (60, 1), "a first copy, and then updates");
     assert!(runs_after(20, 10_000, true).0 < 10, "inserts");
     assert!(runs_after(20, 0, false).0 < 10, "updates on a follower");
+}
+
+#[test]
+fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs() {
+    let ids = || 0..40_000;
+    let cached_after_lookups = |uncached_keys, cache_bytes| {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options { uncached_keys, cache_bytes, has_threads: false, ..Options::default() };
+        let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
+        let has_only = |value: &[u8]| {
+            let found = index.get_many(&ids().map(|id| key(1, id)).collect_vec());
+            found.is_ok_and(|found| {
+                found.iter().all(|it| **it == *value) && *index.get(key(1, 7)).unwrap() == *value
+            })
+        };
+        for value in [[1; 50], [2; 50]] {
+            put(&index, ids(), &value);
+            index.purge().unwrap();
+            assert_eq!(index.cached_bytes(), 0);
+            assert!(has_only(&value));
+        }
+        let cached = index.cached_bytes();
+        files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
+        let needs_no_file = has_only(&[2; 50]);
+        index.drop_cache();
+        assert!(index.cached_bytes() == 0 && !has_only(&[2; 50]));
+        (cached, needs_no_file)
+    };
+    assert!(matches!(cached_after_lookups(1000, usize::MAX), (2_000_000..3_000_000, true)));
+    assert!(matches!(cached_after_lookups(1000, 500_000), (450_000..=500_000, false)));
+    assert_eq!(cached_after_lookups(40_000, usize::MAX), (0, false));
 }

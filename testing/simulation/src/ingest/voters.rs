@@ -73,7 +73,11 @@ impl Voter {
         rng: &mut SmallRng,
     ) -> Result<Handle, IndexError> {
         self.tasks.shutdown().await;
-        let small = bucketsync_row_index::Options { buffer_bytes: 32 << 10, has_threads: false };
+        let small = bucketsync_row_index::Options {
+            buffer_bytes: 32 << 10,
+            has_threads: false,
+            ..Default::default()
+        };
         let index = self.index.take().map_or_else(|| RowIndex::open_in(self.disk.root(), small), Ok)?;
         self.index = Some(index.clone());
         let (sender, appended) = mpsc::unbounded_channel();
