@@ -3,34 +3,30 @@
 //! Raft sees only messages of the voter's own incarnation. Until a log has reached the voter's admission point, it gets
 //! neither the voter's vote nor, if it is the voter's own, a campaign.
 
-use std::collections::BTreeMap;
+mod calls;
+mod hearing;
+
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketsync_recovery::{Admission, AdmissionPoint, Invitation, Lineage};
 use openraft::async_runtime::watch::WatchReceiver;
-use openraft::raft::{TransferLeaderRequest, VoteResponse};
-use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, Snapshot, TokioInstant};
-use parking_lot::Mutex;
+use openraft::raft::TransferLeaderRequest;
+use openraft::{RaftMetrics, ServerState};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use self::hearing::Hearing;
 use crate::Error;
 use crate::log::Log;
-use crate::peer::{Appended, Ballot, Peers, RaftCall, RaftReply, RaftRequest, Transferred};
-use crate::raft::{self, CUT_OFF, Dialer, Floor, LogId, LogStore, Position, Raft, Types, Vote, id_of, plain};
+use crate::peer::Peers;
+use crate::raft::{self, Dialer, Floor, LogId, LogStore, Raft, Types, Vote, id_of, plain};
 use crate::roster::Roster;
-use crate::succession::Word;
 use crate::tasks::until;
 
 const HEALTH_CHECK: Duration = Duration::from_millis(250);
 const HAND_OVER_TIME: Duration = Duration::from_secs(3);
-
-fn moment(at: TokioInstant) -> Instant {
-    Instant::now() - at.elapsed()
-}
 
 /// What a node needs to take part in Raft.
 pub struct Enrolment {
@@ -56,13 +52,8 @@ pub struct Voter {
     floor: Arc<Floor>,
     /// The leader, once it has said that this node needs a copy.
     behind: watch::Sender<Option<String>>,
-    /// Raft forgets this when its role changes, and an election should not cut off read replicas.
-    heard: Mutex<Option<Instant>>,
     peers: Arc<Peers>,
-    /// The latest call from a leader.
-    word: Mutex<Option<Word>>,
-    /// Sent with every call.
-    is_cut_off: Arc<AtomicBool>,
+    hearing: Hearing,
 }
 
 impl Voter {
@@ -75,18 +66,18 @@ impl Voter {
         );
         let (store, commits, floor) = LogStore::new(log.clone(), Some(vote));
         let (roster, incarnation) = (watch::Sender::new(roster), admission.admission_point().incarnation);
-        let is_cut_off = Arc::<AtomicBool>::default();
+        let hearing = Hearing::default();
         let dialer = Dialer {
             peers: peers.clone(),
             name: name.clone(),
             process,
             incarnation,
             roster: roster.subscribe(),
-            is_cut_off: is_cut_off.clone(),
+            is_cut_off: hearing.cut_off_flag(),
         };
         let config = raft::config().validate().map_err(io::Error::other)?;
         let raft = Raft::new(id_of(&name), config.into(), dialer, store.clone(), commits).await;
-        let (raft, (behind, heard)) = (raft.map_err(io::Error::other)?, Default::default());
+        let (raft, behind) = (raft.map_err(io::Error::other)?, Default::default());
         Ok(Arc::new(Self {
             name,
             process,
@@ -98,10 +89,8 @@ impl Voter {
             store,
             floor,
             behind,
-            heard,
             peers,
-            word: Mutex::default(),
-            is_cut_off,
+            hearing,
         }))
     }
 
@@ -171,68 +160,12 @@ impl Voter {
         })
     }
 
-    /// How long ago this node heard from its leader or, as leader, from a majority.
-    pub fn silence(&self) -> Duration {
-        self.metrics(|metrics| {
-            // A sole voter is its own majority, and Raft records no acknowledgements for it.
-            if metrics.state == ServerState::Leader && metrics.membership_config.voter_ids().eq([metrics.id])
-            {
-                return Duration::ZERO;
-            }
-            let latest = [metrics.last_quorum_acked, metrics.last_leader_contact].into_iter().flatten();
-            let mut heard = self.heard.lock();
-            *heard = latest.map(|at| moment(at.into_inner())).chain(*heard).max();
-            heard.map_or(Duration::MAX, |heard| self.peers.liveness().awake_since(heard))
-        })
-    }
-
-    /// Whether it has a leader or, as leader, a majority, even if they are late.
-    pub fn is_connected(&self) -> bool {
-        if self.silence() < CUT_OFF {
-            return true;
-        }
-        if !self.is_leader() {
-            return self.has_leader();
-        }
-        let answering = self.answering();
-        raft::named(&self.log.membership())
-            .is_quorum(|voter| *voter == self.name || answering.contains_key(voter))
-    }
-
-    /// Whether this node follows a leader that, as far as it can tell, still leads.
-    pub fn has_leader(&self) -> bool {
-        let (liveness, vote) = (self.peers.liveness(), self.vote());
-        let word = self.word.lock();
-        let word = word.as_ref().filter(|word| vote.committed && word.term == vote.leader_id.term);
-        word.is_some_and(|word| word.holds(liveness.awake_since(word.at), liveness.is_alive(&word.leader)))
-    }
-
     pub fn vote(&self) -> Vote {
         self.metrics(|metrics| metrics.vote)
     }
 
     pub fn other_voters(&self) -> Vec<String> {
         raft::named(&self.log.membership()).voters().into_iter().filter(|name| *name != self.name).collect()
-    }
-
-    pub fn word(&self) -> Option<Word> {
-        self.word.lock().clone()
-    }
-
-    /// The sender of that word has since been found not to lead, or to be gone.
-    pub fn disprove(&self, disproved: &Word) {
-        if let Some(word) = self.word.lock().as_mut().filter(|word| word.at == disproved.at) {
-            word.is_disproved = true;
-        }
-    }
-
-    /// A majority has just voted for this node.
-    pub fn note_election(&self) {
-        *self.heard.lock() = Some(Instant::now());
-    }
-
-    pub fn set_cut_off(&self, is_cut_off: bool) {
-        self.is_cut_off.store(is_cut_off, Ordering::Relaxed);
     }
 
     /// Raft neither stands nor votes during its leader's lease. A handover ends that, even one from the leader to itself.
@@ -242,21 +175,6 @@ impl Voter {
         if vote.committed && leader != *self.raft.node_id() {
             let _ = self.raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
         }
-    }
-
-    /// On the leader: the members that have answered lately, each with the end of what it is known to hold.
-    pub fn answering(&self) -> BTreeMap<String, u64> {
-        self.metrics(|metrics| {
-            let member = |(id, matched): (&u64, &Option<LogId>)| {
-                let heard = metrics.heartbeat.as_ref()?.get(id).copied().flatten()?;
-                let name = &metrics.membership_config.get_node(id)?.addr;
-                let liveness = self.peers.liveness();
-                let is_recent =
-                    liveness.awake_since(moment(heard.into_inner())) < liveness.stretch(name, CUT_OFF);
-                is_recent.then(|| (name.clone(), matched.next_index()))
-            };
-            metrics.replication.iter().flatten().filter_map(member).collect()
-        })
     }
 
     /// Waits until `pick` finds something in Raft's roles and votes; for ever, if Raft has stopped.
@@ -341,80 +259,5 @@ impl Voter {
         });
         let late = |_| Error::unavailable("no other voter took the lead in time");
         timeout(HAND_OVER_TIME, passed).await.map_err(late)
-    }
-
-    pub async fn answer(&self, call: RaftCall) -> Result<RaftReply, Error> {
-        let RaftCall { caller, process, incarnation, roster, request, is_cut_off } = call;
-        if incarnation != self.admission_point().incarnation {
-            return Err(Error::unavailable("the peer is in another incarnation"));
-        }
-        self.roster.send_if_modified(|own| {
-            let differs = *own != roster;
-            own.merge(roster);
-            differs
-        });
-        let allows = |name, process| self.roster.borrow().allows(name, process);
-        if !allows(&caller, process) || !allows(&self.name, self.process) {
-            return Err(Error::unavailable("another process has been admitted in the place of one end"));
-        }
-        let too_short = || Error::unavailable("the candidate may lack entries that the peer once held");
-        let (raft, stopped) = (&self.raft, Error::unavailable);
-        Ok(match request {
-            RaftRequest::Append(append) => {
-                let request = append.into_raft().map_err(Error::refused)?;
-                let term = request.vote.leader_id.term;
-                if term >= self.term() {
-                    let word =
-                        Word { leader: caller, term, at: Instant::now(), is_cut_off, is_disproved: false };
-                    *self.word.lock() = Some(word);
-                }
-                RaftReply::Append(Appended::of(raft.append_entries(request).await.map_err(stopped)?))
-            }
-            RaftRequest::Vote(it) if !self.may_elect(it.last.map(Into::into)) => {
-                return Err(too_short());
-            }
-            RaftRequest::Transfer(_) if !self.has_caught_up() => return Err(too_short()),
-            RaftRequest::Vote(it) => {
-                if !self.has_leader() {
-                    self.end_lease().await;
-                }
-                RaftReply::Vote(Ballot::of(raft.vote(it.into_raft()).await.map_err(stopped)?))
-            }
-            RaftRequest::PreVote(it) => {
-                let is_led = self.has_leader() || self.is_leader() && self.is_connected();
-                if is_led || !self.may_elect(it.last.map(Into::into)) {
-                    // A leader that has handed over, and cannot be called, learns of the new term only from this.
-                    let refusal = VoteResponse::new(self.vote(), self.log.last_id(), false);
-                    return Ok(RaftReply::Vote(Ballot::of(refusal)));
-                }
-                self.end_lease().await;
-                RaftReply::Vote(Ballot::of(raft.pre_vote(it.into_raft()).await.map_err(stopped)?))
-            }
-            RaftRequest::Transfer(it) => {
-                let response =
-                    raft.handle_transfer_leader(it.into_raft()).await.map_err(Error::unavailable)?;
-                RaftReply::Transfer(Transferred::of(response))
-            }
-            RaftRequest::Floor { vote, position } => {
-                let position = position.try_into().map_err(Error::refused)?;
-                RaftReply::Floor(self.accept_floor(caller, vote.into(), position).await?.into())
-            }
-        })
-    }
-
-    async fn accept_floor(&self, leader: String, vote: Vote, position: Position) -> Result<Vote, Error> {
-        let own = self.vote();
-        if own.leader_id.term > vote.leader_id.term {
-            return Ok(own);
-        }
-        let end = position.last_log_id.next_index();
-        let is_held = end <= self.log.range().start
-            || self.log.position(end).is_some_and(|own| own.last_log_id == position.last_log_id);
-        if !is_held {
-            self.behind.send_replace(Some(leader));
-            return Err(Error::unavailable("the peer needs a copy first"));
-        }
-        let snapshot = Snapshot { meta: position, snapshot: () };
-        Ok(self.raft.install_full_snapshot(vote, snapshot).await.map_err(Error::unavailable)?.vote)
     }
 }
