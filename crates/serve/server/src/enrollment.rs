@@ -14,27 +14,45 @@ use bucketsync_model::{WriteRequest, bucket_prefix, write_checkpoint_bucket};
 use bucketsync_store::{Store, TabletPosition};
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::refusal::Refusal;
 use crate::registry::StreamInfo;
 use crate::server::Shared;
 
-/// How many enrolments a node asks for at once. Each costs the leader about as much as ten changes.
-const AT_ONCE: usize = 8;
-/// Between those enrolments while the node is short of CPU or the log is late.
+/// How many enrolments a node asks for in a round. Each costs the leader about as much as ten changes.
+const AT_ONCE: usize = 64;
+/// While the node is short of CPU or the log is late, it asks for fewer, and pauses between them.
+const AT_ONCE_WHEN_PRESSED: usize = 8;
 const PAUSE_WHEN_PRESSED: Duration = Duration::from_millis(500);
 
 /// Enrolls a client in the background, for as long as its stream is open.
 pub type Enrollment = Option<AbortOnDropHandle<()>>;
 
-/// Spreads out the enrolments of a fleet's first wave.
-pub struct Enrollments(Arc<Semaphore>);
+/// Gathers the enrolments of a fleet's first wave into rounds. Those of a round share a commit on the source and an
+/// entry in the log, which cost far more than a record does.
+#[derive(Clone)]
+pub struct Enrollments {
+    places: Arc<Semaphore>,
+    pressed_places: Arc<Semaphore>,
+    first_round: Instant,
+}
 
 impl Default for Enrollments {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE)))
+        Self {
+            places: Arc::new(Semaphore::new(AT_ONCE)),
+            pressed_places: Arc::new(Semaphore::new(AT_ONCE_WHEN_PRESSED)),
+            first_round: Instant::now(),
+        }
+    }
+}
+
+impl Enrollments {
+    fn next_round(&self, interval: Duration) -> Instant {
+        let rounds = self.first_round.elapsed().div_duration_f64(interval).ceil();
+        self.first_round + interval.mul_f64(rounds)
     }
 }
 
@@ -74,20 +92,21 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
     let retry = shared.timeouts.keepalive / 10;
     let first = if is_new { shared.timeouts.keepalive } else { retry };
     let (hub, backend) = (shared.hub.clone(), shared.backend.clone());
-    let (places, overload) = (shared.enrollments.0.clone(), shared.overload.clone());
+    let (enrollments, overload) = (shared.enrollments.clone(), shared.overload.clone());
     AbortOnDropHandle::new(tokio::spawn(async move {
         sleep(first).await;
         let ((user_id, client_id), mut pause) = (stream.client(), retry);
         loop {
-            let place = places.acquire().await;
+            let place = enrollments.places.acquire().await;
             if overload.decisions().is_pressed {
+                let _pressed_place = enrollments.pressed_places.acquire().await;
                 sleep(PAUSE_WHEN_PRESSED).await;
             }
-            if has_record(hub.store(), user_id, client_id).await
-                || backend
-                    .write_checkpoint(user_id.into(), client_id.into(), WriteRequest::Enroll)
-                    .await
-                    .is_ok()
+            if has_record(hub.store(), user_id, client_id).await {
+                return;
+            }
+            sleep_until(enrollments.next_round(retry / 10)).await;
+            if backend.write_checkpoint(user_id.into(), client_id.into(), WriteRequest::Enroll).await.is_ok()
             {
                 return;
             }
