@@ -12,6 +12,7 @@ mod freshness;
 mod leader;
 mod machine;
 mod memory;
+mod open_files;
 mod peer;
 mod ready_peers;
 mod reload;

@@ -15,7 +15,6 @@ use bucketsync_server::{Drain, Server, Unavailable};
 use bucketsync_store::Maintenance;
 use bucketsync_stream::Hub;
 use futures::FutureExt;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -29,7 +28,7 @@ use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
-use super::{Ingest, Node, freshness, leader, repair, settings};
+use super::{Ingest, Node, freshness, leader, open_files, repair, settings};
 use crate::{admin, logging};
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
@@ -58,9 +57,7 @@ pub fn serve(options: ServeOptions) -> Result<()> {
     logging::exit_on_panic();
     notices.iter().for_each(|notice| info!("{notice}"));
     settings::weak_secrets(&config).iter().for_each(|weakness| warn!("{weakness}"));
-    if let Err(error) = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most))
-    {
+    if let Err(error) = open_files::make_room() {
         warn!("cannot raise the limit on open files: {error}");
     }
 
