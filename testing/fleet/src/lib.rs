@@ -32,6 +32,7 @@ pub mod cli;
 mod clock;
 mod fieldline;
 mod histogram;
+mod open_files;
 pub mod scenario;
 mod simulator;
 

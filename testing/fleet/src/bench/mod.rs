@@ -64,15 +64,7 @@ impl Bench {
 
     /// Changes every synced row in one transaction, and finds the servers' peak memory until they have served it.
     pub async fn transaction(&mut self) -> Result<()> {
-        let (meter, mut start) = (self.meter.clone(), self.meter.read().await);
-        // Memory that a first copy has yet to give back would hide the growth.
-        loop {
-            sleep(MEMORY_SETTLES).await;
-            let earlier = std::mem::replace(&mut start, meter.read().await);
-            if start.memory >= earlier.memory.map(|bytes| bytes - bytes / 100) {
-                break;
-            }
-        }
+        let (meter, start) = (self.meter.clone(), self.settled().await);
         let mut peak = start.memory;
         let sample = async {
             loop {
@@ -143,7 +135,7 @@ impl Bench {
 
     /// Connects up-to-date tablets, and sees how much the servers grow.
     pub async fn idle(&mut self, devices: Vec<Device>) -> Result<Vec<Device>> {
-        let start = self.meter.read().await;
+        let start = self.settled().await;
         let fleet = self.attend(devices).await?;
         sleep(Duration::from_secs(2)).await;
         let section = Section { tablets: fleet.connected() as u64, ..self.since(&start).await };
@@ -195,12 +187,24 @@ impl Bench {
         self.report.add(phase, &section);
     }
 
+    /// Waits until the servers' memory has stopped falling, since what they have yet to give back would hide its growth.
+    async fn settled(&self) -> Reading {
+        let mut reading = self.meter.read().await;
+        loop {
+            sleep(MEMORY_SETTLES).await;
+            let earlier = std::mem::replace(&mut reading, self.meter.read().await);
+            if reading.memory >= earlier.memory.map(|bytes| bytes - bytes / 100) {
+                return reading;
+            }
+        }
+    }
+
     async fn since(&self, start: &Reading) -> Section {
         Section::between(start, &self.meter.read().await)
     }
 
     fn connect(&self, devices: Vec<Device>, habits: Habits, arrival: Arrival) -> Result<Fleet> {
-        let (tablets, limit) = (devices.len() as u64, rlimit::increase_nofile_limit(u64::MAX)?);
+        let (tablets, limit) = (devices.len() as u64, crate::open_files::make_room()?);
         ensure!(
             tablets + SPARE_FILES <= limit,
             "{tablets} tablets need more than {limit} open files: use more shards"

@@ -71,7 +71,7 @@ impl Launch {
         ensure!((1..=nodes).contains(&voters), "--voters must be from 1 to the number of nodes");
         layout.validate()?;
         // The nodes inherit this.
-        rlimit::increase_nofile_limit(u64::MAX)?;
+        crate::open_files::make_room()?;
 
         let settings = POSTGRES_SETTINGS.iter();
         let postgres = settings

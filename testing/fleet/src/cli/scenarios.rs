@@ -34,7 +34,7 @@ pub struct Scenarios {
 impl Scenarios {
     pub async fn run(self) -> Result<()> {
         let binary = server_binary(self.bucketsync)?;
-        rlimit::increase_nofile_limit(u64::MAX)?;
+        crate::open_files::make_room()?;
         let columns = [COLUMNS, if self.returns { RETURN_COLUMNS } else { "" }].concat();
         println!("| {columns} |\n|{}", " --- |".repeat(columns.split('|').count()));
         for (path, &scale) in
