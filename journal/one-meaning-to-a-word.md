@@ -45,4 +45,5 @@ Every caveat was read for a wrong result, a loss or a leak under default setting
 | `SELECT 'hidden' AS email, *` syncs the real email in edition 3 | Still a warning, for the same reason. |
 | A stopped cluster can fill Postgres's disk with WAL | `validate` now gives a notice. We meant it to be a warning, but it is true of every stock server, and a warning that is always there hides the others. |
 | `erase` passes over a read replica that is down | Its output now says so. Remembering every replica would make `erase` fail for ever after an autoscaler had removed one. |
+| Damage that `verify` found in a row index needed a restart by hand | Fixed. Any scrub now fails the index, so the node exits, and repairs itself at its next start. |
 | A column that is added to a large table, or dropped from it, lags | It stays, [as was decided](columns-that-decide-nothing.md). The page had also claimed that no checkpoint shows this, and now states the exception. |

@@ -192,6 +192,24 @@ async fn a_damaged_node_copies_a_peer_whether_it_is_running_or_starting() {
     assert!(!node.data_dir().join("quarantine").exists());
 }
 
+/// A follower looks nothing up, so nothing else would read the damage for a day.
+#[tokio::test]
+async fn a_follower_stops_for_repair_when_verify_finds_its_row_index_damaged() {
+    let (cluster, _postgres) = start(3).await;
+    let leader = cluster.leader().await.unwrap();
+    let follower = cluster.node((leader.index() + 1) % 3);
+    leader.admin(&["verify"]).await.unwrap();
+    // An erasure writes the row index out, with no restart and so no scrub.
+    leader.admin(&["erase"]).await.unwrap();
+    assert!(damage(&follower.data_dir().join("index"), "run-") > 0);
+    refused(leader, &["verify"]).await;
+    assert_eq!(wait_for("the node to stop", async || follower.exit_status()).await.unwrap().code(), Some(1));
+    assert_has(&follower.log(), "start it again, and it will copy a peer's");
+    follower.restart().unwrap();
+    follower.wait_ready().await.unwrap();
+    leader.admin(&["verify"]).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_damaged_node_with_no_peer_stops_and_says_what_to_do() {
     let (cluster, _postgres) = start(1).await;

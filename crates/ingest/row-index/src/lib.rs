@@ -220,10 +220,10 @@ impl RowIndex {
         self.tree.merge_all()
     }
 
-    /// Reads and checks every row.
+    /// Reads and checks every row. What it finds fails the index, as a failed write does.
     pub fn scrub(&self) -> Result<(), IndexError> {
         let mut entries = self.tree.layers.read().snapshot(&Key::ALL);
-        while entries.next()?.is_some() {}
+        while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
         Ok(())
     }
 
