@@ -6,7 +6,7 @@ use bucketsync_row_index::{Changes, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::configs::Configs;
-use crate::state::{State, decode, encode};
+use crate::json::{decode, encode};
 use crate::{IndexError, RowIndex};
 
 const VERSIONS_KEPT: usize = 20;
@@ -30,8 +30,7 @@ pub struct ConfigHistory {
 }
 
 impl ConfigHistory {
-    pub(crate) fn load(index: &RowIndex) -> Result<Self, IndexError> {
-        let configs = State::load(index)?.unwrap_or_default().configs;
+    pub(crate) fn load(index: &RowIndex, configs: Configs) -> Result<Self, IndexError> {
         let stored = index.range(Key::CONFIGS).map(|entry| decode(&entry?.1));
         let mut versions = stored.collect::<Result<Vec<ConfigVersion>, _>>()?;
         for catalog in configs.active.iter().chain(&configs.pending) {

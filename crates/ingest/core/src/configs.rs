@@ -11,9 +11,14 @@ use bucketsync_rules::Plan;
 use itertools::Itertools;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config_hash;
 use crate::record::DefinitionId;
+
+/// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
+pub fn config_hash(config: &str) -> u64 {
+    xxh3_64(config.as_bytes())
+}
 
 const FILES_REMEMBERED: usize = 256;
 /// Two, so that a hasty second deploy does not cost the way back to the last good config.

@@ -11,7 +11,7 @@ use crate::inspect::Inspector;
 use crate::request::Responder;
 use crate::shared_status::SharedStatus;
 use crate::stop::Stop;
-use crate::{ConfigHistory, IndexError, Refusal, Reply, Request, Status};
+use crate::{IndexError, Refusal, Reply, Request, Status};
 
 /// A wave of 300,000 tablets in a minute may ask 5,000 times a second, and the pipeline may be busy for seconds.
 const QUEUED_REQUESTS: usize = 50_000;
@@ -87,7 +87,7 @@ impl Handle {
                 Box::pin(self.inspector.near_misses(*request)).await.map(Reply::NearMisses)
             }
             Request::ClientSchema => Box::pin(self.inspector.client_schema()).await.map(Reply::ClientSchema),
-            Request::Configs => self.inspector.read(ConfigHistory::load).await.map(Reply::Configs),
+            Request::Configs => self.inspector.config_history().await.map(Reply::Configs),
             Request::Preview(request) => Box::pin(self.inspector.preview(*request)).await.map(Reply::Preview),
             request => {
                 let (responder, reply) = oneshot::channel();

@@ -8,7 +8,6 @@ use bucketsync_rules::Scratch;
 use bucketsync_source::{
     Column, Error, Field, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
 };
-use foldhash::HashSet;
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,8 +16,7 @@ use crate::left_out::Omission;
 use crate::outputs::{Output, Outputs};
 use crate::record::{DefinitionId, Kept};
 use crate::rules::{Binding, Rules};
-use crate::schema::NewLabels;
-use crate::state::Tracked;
+use crate::table::{NewLabels, Tracked};
 use crate::writer::NewRow;
 use bucketsync_row_index::{Key, TableId};
 
@@ -124,9 +122,8 @@ impl Layout {
     pub fn new(table: TableId, tracked: &Tracked, description: &Table, rules: &Rules, seed: u64) -> Self {
         let evolution = &tracked.evolution;
         let bindings = rules.bind(description, evolution, |_| true);
-        let bound: HashSet<_> = bindings.iter().flat_map(Binding::definitions).collect();
-        let lapsed = rules.readers(description.names()).map(|it| it.id).filter(|id| !bound.contains(id));
-        let lapsed = Some(Arc::from_iter(lapsed)).filter(|lapsed| !lapsed.is_empty());
+        let lapsed = Some(Arc::from(rules.lapsed_readers(description, &bindings)))
+            .filter(|it: &Arc<[_]>| !it.is_empty());
         let is_sparse = |column: &&Column| evolution.sparse_columns.contains(&column.name);
         let labelled =
             description.columns.iter().cloned().enumerate().filter(|(_, it)| !it.type_versions.is_empty());

@@ -9,7 +9,7 @@ use bucketsync_row_index::{Key, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;
-use crate::state::Tracked;
+use crate::table::Tracked;
 use crate::{Problem, ProblemKind};
 
 const ROWS_NAMED: usize = 10;

@@ -13,20 +13,34 @@
 //!
 //! The ordered stage is the `pipeline`, which takes events and leaves actions, and does no I/O. The `driver` does all of
 //! that, through the traits [`Source`](bucketsync_source::Source), [`Log`] and [`Host`], so a simulation can run both.
+//!
+//! No module uses itself through another. From the top:
+//!
+//! | Layer | Modules |
+//! | --- | --- |
+//! | I/O | `handle`, `driver` |
+//! | The ordered stage | `pipeline` |
+//! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `tidy` |
+//! | Entries of the log | `writer`, `overlay` |
+//! | Questions that only read | `inspect`, `validate`, `admission` |
+//! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity`, `tables`, `left_out` |
+//! | From tuples to outputs | `prepare`, `layout`, `outputs`, `rules` |
+//! | Stored forms | `table`, `configs`, `progress`, `record` |
 
-mod clearance;
+mod admission;
+mod census;
 mod clock;
 mod config_history;
 mod configs;
 mod deploy;
 mod driver;
+mod finding;
 mod handle;
-mod hold;
 mod identity;
 mod inspect;
+mod json;
 mod layout;
 mod left_out;
-mod leftovers;
 mod log;
 mod options;
 mod outputs;
@@ -34,17 +48,21 @@ mod overlay;
 mod pipeline;
 mod prepare;
 mod problem;
+mod progress;
 mod reconcile;
 mod record;
 mod recorder;
+mod refusal;
 mod request;
-mod review;
 mod rules;
 mod schema;
 mod shared_status;
+mod source_tables;
 mod state;
 mod status;
 mod stop;
+mod table;
+mod tables;
 mod tidy;
 mod validate;
 mod write_checkpoints;
@@ -52,20 +70,20 @@ mod writer;
 
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config_history::{ConfigHistory, ConfigVersion};
+pub use configs::config_hash;
 pub use driver::{Host, Surroundings, System};
+pub use finding::Finding;
 pub use handle::{Handle, run, run_here};
 pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
-    PassedOver, Preview, PreviewRequest, SAMPLED_TABLETS, TableGain,
+    PassedOver, Preview, PreviewRequest, RowInBucket, RowReport, SAMPLED_TABLETS, SourceRow, TableGain,
 };
 pub use log::{Deposed, Log};
 pub use options::Options;
 pub use problem::{Problem, ProblemKind};
 pub use recorder::OWNER_FIELD;
-pub use request::{
-    DefinitionTotal, DeployReply, Difference, DifferenceKind, Refusal, Reply, Request, RowInBucket,
-    RowReport, SourceRow, VerifyReport, config_hash,
-};
+pub use refusal::Refusal;
+pub use request::{DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, VerifyReport};
 pub use state::is_torn_down;
 pub use status::{CopyStatus, Counters, DeployStatus, Phase, Status};
-pub use validate::{Finding, validate};
+pub use validate::validate;

@@ -1,11 +1,9 @@
 //! Faults of the source that keep some rows from tablets until an operator acts.
 //!
-//! They are part of the replicated [`State`], so a new leader shows the same ones. Each kind has a metric and an
+//! They are part of the replicated state, so a new leader shows the same ones. Each kind has a metric and an
 //! alert, and any problem makes `verify` fail.
 
 use serde::{Deserialize, Serialize};
-
-use crate::state::State;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,16 +30,5 @@ pub struct Problem {
 impl Problem {
     pub fn new(kind: ProblemKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), count: 1 }
-    }
-}
-
-impl State {
-    /// Those that were [reported](crate::writer::Writer::report), and those that follow from the rest of the state.
-    pub fn problems(&self) -> Vec<Problem> {
-        let mut problems = self.reported.clone();
-        problems.extend(self.left_out.problems(&self.tables));
-        problems.extend(self.hold_problems());
-        problems.sort_by_key(|problem| problem.kind);
-        problems
     }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ClientSchema, ConfigHistory, DenialRequest, IndexError, NearMiss, Preview, PreviewRequest, Problem,
-    Status,
+    ClientSchema, ConfigHistory, DenialRequest, NearMiss, Preview, PreviewRequest, Problem, Refusal,
+    RowReport, Status,
 };
 
 /// Answers a request. Dropping it answers [`Refusal::NotLeader`].
@@ -84,44 +84,6 @@ pub enum Reply {
     ClientSchema(ClientSchema),
 }
 
-/// Why a request was not carried out, sorted by what the caller should do next.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    /// The request is wrong, and will be refused again.
-    #[error("{0}")]
-    Invalid(String),
-    /// The source is out of reach, or there is too much waiting already. Try again later.
-    #[error("{0}")]
-    Unavailable(String),
-    /// Ask the next leader.
-    #[error("this node no longer leads the cluster")]
-    NotLeader,
-    /// One user has asked for too much. It may try again later.
-    #[error("{0}")]
-    OverQuota(String),
-}
-
-impl From<IndexError> for Refusal {
-    fn from(error: IndexError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-impl From<bucketsync_source::Error> for Refusal {
-    fn from(error: bucketsync_source::Error) -> Self {
-        match error {
-            bucketsync_source::Error::InvalidValue(why) => Self::Invalid(why),
-            other => Self::Unavailable(other.to_string()),
-        }
-    }
-}
-
-impl Refusal {
-    pub(crate) fn busy() -> Self {
-        Self::Unavailable("too many requests are waiting for the leader".into())
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeployReply {
     /// The version that the config has, or will have. For an ignored offer, the newest version.
@@ -184,48 +146,4 @@ impl DefinitionTotal {
         self.digest += digest;
         self.placement = self.placement.wrapping_add(digest.0.wrapping_mul(xxh3_64(bucket.as_bytes()) | 1));
     }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowReport {
-    pub table: String,
-    pub key_columns: Vec<String>,
-    /// Empty if there is no such row, or if no query puts it in a bucket.
-    pub buckets: Vec<RowInBucket>,
-    /// As Postgres prints it, if it has the row, and otherwise as it was given.
-    pub key: Vec<String>,
-    pub source: SourceRow,
-}
-
-/// What the source says about a row now.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "state", rename_all = "snake_case")]
-pub enum SourceRow {
-    #[default]
-    Missing,
-    /// It is missing, or the publication's row filter leaves it out.
-    MissingOrUnpublished,
-    Present {
-        /// The buckets in which it belongs.
-        buckets: Vec<String>,
-        /// Why each of the other queries on its table passes it over.
-        rejections: Vec<String>,
-    },
-    Unknown {
-        why: String,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowInBucket {
-    pub bucket: String,
-    pub object_type: String,
-    pub object_id: String,
-    /// The op that holds the row's current data.
-    pub op: OpId,
-}
-
-/// Identifies a config file's text, for [`Request::OfferConfig`].
-pub fn config_hash(config: &str) -> u64 {
-    xxh3_64(config.as_bytes())
 }

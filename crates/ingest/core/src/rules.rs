@@ -11,8 +11,7 @@ use itertools::Itertools;
 
 use crate::configs::Configs;
 use crate::record::DefinitionId;
-use crate::schema::Evolution;
-use crate::state::{Tracked, Urgency};
+use crate::table::{Evolution, Tracked, Urgency};
 
 /// Write checkpoints are stored as the outputs of a definition that is always there.
 pub const WRITE_CHECKPOINTS: DefinitionId = 0;
@@ -34,6 +33,16 @@ struct Layer {
     targets: Arc<[Option<Target>]>,
     /// By definition index, whichever layer each belongs to. A partial standby lacks some.
     ids: Vec<Option<DefinitionId>>,
+}
+
+/// The definitions of one layer that read a table under the `nth` of its names.
+struct Reading<'r, 't> {
+    layer: &'r Layer,
+    is_active: bool,
+    nth: usize,
+    name: &'t TableName,
+    /// Each after its index in the layer's plan.
+    readers: Vec<(usize, &'r Target)>,
 }
 
 /// Some of the queries that read one table.
@@ -262,27 +271,24 @@ impl Rules {
         wanted: impl Fn(&Target) -> bool,
     ) -> Vec<Binding> {
         let (mut bindings, renamed) = (Vec::new(), evolution.renamed(table));
-        for (Layer { plan, readers, targets, .. }, is_active) in self.layers() {
-            for (nth, name, definitions) in readers.by_nearest_name(table.names()) {
-                let views = definitions.into_iter().filter_map(|definition| {
-                    let target = targets[definition].as_ref().filter(|target| wanted(target))?;
-                    Some((view(table, evolution, nth, target.id), definition))
-                });
-                let mut views = views.into_group_map().into_iter().collect_vec();
-                views.sort_by_key(|(_, definitions)| definitions[0]);
-                for (columns, definitions) in views {
-                    let bind = |them: &[usize]| {
-                        plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, them.to_vec())
-                    };
-                    let mut table = bind(&definitions);
-                    if !table.is_sound() {
-                        let resolves = |&definition: &usize| bind(&[definition]).is_sound();
-                        table = bind(&definitions.into_iter().filter(resolves).collect_vec());
-                    }
-                    if !table.is_empty() {
-                        let (values, targets) = (value_options(plan), targets.clone());
-                        bindings.push(Binding { table, values, targets, is_active });
-                    }
+        for Reading { layer, is_active, nth, name, readers } in self.readings(table) {
+            let wanted = readers.into_iter().filter(|(_, target)| wanted(target));
+            let views =
+                wanted.map(|(definition, target)| (view(table, evolution, nth, target.id), definition));
+            let mut views = views.into_group_map().into_iter().collect_vec();
+            views.sort_by_key(|(_, definitions)| definitions[0]);
+            for (columns, definitions) in views {
+                let bind = |them: &[usize]| {
+                    layer.plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, them.to_vec())
+                };
+                let mut table = bind(&definitions);
+                if !table.is_sound() {
+                    let resolves = |&definition: &usize| bind(&[definition]).is_sound();
+                    table = bind(&definitions.into_iter().filter(resolves).collect_vec());
+                }
+                if !table.is_empty() {
+                    let (values, targets) = (value_options(&layer.plan), layer.targets.clone());
+                    bindings.push(Binding { table, values, targets, is_active });
                 }
             }
         }
@@ -296,19 +302,19 @@ impl Rules {
         evolution: &Evolution,
     ) -> impl Iterator<Item = (&Target, BoundTable)> + use<'_> {
         let (mut all, renamed) = (Vec::new(), evolution.renamed(table));
-        for (Layer { plan, readers, targets, .. }, _) in self.layers() {
-            for (nth, name, definitions) in readers.by_nearest_name(table.names()) {
-                all.extend(definitions.into_iter().filter_map(|definition| {
-                    let target = targets[definition].as_ref()?;
-                    let columns = view(table, evolution, nth, target.id);
-                    Some((
-                        target,
-                        plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, [definition]),
-                    ))
-                }));
-            }
+        for Reading { layer, nth, name, readers, .. } in self.readings(table) {
+            all.extend(readers.into_iter().map(|(definition, target)| {
+                let columns = view(table, evolution, nth, target.id);
+                (target, layer.plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, [definition]))
+            }));
         }
         all.into_iter()
+    }
+
+    /// The readers of a table that none of its `bindings` covers, because it lacks a column that decides their rows.
+    pub fn lapsed_readers(&self, table: &Table, bindings: &[Binding]) -> Vec<DefinitionId> {
+        let bound: HashSet<_> = bindings.iter().flat_map(Binding::definitions).collect();
+        self.readers(table.names()).map(|it| it.id).filter(|id| !bound.contains(id)).collect()
     }
 
     pub fn usage(&self, table: &Table, evolution: &Evolution, wanted: impl Fn(&Target) -> bool) -> Usage {
@@ -325,6 +331,16 @@ impl Rules {
             hidden: hidden.map(|it| table.columns[it.column].number).collect(),
             is_read: (0..table.columns.len()).map(is_read).collect(),
         }
+    }
+
+    fn readings<'r, 't>(&'r self, table: &'t Table) -> impl Iterator<Item = Reading<'r, 't>> {
+        self.layers().flat_map(|(layer, is_active)| {
+            layer.readers.by_nearest_name(table.names()).map(move |(nth, name, definitions)| {
+                let readers =
+                    definitions.into_iter().filter_map(|it| Some((it, layer.targets[it].as_ref()?)));
+                Reading { layer, is_active, nth, name, readers: readers.collect() }
+            })
+        })
     }
 
     fn layers(&self) -> impl Iterator<Item = (&Layer, bool)> {

@@ -4,7 +4,7 @@ use bucketsync_source::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::state::Progress;
+use crate::progress::Progress;
 use crate::{Counters, Problem, Status};
 
 #[derive(Default)]

@@ -61,13 +61,11 @@ pub struct Tidy {
 impl Tidy {
     /// Returns the next scan to start, once the last has ended and the row index has all that was written.
     pub fn tend(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Option<Scan> {
-        if writer.is_reviewed && !writer.state().tidies_values {
-            let state = writer.state_mut();
-            state.untidy.extend(state.tables.keys());
-            state.tidies_values = true;
+        if writer.is_reviewed && writer.state().tables.may_have_stray_values() {
+            writer.state_mut().tables.mark_untidy();
         }
         let next =
-            writer.state().untidy.first().copied().filter(|_| self.scanning.is_none() && writer.is_reviewed);
+            writer.state().tables.first_untidy().filter(|_| self.scanning.is_none() && writer.is_reviewed);
         let table = next.filter(|_| writer.drain())?;
         self.scanning = Some(table);
         Some(Scan::of(table, writer, rules))
@@ -82,7 +80,7 @@ impl Tidy {
     pub fn accept(&mut self, writer: &mut Writer, rules: &Arc<Rules>, keys: Option<Vec<Key>>) -> Result {
         let Some(keys) = keys else {
             let table = self.scanning.take().expect("only a scan ends");
-            writer.state_mut().untidy.remove(&table);
+            writer.state_mut().tables.note_tidied(table);
             return Ok(());
         };
         // The table may have been described again since the scan began.

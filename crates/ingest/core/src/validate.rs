@@ -1,34 +1,13 @@
 //! Checks a sync config against the tables that the source publishes.
 
-use std::fmt;
-
-use bucketsync_rules::{Place, Plan, TablePattern};
+use bucketsync_rules::{Plan, TablePattern};
 use bucketsync_source::{Publication, Severity, Source, TableName};
 use itertools::Itertools;
 
-use crate::review::source_tables;
+use crate::finding::Finding;
 use crate::rules::ReaderIndex;
 use crate::schema::names::unresolved;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Finding {
-    pub severity: Severity,
-    /// Where the sync config names the table or column, if the finding is about one.
-    pub place: Option<Place>,
-    pub problem: String,
-    pub fix: String,
-    /// A query reads a table that the source does not have, or does not publish.
-    pub is_missing_table: bool,
-}
-
-impl fmt::Display for Finding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(place) = &self.place {
-            write!(f, "line {}: ", place.line)?;
-        }
-        write!(f, "{}. Fix: {}", self.problem, self.fix)
-    }
-}
+use crate::source_tables::source_tables;
 
 /// Checks the source, and the tables and columns that `plan` reads from it. Errors come first.
 pub async fn validate(source: &dyn Source, plan: Option<&Plan>) -> bucketsync_source::Result<Vec<Finding>> {

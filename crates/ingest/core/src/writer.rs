@@ -16,19 +16,20 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::clearance::Clearance;
+use crate::census::Watch;
 use crate::clock::Now;
-use crate::deploy::Watch;
-use crate::hold::Held;
 use crate::identity::SPARE_IDS;
+use crate::json;
 use crate::left_out::Omission;
 use crate::outputs::{Comparison, Output, compare};
 use crate::overlay::{EntryNumber, Overlay, Probe};
+use crate::progress::Progress;
 use crate::record::{DefinitionId, Live, RowRecord};
 use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
-use crate::state::{self, Progress, State, StateWriter, Tracked, Urgency};
+use crate::state::{Clearance, Held, State, StateWriter};
 use crate::stop::Result;
+use crate::table::{Tracked, Urgency};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
@@ -162,7 +163,7 @@ impl Writer {
             Err(clearance) => clearance,
             Ok(_) if !self.is_reviewed => Clearance::AwaitCatalog,
             Ok(_) if self.progress.transaction.is_some() => Clearance::AwaitCommit,
-            Ok(_) if !self.state.identity.has_reserved(self.next_id()) => Clearance::AwaitIds,
+            Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => Clearance::AwaitIds,
             Ok(_) => Clearance::Publish,
         }
     }
@@ -528,7 +529,7 @@ impl Writer {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        changes.put(Key::PROGRESS, &state::encode(&self.progress));
+        changes.put(Key::PROGRESS, &json::encode(&self.progress));
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             self.state_writer.write(&self.state, &mut changes);
             self.state.problems()

@@ -1,16 +1,15 @@
 //! Deploys. A config is first recorded as pending. The stream then feeds its new definitions along with the
 //! active ones, while their tables are copied, and one checkpoint switches to it when no table is left.
 //!
+//! Whether a config may be deployed at all is decided in [`admission`].
+//!
 //! | File | Decides |
 //! | --- | --- |
-//! | `admission` | Whether a config may be deployed, given the source's tables |
-//! | `takeover`, `census` | Which edited definitions keep the buckets of those that they replace |
+//! | `takeover` | Which edited definitions keep the buckets of those that they replace |
 //! | `rebuild` | When a definition that lacks a new column gets new buckets |
 //! | `standby` | How long a replaced config is kept up for a rollback |
 //! | `upgrade` | What to do about a stored config whose meaning has changed |
 
-mod admission;
-mod census;
 mod rebuild;
 mod standby;
 mod takeover;
@@ -27,15 +26,16 @@ use bucketsync_source::Publication;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-pub use self::admission::{IfMissing, admit, compile};
-pub use self::census::{Census, Count, MAX_EDITED_ROWS, Watch, keeps_enough};
 use self::takeover::Takeovers;
+use crate::admission::{self, IfMissing, admit, compile};
+use crate::census::{Census, Count};
 use crate::recorder::Recorder;
 use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
 use crate::shared_status::SharedStatus;
-use crate::state::{State, Urgency};
+use crate::state::State;
 use crate::stop::{self, Stop};
+use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
 
@@ -115,7 +115,7 @@ impl Deploys {
             if writer.state().configs.has_unused_definitions() {
                 let state = writer.state_mut();
                 state.configs.retire_unused();
-                state.untidy.extend(state.tables.keys());
+                state.tables.mark_untidy();
                 deploys.recompile(writer);
             }
             deploys.show(writer.state(), None);
@@ -260,8 +260,8 @@ impl Deploys {
         let outcome = self.start_deploy(writer, config, if_missing);
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
-            state.torn_down = None;
-            state.identity.accept_config(config, incarnation);
+            state.identity.torn_down = None;
+            state.identity.recorded.accept_config(config, incarnation);
         }
         answer(writer, outcome, responder);
     }
@@ -269,7 +269,7 @@ impl Deploys {
     fn offer(&mut self, writer: &mut Writer, config: &str, previous: Option<u64>, responder: Responder) {
         let (configs, file) = (&writer.state().configs, config_hash(config));
         let is_news = configs.is_news(file, previous);
-        if !is_news || !writer.state().identity.admits_file(file) {
+        if !is_news || !writer.state().identity.recorded.admits_file(file) {
             let version = configs.newest().map_or(0, |newest| newest.version);
             if is_news {
                 writer.state_mut().configs.note_file(file);
@@ -311,11 +311,9 @@ impl Deploys {
         }
         let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
         let readers = ReaderIndex::new(&plan);
-        for table in state.tables.values_mut() {
-            if readers.of(table.names()).iter().any(|reader| new.binary_search(reader).is_ok()) {
-                table.require(Urgency::Extend, &format!("sync config {version} is being deployed"));
-            }
-        }
+        let is_read =
+            |table: &Tracked| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
+        state.tables.require(Urgency::Extend, &format!("sync config {version} is being deployed"), is_read);
         tracing::info!(version, new_definitions = new.len(), "deploying a sync config");
         self.recompile(writer);
         self.show(writer.state(), None);
@@ -364,29 +362,14 @@ impl Deploys {
         self.status.update(|status| status.deploy = Some(deploy));
     }
 
-    /// Follows a change of configs. Tables that have lost a reader are left to be tidied, and those that have
-    /// none left are forgotten, since the stream no longer keeps them up.
+    /// Follows a change of configs. No row is read until the tables have been reviewed under the new rules.
     fn recompile(&mut self, writer: &mut Writer) {
         writer.is_reviewed = false;
         let state = writer.state_mut();
-        state.layout_version += 1;
         let rules = Rules::compile(&state.configs).expect("the configs have compiled in this process");
         let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
         state.suspended.retain(|&id, _| self.rules.target(id).is_some());
-        state.untidy.extend(state.parked.keys());
-        state
-            .parked
-            .retain(|_, table| table.readers.iter().flatten().any(|&id| self.rules.target(id).is_some()));
-        state.tables.retain(|&id, table| {
-            // One that may be wrong can have rows in buckets that its present names do not explain.
-            let is_read =
-                self.rules.readers(table.names()).next().is_some() || table.urgency() >= Some(Urgency::Check);
-            if !is_read || earlier.readers(table.names()).any(|reader| self.rules.target(reader.id).is_none())
-            {
-                state.untidy.insert(id);
-            }
-            is_read
-        });
+        state.tables.follow_rules(&earlier, &self.rules);
     }
 }
 

@@ -12,7 +12,8 @@ use rand::rngs::StdRng;
 
 use crate::record::DefinitionId;
 use crate::rules::Rules;
-use crate::state::{State, Tracked, Urgency};
+use crate::state::State;
+use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 
 const DEFAULTED: &str = "a column was added with a default";
@@ -47,11 +48,9 @@ pub fn in_pending_config(
 }
 
 fn require_tables(writer: &mut Writer, rules: &Rules, definitions: &BTreeSet<DefinitionId>, reason: &str) {
-    for table in writer.state_mut().tables.values_mut() {
-        if rules.readers(table.names()).any(|reader| definitions.contains(&reader.id)) {
-            table.require(Urgency::Extend, reason);
-        }
-    }
+    let is_read =
+        |table: &Tracked| rules.readers(table.names()).any(|reader| definitions.contains(&reader.id));
+    writer.state_mut().tables.require(Urgency::Extend, reason, is_read);
 }
 
 /// Switches to the buckets that are complete. Returns the catalog to activate, if any are.

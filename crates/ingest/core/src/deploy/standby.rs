@@ -48,7 +48,7 @@ pub fn make_way_for(writer: &mut Writer, rules: &Rules, plan: &Plan) -> Vec<usiz
 
 /// Whether the source, as last described, lacks a table or column that a standby reads and the active config does not.
 pub fn has_lost_a_name(state: &State, rules: &Rules, publication: &Publication) -> bool {
-    let lapsed = rules.standby_plans().next().map(|_| state.lapsed_definitions(rules));
+    let lapsed = rules.standby_plans().next().map(|_| state.tables.lapsed_definitions(rules));
     let has_lapsed = |id| lapsed.as_ref().is_some_and(|lapsed| lapsed.contains(id));
     rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
         || rules.standby_plans().any(|plan| {

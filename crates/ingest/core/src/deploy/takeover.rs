@@ -17,11 +17,11 @@ use bucketsync_rules::TablePattern;
 use bucketsync_source::Publication;
 use itertools::Itertools;
 
-use super::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
+use crate::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
 use crate::configs::{Configs, Takeover};
 use crate::rules::Rules;
-use crate::schema::transient::TransientHold;
-use crate::state::{State, Tracked, Urgency};
+use crate::state::State;
+use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 
 #[derive(Default)]
@@ -70,15 +70,15 @@ impl Candidate {
         let rows = edited.flat_map(|table| publication.estimated_rows.get(&table.oid));
         rows.sum::<u64>() <= self.max_edited_rows()
             && !state.suspended.contains_key(&predecessor)
-            && !state.is_outdated(predecessor)
+            && !state.tables.withholds_from(predecessor)
     }
 
     fn question(&self, state: &State) -> Question {
         let Takeover { heir, predecessor } = self.takeover;
         let is_read = |it: &Tracked| it.readers.iter().flatten().any(|id| [heir, predecessor].contains(id));
-        let tables = state.tables.iter().chain(&state.parked).filter(|(_, table)| is_read(table));
+        let tables = state.tables.with_parked().filter(|(_, table)| is_read(table));
         let (edited, unedited) =
-            tables.map(|(&id, table)| (id, self.edits(table))).partition::<Vec<_>, _>(|it| it.1);
+            tables.map(|(id, table)| (id, self.edits(table))).partition::<Vec<_>, _>(|it| it.1);
         let ids = |tables: Vec<(TableId, bool)>| tables.into_iter().map(|(id, _)| id).collect();
         Question {
             takeover: self.takeover,
@@ -177,7 +177,7 @@ impl Takeovers {
     /// Has the tables that differ repaired, and returns them after the takeovers. The caller must switch configs at once.
     pub fn carry_out(self, writer: &mut Writer) -> (Vec<Takeover>, Vec<TableId>) {
         let (state, mut repaired) = (writer.state_mut(), Vec::new());
-        for (&id, table) in state.tables.iter_mut().chain(&mut state.parked) {
+        for (id, table) in state.tables.with_parked_mut() {
             if self.postponed.contains(&id) {
                 table.need = None;
             }
@@ -193,10 +193,7 @@ impl Takeovers {
             }
         }
         let takeovers = self.candidates.iter().map(|candidate| candidate.takeover).collect_vec();
-        if let Some(TransientHold { definitions, .. }) = &mut state.transient_hold {
-            let held = takeovers.iter().filter(|it| definitions.contains(&it.heir)).map(|it| it.predecessor);
-            definitions.extend(held.collect_vec());
-        }
+        state.schema.note_takeovers(&takeovers);
         (takeovers, repaired)
     }
 }

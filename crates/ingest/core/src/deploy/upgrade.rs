@@ -5,9 +5,10 @@
 
 use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
 
-use crate::review::source_tables;
 use crate::rules::{Rules, reads};
-use crate::state::{State, Urgency};
+use crate::source_tables::source_tables;
+use crate::state::State;
+use crate::table::Urgency;
 use crate::writer::Writer;
 
 /// Also marks the holds that are this module's.
@@ -67,9 +68,7 @@ pub fn check_kept_buckets(writer: &mut Writer, rules: &Rules) {
     let tables = tracked_tables(writer.state());
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return };
     for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
-        let tracked = writer.state_mut().tables.values_mut();
-        for table in tracked.filter(|table| reads(definition, table.names())) {
-            table.require(Urgency::Check, "the new sync config may write its rows otherwise");
-        }
+        let reason = "the new sync config may write its rows otherwise";
+        writer.state_mut().tables.require(Urgency::Check, reason, |table| reads(definition, table.names()));
     }
 }

@@ -7,9 +7,10 @@ use bucketsync_model::Era;
 use bucketsync_source::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
 
 use super::{Driver, record};
+use crate::identity::SlotOrigin;
+use crate::progress::Progress;
 use crate::recorder::SourceFacts;
 use crate::shared_status::SharedStatus;
-use crate::state::{Progress, SlotOrigin};
 use crate::stop::{Result, Stop};
 
 /// A leader also has to be able to end its own earlier connection, which the source may not know is dead. So

@@ -18,17 +18,46 @@ mod loss;
 mod source;
 mod watermarks;
 
+use bucketsync_source::{ObjectId, Publication, WalId};
 use serde::{Deserialize, Serialize};
 
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
 pub use self::source::{Database, Found, Known, Origin, judge};
 pub use self::watermarks::{ConfigMark, Succession, Successor, Watermarks};
+use crate::stop::{Result, Stop};
 
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Identity {
+    /// Names our replication slot.
+    pub history: u64,
+    /// `None` until the slot exists, and from when it is found wanting until it has been replaced.
+    pub slot: Option<SlotOrigin>,
+    /// The last incarnation that has caught up with the source. Nodes serve only in that one.
+    #[serde(rename = "vouched")] // Its stored name.
+    pub confirmed_incarnation: Option<u64>,
+    /// The incarnation in which we were told to leave the source alone.
+    pub torn_down: Option<u64>,
+    #[serde(default, rename = "identity")] // Its stored name.
+    pub recorded: Recorded,
+    pub era_opened_ms: u64,
+    /// When the eras opened on request will have been paid for by time passing.
+    pub eras_paid_ms: u64,
+}
+
+/// What our slot was made for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotOrigin {
+    #[serde(rename = "lineage")]
+    pub wal_id: WalId,
+    pub publication: ObjectId,
+}
+
+/// What the log knows of our record in the source.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Recorded {
     /// As last written to the source, whose copy is therefore never older unless it was rolled back.
     pub watermarks: Option<Watermarks>,
     /// The latest mark that the log accounts for. It is logged before it is written to the source, so a later mark
@@ -54,6 +83,16 @@ pub struct EarlyDeploy {
 }
 
 impl Identity {
+    /// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
+    pub fn check_origin(&self, publication: &Publication) -> Result<SlotOrigin> {
+        let origin = self.slot.filter(|origin| origin.publication == publication.oid);
+        origin.ok_or_else(|| {
+            Stop::Gap(format!("publication {} was dropped and created again", publication.name))
+        })
+    }
+}
+
+impl Recorded {
     /// # Panics
     /// Before the first connect, which writes them.
     pub fn logged_watermarks(&self) -> &Watermarks {

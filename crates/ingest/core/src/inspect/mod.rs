@@ -22,10 +22,11 @@ pub use self::client_schema::ClientSchema;
 pub use self::gains::{Gains, TableGain};
 pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
+pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
 use crate::rules::{ReaderIndex, value_options, visible_columns};
 use crate::state::State;
-use crate::{IndexError, Refusal, RowIndex};
+use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 
 /// After this, `explain` answers without the source.
 const SOURCE_LIMIT: Duration = Duration::from_secs(5);
@@ -50,6 +51,10 @@ impl Inspector {
         let index = self.index.clone();
         let outcome = tokio::task::spawn_blocking(move || read(&index)).await;
         Ok(outcome.map_err(|error| Refusal::Unavailable(error.to_string()))??)
+    }
+
+    pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
+        self.read(|index| ConfigHistory::load(index, State::load(index)?.unwrap_or_default().configs)).await
     }
 
     async fn state(&self) -> Result<State, Refusal> {

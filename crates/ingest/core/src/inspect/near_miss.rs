@@ -84,8 +84,14 @@ impl Inspector {
             return Ok(Vec::new());
         }
         let (_turn, readers) = (self.reading_row.lock().await, ReaderIndex::new(&plan));
-        let snapshot =
-            self.source.connect(state.history).await?.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
+        let snapshot = self
+            .source
+            .connect(state.identity.history)
+            .await?
+            .copier()
+            .await?
+            .snapshot(WhenAwaited::GiveUp)
+            .await?;
         while !missed.is_empty() {
             for (lookup, keys) in missed.into_iter().into_group_map() {
                 search.known.extend(keys.iter().map(|key| ((lookup, key.clone()), BTreeMap::new())));

@@ -18,7 +18,7 @@ use super::gains::stranger;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::deploy::{self, IfMissing};
+use crate::admission::{self, IfMissing};
 use crate::rules::ReaderIndex;
 
 /// One for each bit of a set of tablets, but the stranger's.
@@ -50,18 +50,18 @@ impl Inspector {
             |_| Refusal::Unavailable("another dry run is reading the source; try again after it".into());
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
-        let (state, new) = (self.state().await?, deploy::compile(&request.config)?);
+        let (state, new) = (self.state().await?, admission::compile(&request.config)?);
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
         let plans = old.iter().map(|old| (Side::Old, old)).chain([(Side::New, &new)]);
         let plans = plans.map(|(side, plan)| (side, plan, ReaderIndex::new(plan))).collect_vec();
 
-        let connection = self.source.connect(state.history).await?;
+        let connection = self.source.connect(state.identity.history).await?;
         let is_read = |name: &TableName| plans.iter().any(|(.., it)| !it.of([name].into_iter()).is_empty());
         let publication = connection.describe(&is_read).await?;
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let warnings = deploy::admit(&state.configs, Some(&publication), &new, if_missing)?;
+        let warnings = admission::admit(&state.configs, Some(&publication), &new, if_missing)?;
         let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
         let comparison = Comparison { plans, publication, snapshot };
 

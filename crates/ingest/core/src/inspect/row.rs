@@ -1,16 +1,57 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
+use bucketsync_model::OpId;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
 use bucketsync_source::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use futures::TryStreamExt;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::{Inspector, Queries, active_plan, in_time};
+use crate::Refusal;
 use crate::record::{Live, RowRecord};
 use crate::rules::ReaderIndex;
 use crate::state::State;
-use crate::{Refusal, RowInBucket, RowReport, SourceRow};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowReport {
+    pub table: String,
+    pub key_columns: Vec<String>,
+    /// Empty if there is no such row, or if no query puts it in a bucket.
+    pub buckets: Vec<RowInBucket>,
+    /// As Postgres prints it, if it has the row, and otherwise as it was given.
+    pub key: Vec<String>,
+    pub source: SourceRow,
+}
+
+/// What the source says about a row now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum SourceRow {
+    #[default]
+    Missing,
+    /// It is missing, or the publication's row filter leaves it out.
+    MissingOrUnpublished,
+    Present {
+        /// The buckets in which it belongs.
+        buckets: Vec<String>,
+        /// Why each of the other queries on its table passes it over.
+        rejections: Vec<String>,
+    },
+    Unknown {
+        why: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowInBucket {
+    pub bucket: String,
+    pub object_type: String,
+    pub object_id: String,
+    /// The op that holds the row's current data.
+    pub op: OpId,
+}
 
 impl Inspector {
     pub async fn row(&self, table: &str, key: Vec<String>) -> Result<RowReport, Refusal> {
@@ -65,8 +106,14 @@ impl Inspector {
         let (plan, catalog) = active_plan(state)?;
         let (readers, extent) = (ReaderIndex::new(&plan), RowScope::Keys(vec![key.to_vec()]));
         let _turn = self.reading_row.lock().await;
-        let snapshot =
-            self.source.connect(state.history).await?.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
+        let snapshot = self
+            .source
+            .connect(state.identity.history)
+            .await?
+            .copier()
+            .await?
+            .snapshot(WhenAwaited::GiveUp)
+            .await?;
         for &(_, table) in parts {
             let key_columns = table.identity.key().ok_or_else(|| unavailable("the table has no key"))?;
             let queries = Queries::new(&plan, &readers, table, |_| true);

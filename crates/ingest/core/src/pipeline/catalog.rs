@@ -6,7 +6,7 @@
 //!
 //! A commit can stay invisible because it is waiting for our own acknowledgement, if the source has taken us for a
 //! synchronous standby. So after a while transactions are let in unseen. They are recorded in
-//! [`State::unseen`](crate::state::State), which holds checkpoints back under any leader until a read sees them.
+//! [`SchemaState::unseen`](crate::schema::SchemaState::unseen), which holds checkpoints back under any leader until a read sees them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,8 +20,9 @@ use super::event::{Action, WantedTables};
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rules::{ReaderIndex, Rules};
-use crate::schema::{OlderWriters, Review, transient};
+use crate::schema::{Review, has_open_names};
 use crate::stop::Result;
+use crate::table::OlderWriters;
 use crate::writer::Writer;
 use crate::{ProblemKind, Refusal};
 
@@ -136,14 +137,14 @@ impl CatalogWatch {
     pub fn admits(&mut self, writer: &mut Writer, xid: u32) -> bool {
         let is_seen = self.last.as_ref().is_some_and(|version| version.visibility.sees(xid));
         let is_resumed = writer.progress.transaction.is_some();
-        if is_resumed || is_seen && writer.state().unseen.is_empty() {
+        if is_resumed || is_seen && writer.state().schema.unseen().is_empty() {
             self.waiting_since = None;
         } else if writer.now.instant >= self.admits_until {
             self.waiting_since.get_or_insert(writer.now.instant);
             self.latest = self.earliest;
             return false;
         } else if !is_seen {
-            writer.state_mut().unseen.push(xid);
+            writer.state_mut().schema.note_unseen(xid);
         }
         true
     }
@@ -161,7 +162,7 @@ impl CatalogWatch {
 
     /// Asks for a read if one is due, or if a copy waits for one.
     pub fn tend(&mut self, writer: &Writer, copies: &mut Copies, actions: &mut Vec<Action>) {
-        if copies.awaits_catalog() || !writer.state().unseen.is_empty() {
+        if copies.awaits_catalog() || !writer.state().schema.unseen().is_empty() {
             self.latest = self.earliest;
         }
         let must_describe = !writer.is_reviewed || !self.proposals.is_empty();
@@ -205,7 +206,7 @@ impl CatalogWatch {
         self.earliest = began + SPACING.max(cost * COSTS_APART);
         if let Some(publication) = described {
             self.reviewed = Some(version.fingerprint);
-            let has_open_names = transient::has_open_names(&rules, &publication);
+            let has_open_names = has_open_names(&rules, &publication);
             let scope = CatalogScope { relations: publication.relations.clone(), has_open_names };
             if *self.scope != scope {
                 (self.scope, self.reviewed) = (scope.into(), None);
@@ -231,16 +232,15 @@ impl CatalogWatch {
     }
 
     fn note_visibility(&mut self, writer: &mut Writer, began: Instant, version: CatalogVersion) {
-        if writer.state().unseen.iter().any(|&xid| version.visibility.sees(xid)) {
-            let unseen = &mut writer.state_mut().unseen;
-            unseen.retain(|&xid| !version.visibility.sees(xid));
-            if unseen.is_empty() {
+        if writer.state().schema.unseen().iter().any(|&xid| version.visibility.sees(xid)) {
+            writer.state_mut().schema.note_seen(&version.visibility);
+            if writer.state().schema.unseen().is_empty() {
                 (self.waiting_since, self.patience) = (None, FIRST_PATIENCE);
             }
         }
         if self.waiting_since.take_if(|since| began >= *since + self.patience).is_some() {
             self.admits_until = writer.now.instant + ADMISSION;
-            if !writer.state().unseen.is_empty() {
+            if !writer.state().schema.unseen().is_empty() {
                 self.patience *= 2;
             }
         }
@@ -254,7 +254,7 @@ impl CatalogWatch {
         is_announced: &dyn Fn(ObjectId) -> bool,
         publication: Publication,
     ) -> Result {
-        writer.state().check_origin(&publication)?;
+        writer.state().identity.check_origin(&publication)?;
         self.older_writers.update(&publication);
         let review = Review {
             rules: &self.rules,
@@ -265,9 +265,9 @@ impl CatalogWatch {
             position: writer.progress.position,
             is_announced,
         };
-        let outcome = review.apply(writer.state_mut())?;
+        let state = writer.state_mut();
+        let outcome = review.apply(&mut state.schema, &mut state.tables)?;
         writer.report(ProblemKind::MissingTable, outcome.missing_tables);
-        writer.state_mut().layout_version += u64::from(!outcome.changed.is_empty());
         outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
         outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
         let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);

@@ -4,16 +4,16 @@ use bucketsync_source::{Position, Publication, WalId};
 
 use super::Pipeline;
 use crate::clock::Now;
-use crate::identity::{Origin, Succession, Watermarks};
+use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
 use crate::overlay::EntryNumber;
+use crate::progress::Progress;
 use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
-use crate::state::{Progress, SlotOrigin};
 use crate::stop::Result;
 
 impl Pipeline {
     /// Names our slot in the source.
     pub fn history(&self) -> u64 {
-        self.writer.state().history
+        self.writer.state().identity.history
     }
 
     /// How many attempts to connect have failed or ended in this term.
@@ -79,24 +79,24 @@ impl Pipeline {
     }
 
     pub fn has_slot(&self) -> bool {
-        self.writer.state().slot.is_some()
+        self.writer.state().identity.slot.is_some()
     }
 
     pub fn note_new_slot(&mut self, origin: SlotOrigin, position: Position) {
         self.recorder.note_new_slot(&mut self.writer);
-        self.writer.state_mut().slot = Some(origin);
+        self.writer.state_mut().identity.slot = Some(origin);
         self.writer.progress.position = position;
     }
 
     /// Where the stream has to resume, and in which WAL. Fails if the slot was made for another publication.
     pub fn resume_point(&self, publication: &Publication) -> Result<(WalId, Progress)> {
-        Ok((self.writer.state().check_origin(publication)?.wal_id, self.writer.progress))
+        Ok((self.writer.state().identity.check_origin(publication)?.wal_id, self.writer.progress))
     }
 
     /// This WAL is proven to continue the one that the log was read from.
     pub fn note_wal(&mut self, wal_id: WalId) {
-        if let Some(origin) = self.writer.state().slot.filter(|origin| origin.wal_id != wal_id) {
-            self.writer.state_mut().slot = Some(SlotOrigin { wal_id, ..origin });
+        if let Some(origin) = self.writer.state().identity.slot.filter(|origin| origin.wal_id != wal_id) {
+            self.writer.state_mut().identity.slot = Some(SlotOrigin { wal_id, ..origin });
         }
     }
 

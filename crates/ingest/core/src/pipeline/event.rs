@@ -7,7 +7,7 @@ use bucketsync_source::{CatalogScope, CatalogVersion, CommitId, ObjectId, Positi
 use bytes::Bytes;
 
 use crate::Request;
-use crate::deploy::{Census, Count};
+use crate::census::{Census, Count};
 use crate::identity::Watermarks;
 use crate::overlay::EntryNumber;
 use crate::prepare::{Changes, Layouts};

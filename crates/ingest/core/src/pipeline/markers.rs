@@ -115,7 +115,7 @@ impl Markers {
         self.alarm(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
         self.named = committed;
-        let committed = Some((writer.state().history, committed));
+        let committed = Some((writer.state().identity.history, committed));
         let content = Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed };
         Some(content.encode().into())
     }

@@ -3,7 +3,7 @@
 //! The [`Pipeline`] takes an [`Event`] and the time, and leaves [`Action`]s for the driver. It reads no clock, starts no
 //! task and draws only on the randomness that it was given, so the same events always make the same entries. Its one
 //! other input is the row index, which holds what it wrote itself. Whether it may publish, and if not why, is the writer's
-//! [`Clearance`](crate::clearance::Clearance).
+//! [`Clearance`](crate::state::Clearance).
 //!
 //! The parts do not share their state. Each is lent the [`Writer`], and the pipeline carries between them what one needs
 //! of another.
@@ -204,16 +204,16 @@ impl Pipeline {
     /// repaired, whether or not the source still has it.
     fn abandon_slot(&mut self, reason: &str) {
         let state = self.writer.state_mut();
-        state.slot = None;
-        state.unseen.clear();
-        for table in state.tables.values_mut() {
+        state.identity.slot = None;
+        state.schema.forget_unseen();
+        for (_, table) in state.tables.iter_mut() {
             table.require(self.deploys.rules().urgency_of_fault(table), reason);
         }
         (self.writer.progress.transaction, self.writer.progress.last_commit) = (None, None);
     }
 
     fn is_torn_down(&self) -> bool {
-        self.writer.state().torn_down == Some(self.recorder.incarnation())
+        self.writer.state().identity.torn_down == Some(self.recorder.incarnation())
     }
 
     fn accept(&mut self, event: Event) -> Result {
@@ -252,7 +252,7 @@ impl Pipeline {
                     session.stream.note_review(deploys.rules(), publication.clone());
                     deploys.note_review(writer, publication.clone());
                     // It takes even an idle stream past the description.
-                    if writer.state().transient_hold.is_some() {
+                    if writer.state().schema.transient_hold().is_some() {
                         markers.request();
                     }
                 }
@@ -299,7 +299,7 @@ impl Pipeline {
             }
             (Request::Adopt, _) => self.recorder.adopt_source(responder),
             (Request::Teardown, _) => {
-                writer.state_mut().torn_down = Some(self.recorder.incarnation());
+                writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
                 self.abandon_slot("replication was torn down");
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
@@ -343,11 +343,11 @@ impl Pipeline {
                 actions.extend(write_checkpoints.take_raise().map(Action::RaiseWriteCeiling));
                 if writer
                     .state()
-                    .transient_hold
-                    .as_ref()
+                    .schema
+                    .transient_hold()
                     .is_some_and(|it| it.until <= writer.progress.position)
                 {
-                    writer.state_mut().transient_hold = None;
+                    writer.state_mut().schema.end_transient_hold();
                 }
                 // What the stream has just done may call for a copy, or for more ids.
                 tend_eras(recorder, writer, actions)?;

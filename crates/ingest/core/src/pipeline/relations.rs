@@ -11,8 +11,8 @@ use crate::prepare::Layouts;
 use crate::reconcile::Copies;
 use crate::rules::Rules;
 use crate::schema::shape;
-use crate::state::Urgency;
 use crate::stop::Result;
+use crate::table::Urgency;
 use crate::writer::Writer;
 
 #[derive(Clone)]
@@ -73,7 +73,7 @@ impl Relations {
 
     pub fn reading(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
         self.last_declared = None;
-        let version = writer.state().layout_version;
+        let version = writer.state().tables.layout_version();
         if std::mem::replace(&mut self.layout_version, version) != version {
             self.readings.clear();
         }
@@ -123,11 +123,7 @@ impl Relations {
         };
         let objection = tracked.evolution.objection_to_write(table, partition, self.xid, commit);
         if tracked.evolution.empty_partitions.contains(&partition.oid) {
-            writer
-                .state_mut()
-                .tables
-                .entry(id)
-                .and_modify(|it| _ = it.evolution.empty_partitions.remove(&partition.oid));
+            writer.state_mut().tables.edit(id).evolution.empty_partitions.remove(&partition.oid);
         }
         if let Some(reason) = objection {
             copies.lose_track(writer, id, reason);
@@ -181,7 +177,7 @@ impl Relations {
                     Reading::Follow(Arc::new(Layout::new(id, table, &streamed, rules, state.seed)))
                 })
             }
-            None if state.parked.values().any(|table| table.name == relation.name) => Reading::Ignore,
+            None if state.tables.parked().any(|table| table.name == relation.name) => Reading::Ignore,
             None => self.track_vanished(writer, &relation)?.map_or(Reading::Ignore, Reading::Mismatch),
         };
         self.has_news = true;
@@ -205,13 +201,12 @@ impl Relations {
             return Ok(None);
         }
         let state = writer.state_mut();
-        let id = state.track(relation.name.clone(), None, &rules)?;
-        state.tables.entry(id).and_modify(|table| {
-            table.readers = Some(readers.iter().map(|reader| reader.id).collect());
-            if readers.iter().any(|reader| reader.is_active) {
-                table.require(Urgency::Repair, "it was written, and has left since");
-            }
-        });
+        let id = state.tables.track(relation.name.clone(), None, &rules)?;
+        let table = state.tables.edit(id);
+        table.readers = Some(readers.iter().map(|reader| reader.id).collect());
+        if readers.iter().any(|reader| reader.is_active) {
+            table.require(Urgency::Repair, "it was written, and has left since");
+        }
         Ok(Some(id))
     }
 }
@@ -223,7 +218,6 @@ fn commit_of(writer: &Writer) -> Position {
 
 /// After the first transaction that commits at or above this position, and before this table is copied.
 fn restart_stream(writer: &mut Writer, copies: &mut Copies, id: TableId, at: Position) {
-    let restart_at = &mut writer.state_mut().restart_stream_at;
-    *restart_at = Some(at).max(*restart_at);
+    writer.state_mut().schema.require_restart(at);
     copies.abandon_reconciliation_with(writer, id);
 }

@@ -12,8 +12,8 @@ use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::reconcile::{Copies, Write};
 use crate::record::RowRecord;
 use crate::rules::Rules;
-use crate::state::Urgency;
 use crate::stop::Result;
+use crate::table::Urgency;
 use crate::writer::Writer;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key, or give each \

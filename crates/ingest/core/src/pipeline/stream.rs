@@ -11,14 +11,15 @@ use super::markers::MARKER_PREFIX;
 use super::relations::{Reading, Relations};
 use super::row::RowWriter;
 use crate::RowIndex;
-use crate::clearance::Clearance;
 use crate::outputs::Outputs;
 use crate::prepare::{Changes, Layouts, PreparedChange, RowMessage};
+use crate::progress::{Progress, Transaction};
 use crate::reconcile::Copies;
 use crate::record::RowRecord;
 use crate::rules::Rules;
-use crate::state::{Progress, Tracked, Transaction};
+use crate::state::Clearance;
 use crate::stop::{Result, Stop};
+use crate::table::Tracked;
 use crate::writer::Writer;
 
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
@@ -160,7 +161,7 @@ impl StreamReader {
     /// The session goes on, and so do its copies.
     fn restart(&mut self, writer: &mut Writer) -> Action {
         tracing::info!("the stream starts again, so that Postgres works out afresh how to send each table");
-        writer.state_mut().restart_stream_at = None;
+        writer.state_mut().schema.note_restarted();
         let Progress { position, last_commit, .. } = writer.progress;
         self.relations.restart();
         Action::RestartStream { position, last: last_commit }
@@ -195,7 +196,7 @@ impl StreamReader {
                 }
                 (progress.transaction, progress.position) = (None, end_lsn);
                 writer.counters.transactions += u64::from(done > Some(0));
-                if writer.state().restart_stream_at.is_some_and(|at| at <= commit_lsn) {
+                if writer.state().schema.restart_stream_at().is_some_and(|at| at <= commit_lsn) {
                     return Ok(Outcome::Restart);
                 }
             }

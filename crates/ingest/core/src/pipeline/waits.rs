@@ -10,11 +10,10 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::clearance::Clearance;
 use crate::configs::definition_name;
-use crate::hold::Hold;
 use crate::record::DefinitionId;
 use crate::shared_status::SharedStatus;
+use crate::state::{Clearance, Hold};
 use crate::writer::Writer;
 use crate::{Phase, ProblemKind};
 

@@ -18,13 +18,15 @@ use super::trace::Trace;
 use super::verify::Verification;
 use crate::request::Responder;
 use crate::rules::Rules;
-use crate::state::Urgency;
 use crate::stop::Stop;
+use crate::table::Urgency;
 use crate::{CopyStatus, Refusal};
 
 /// 3.5 million keys, or over two minutes of 25,000 changes a second. Past it, a reconciliation lets go of the tables that it has
 /// not begun. If one table takes as much, the stream waits for its copy.
 pub(super) const MAX_TOUCHED_BYTES: usize = 70 << 20;
+/// Repairs stop waiting behind a table that takes longer.
+pub(super) const SLOW_TABLE: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LAST_PAUSE: Duration = Duration::from_secs(5);
 /// A failure that may pass by itself is shown once it has come this often.
@@ -145,8 +147,7 @@ impl Copies {
             Stage::Snapshotting { until, .. } => Some(until),
             _ => None,
         });
-        let slow =
-            reconciliations.map(|reconciliation| reconciliation.advanced_at + super::schedule::SLOW_TABLE);
+        let slow = reconciliations.map(|reconciliation| reconciliation.advanced_at + SLOW_TABLE);
         let chances = self.backoffs.values().map(|backoff| backoff.not_before).chain(slow);
         deadlines.chain(self.paused_until).chain(chances.filter(|&time| time > now)).min()
     }

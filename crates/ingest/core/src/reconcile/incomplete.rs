@@ -10,7 +10,7 @@ use bucketsync_row_index::{Key, TableId};
 use bucketsync_source::{Field, Tuple};
 use foldhash::HashMap;
 
-use crate::state::Urgency;
+use crate::table::Urgency;
 
 pub struct IncompleteRow {
     /// Its key columns, as text.

@@ -17,8 +17,8 @@ use super::touched::Write;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
 use crate::record::{Kept, RowRecord};
-use crate::state::{Need, Urgency};
 use crate::stop::Result;
+use crate::table::{Need, Urgency};
 use crate::writer::Writer;
 
 /// Of one table, at about 200 bytes each. Past it, the whole table is copied.
@@ -110,7 +110,7 @@ impl Copies {
     pub(super) fn record_incomplete(&mut self, writer: &mut Writer, id: TableId, urgency: Option<Urgency>) {
         let need = urgency.map(|urgency| Need { urgency, reason: REASON.into(), heaps: None });
         if writer.state().tables.get(&id).is_some_and(|table| table.incomplete != need) {
-            writer.state_mut().tables.entry(id).and_modify(|table| table.incomplete = need);
+            writer.state_mut().tables.edit(id).incomplete = need;
         }
     }
 
@@ -236,9 +236,7 @@ impl Copies {
         })?;
         self.reconciliation_table(id, table).fetched = unwritten;
         if has_guessed_wrong {
-            let state = writer.state_mut();
-            state.tables.entry(table).and_modify(|table| table.keeps_every_value = true);
-            state.layout_version += 1;
+            writer.state_mut().tables.keep_every_value(table);
         }
         Ok(())
     }

@@ -13,20 +13,17 @@ use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 
 use super::Copies;
-use super::copies::{MAX_TOUCHED_BYTES, Wait};
+use super::copies::{MAX_TOUCHED_BYTES, SLOW_TABLE, Wait};
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{Readable, ReconciliationId, Start, Step};
 use super::touched::Touched;
 use crate::layout::Layout;
-use crate::schema::Changeover;
-use crate::state::{Need, Tracked, Urgency};
 use crate::stop::{Result, Stop};
+use crate::table::{Changeover, Need, Tracked, Urgency};
 use crate::writer::Writer;
 
 /// Not counting the one that fetches incomplete rows. Each takes at least two connections.
 const MAX_RECONCILIATIONS: usize = 3;
-/// Repairs stop waiting behind a table that takes longer.
-pub(super) const SLOW_TABLE: Duration = Duration::from_millis(250);
 /// A wait for open transactions is shown once it has lasted this long.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
@@ -158,7 +155,7 @@ impl Copies {
     fn start_copy(&mut self, writer: &mut Writer, postponed: &BTreeSet<TableId>) {
         self.verifications.retain(|verification| !verification.is_abandoned());
         // Until the stream starts again it may miss changes, which the copy has to cover. A marker brings that about.
-        let restart_at = writer.state().restart_stream_at;
+        let restart_at = writer.state().schema.restart_stream_at();
         self.wants_marker |= restart_at > std::mem::replace(&mut self.awaited_restart, restart_at);
         if restart_at.is_some() {
             return;
@@ -335,6 +332,6 @@ impl Copies {
 pub(super) fn require(writer: &mut Writer, id: TableId, urgency: Urgency, reason: &str) {
     let is_news = |table: &Tracked| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
     if writer.state().tables.get(&id).is_some_and(is_news) {
-        writer.state_mut().tables.entry(id).and_modify(|table| table.require(urgency, reason));
+        writer.state_mut().tables.edit(id).require(urgency, reason);
     }
 }

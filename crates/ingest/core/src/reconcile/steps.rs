@@ -11,12 +11,12 @@ use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage}
 use super::schedule::require;
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Touched;
-use crate::clearance::Clearance;
 use crate::outputs::Outputs;
 use crate::prepare::{PreparedRow, Rows};
 use crate::record::RowRecord;
-use crate::state::{Tracked, Urgency};
+use crate::state::Clearance;
 use crate::stop::{Result, Stop};
+use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
@@ -28,7 +28,8 @@ impl Copies {
         match step {
             Step::Connected(go) => {
                 let until = writer.now.instant + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
-                reconciliation.stage = Stage::Snapshotting { until, unseen: writer.state().unseen.clone() };
+                reconciliation.stage =
+                    Stage::Snapshotting { until, unseen: writer.state().schema.unseen().to_vec() };
                 _ = go.send(());
             }
             Step::Snapshot { visibility, end, arrival } => {
@@ -165,7 +166,11 @@ impl Copies {
                 &Error::Busy("no checkpoint can be published to verify".into()).into(),
             );
         } else {
-            verification.start(writer.progress.checkpoint, rules, &writer.state().lapsed_definitions(rules));
+            verification.start(
+                writer.progress.checkpoint,
+                rules,
+                &writer.state().tables.lapsed_definitions(rules),
+            );
             for key in tables.values().flat_map(|table| table.touched.keys()) {
                 verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
             }
@@ -305,7 +310,7 @@ impl Copies {
     /// A table's differences must appear together, so the first holds its readers until the last.
     fn hold_readers_of(&mut self, writer: &mut Writer, id: TableId) {
         if writer.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(Urgency::Repair)) {
-            writer.state_mut().tables.entry(id).and_modify(|table| table.escalate());
+            writer.state_mut().tables.edit(id).escalate();
         }
     }
 
@@ -361,15 +366,14 @@ impl Copies {
         self.backoffs.remove(&table);
         let Some(Readable { description, extent, .. }) = readable else {
             self.incomplete.forget(table);
-            let state = writer.state_mut();
-            state.tables.remove(&table);
-            return state.layout_version += 1;
+            return writer.state_mut().tables.forget(table);
         };
         // Its need may have grown beyond the partitions that were read.
-        let is_of_use = |it: &&mut Tracked| extent == RowScope::Whole || !it.needs_whole_copy();
-        let Some(tracked) = writer.state_mut().tables.get_mut(&table).filter(is_of_use) else {
+        let is_of_use = |it: &Tracked| extent == RowScope::Whole || !it.needs_whole_copy();
+        if !writer.state().tables.get(&table).is_some_and(is_of_use) {
             return;
-        };
+        }
+        let tracked = writer.state_mut().tables.edit(table);
         let urgency = tracked.need_urgency();
         tracked.copied(&match extent {
             RowScope::Heaps(heaps) => heaps.into_iter().collect(),

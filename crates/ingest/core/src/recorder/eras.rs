@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bucketsync_model::{Era, OpId};
 
-use crate::clearance::Clearance;
 use crate::identity::{SPARE_IDS, Watermarks, afford};
 use crate::request::Responder;
+use crate::state::Clearance;
 use crate::stop::{Result, Stop};
 use crate::writer::Writer;
 use crate::{Refusal, Reply};
@@ -66,7 +66,8 @@ impl Eras {
     pub fn tend(&mut self, writer: &mut Writer) -> Result<Option<Watermarks>> {
         let (now, state, last_id) = (writer.now.unix_ms(), writer.state(), writer.progress.last_id);
         if !self.requests.is_empty()
-            && let Some(table) = state.under_repair().filter(|_| writer.clearance() == Clearance::AwaitRepair)
+            && let Some(table) =
+                state.tables.under_repair().filter(|_| writer.clearance() == Clearance::AwaitRepair)
         {
             for responder in self.requests.drain(..) {
                 let why = format!("nothing can be published until {} has been copied", table.name);
@@ -74,13 +75,16 @@ impl Eras {
             }
         }
         let is_full = last_id.plus(SPARE_IDS).era() != last_id.era();
-        let follows_loss = state.identity.loss.shares_era_with(last_id);
-        let is_old = now.abs_diff(state.era_opened_ms) >= self.length.as_millis() as u64;
-        let (granted, paid_ms) = afford(u64::from(!self.requests.is_empty()), state.eras_paid_ms, now);
+        let follows_loss = state.identity.recorded.loss.shares_era_with(last_id);
+        let is_old = now.abs_diff(state.identity.era_opened_ms) >= self.length.as_millis() as u64;
+        let (granted, paid_ms) =
+            afford(u64::from(!self.requests.is_empty()), state.identity.eras_paid_ms, now);
         let paid_ms = (granted > 0).then_some(paid_ms);
         if is_full || (is_old || follows_loss || paid_ms.is_some()) && last_id.era() < Era::LAST {
-            let (start, logged) =
-                (Era(last_id.era().0 + 1).start(), writer.state().identity.logged_watermarks().clone());
+            let (start, logged) = (
+                Era(last_id.era().0 + 1).start(),
+                writer.state().identity.recorded.logged_watermarks().clone(),
+            );
             ensure_ids_are_left(start)?;
             self.opening = Some(EraOpening { start, opened_ms: now, paid_ms });
             let id_ceiling = logged.id_ceiling.max(start.plus(self.reservation).next_block());
@@ -94,7 +98,8 @@ impl Eras {
         let Some(EraOpening { start, opened_ms, paid_ms }) = self.opening.take() else { return };
         writer.skip_to(start);
         let state = writer.state_mut();
-        (state.era_opened_ms, state.eras_paid_ms) = (opened_ms, paid_ms.unwrap_or(state.eras_paid_ms));
+        (state.identity.era_opened_ms, state.identity.eras_paid_ms) =
+            (opened_ms, paid_ms.unwrap_or(state.identity.eras_paid_ms));
         tracing::debug!(era = start.era().0, "opened an era");
         self.answer(writer);
     }
@@ -114,7 +119,7 @@ impl Eras {
     /// Raises the ceiling once half of the last reservation is used. A checkpoint that is above it waits for this.
     fn reserve_ids(&mut self, writer: &Writer) -> Option<Watermarks> {
         let last_size = self.reservation.max(self.first_reservation / 2);
-        let (next, logged) = (writer.next_id(), writer.state().identity.logged_watermarks());
+        let (next, logged) = (writer.next_id(), writer.state().identity.recorded.logged_watermarks());
         (next.plus(last_size / 2) >= logged.id_ceiling).then(|| {
             self.reservation = MAX_RESERVATION.min(2 * last_size);
             Watermarks { id_ceiling: next.plus(self.reservation).next_block(), ..logged.clone() }

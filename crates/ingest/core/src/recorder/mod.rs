@@ -79,14 +79,14 @@ impl Recorder {
 
     /// Whether this incarnation has caught up with the source, so that its nodes serve.
     pub fn is_serving(&self, writer: &Writer) -> bool {
-        writer.state().confirmed_incarnation == Some(self.incarnation)
+        writer.state().identity.confirmed_incarnation == Some(self.incarnation)
     }
 
     /// Lets the nodes serve. The stream must have passed every marker of an earlier incarnation.
     pub fn start_serving(&self, writer: &mut Writer) {
         let state = writer.state_mut();
-        state.confirmed_incarnation = Some(self.incarnation);
-        let lost_before = state.identity.loss.decide();
+        state.identity.confirmed_incarnation = Some(self.incarnation);
+        let lost_before = state.identity.recorded.loss.decide();
         writer.event(Event::ConfirmIncarnation { incarnation: self.incarnation, lost_before });
     }
 
@@ -94,7 +94,7 @@ impl Recorder {
     /// takes no checkpoint, so it works inside a transaction or a repair too.
     pub fn stop_serving(&self, writer: &mut Writer) {
         if self.is_serving(writer) {
-            writer.state_mut().confirmed_incarnation = None;
+            writer.state_mut().identity.confirmed_incarnation = None;
             writer.event(Event::ConfirmIncarnation { incarnation: !self.incarnation, lost_before: None });
             writer.seal();
         }
@@ -102,14 +102,15 @@ impl Recorder {
 
     /// The stream starts from a new slot, so it cannot show what came after the log.
     pub fn note_new_slot(&self, writer: &mut Writer) {
-        if writer.state().identity.loss.is_undecided() {
+        if writer.state().identity.recorded.loss.is_undecided() {
             assume_loss(writer);
         }
     }
 
     /// A marker in the stream says that a log of this history has committed this id.
     pub fn note_marker(&self, writer: &mut Writer, history: u64, id: OpId) {
-        if history == writer.state().history && writer.state().identity.loss.is_shown_by(id) {
+        if history == writer.state().identity.history && writer.state().identity.recorded.loss.is_shown_by(id)
+        {
             assume_loss(writer);
         }
     }
@@ -119,17 +120,17 @@ impl Recorder {
         let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
             (facts, facts.watermarks.as_ref());
         let (state, database) = (writer.state(), Database::from(server));
-        let (logged, address) = (state.identity.watermarks.as_ref(), self.address.clone());
-        let ours = found.filter(|found| found.history == state.history);
+        let (logged, address) = (state.identity.recorded.watermarks.as_ref(), self.address.clone());
+        let ours = found.filter(|found| found.history == state.identity.history);
         // Release 0.1 stored only this much.
-        let inferred = state.slot.map(|slot| Origin {
+        let inferred = state.identity.slot.map(|slot| Origin {
             database: Database { wal_id: slot.wal_id, ..database },
             publication: slot.publication,
             epoch: 0,
         });
         let known = logged.map(|logged| logged.origin).or(inferred);
         let verdict = known.map_or(Ok(0), |origin| {
-            let addresses = &state.identity.addresses;
+            let addresses = &state.identity.recorded.addresses;
             let found = Found {
                 server,
                 publication,
@@ -138,7 +139,10 @@ impl Recorder {
                 origin: ours.map(|ours| ours.origin),
                 is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
             };
-            identity::judge(&Known { origin, position: state.slot.map(|_| writer.progress.position) }, &found)
+            identity::judge(
+                &Known { origin, position: state.identity.slot.map(|_| writer.progress.position) },
+                &found,
+            )
         });
         let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
         self.refused = verdict.is_err().then_some(database);
@@ -166,25 +170,26 @@ impl Recorder {
         origin: Origin,
     ) -> Result<Succession> {
         let state = writer.state();
-        let logged = state.identity.watermarks.as_ref();
+        let logged = state.identity.recorded.watermarks.as_ref();
         let leader = Successor {
-            history: state.history,
+            history: state.identity.history,
             incarnation: self.incarnation,
             origin,
             server_started_us: facts.server.started_us,
             logged,
             configs: &state.configs,
-            known_config: state.identity.known_config,
-            required_config: state.identity.required_config,
+            known_config: state.identity.recorded.known_config,
+            required_config: state.identity.recorded.required_config,
             early_deploy: state
                 .identity
+                .recorded
                 .early_deploy
                 .filter(|it| it.incarnation == self.incarnation)
                 .map(|it| it.hash),
             last_id: writer.progress.last_id,
-            era_opened_ms: state.era_opened_ms,
-            eras_paid_ms: state.eras_paid_ms,
-            is_founder: logged.is_none() && state.era_opened_ms == 0,
+            era_opened_ms: state.identity.era_opened_ms,
+            eras_paid_ms: state.identity.eras_paid_ms,
+            is_founder: logged.is_none() && state.identity.era_opened_ms == 0,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
             era_length: self.eras.length(),
@@ -201,7 +206,7 @@ impl Recorder {
         writer: &mut Writer,
         Succession { watermarks, next_id, eras_paid_ms, renames_buckets, is_founding, .. }: Succession,
     ) -> Aftermath {
-        let (origin, logged) = (watermarks.origin, writer.state().identity.watermarks.as_ref());
+        let (origin, logged) = (watermarks.origin, writer.state().identity.recorded.watermarks.as_ref());
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
@@ -211,12 +216,14 @@ impl Recorder {
         }
         if is_cold_start && !is_founding {
             let next_id = writer.progress.last_id;
-            writer.state_mut().identity.loss.note_cold_start(last_id, next_id);
+            writer.state_mut().identity.recorded.loss.note_cold_start(last_id, next_id);
         }
         let state = writer.state_mut();
-        (state.era_opened_ms, state.identity.watermarks) = (watermarks.era_opened_ms, Some(watermarks));
-        (state.eras_paid_ms, state.identity.early_deploy) = (eras_paid_ms, None);
-        state.identity.is_unproven = (state.identity.is_unproven || is_cold_start) && !renames_buckets;
+        (state.identity.era_opened_ms, state.identity.recorded.watermarks) =
+            (watermarks.era_opened_ms, Some(watermarks));
+        (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);
+        state.identity.recorded.is_unproven =
+            (state.identity.recorded.is_unproven || is_cold_start) && !renames_buckets;
         if renames_buckets {
             assume_loss(writer);
         }
@@ -224,7 +231,7 @@ impl Recorder {
             self.remember_address(writer);
         }
         let system_id = origin.database.wal_id.system_id;
-        let is_upgraded = writer.state().slot.is_some_and(|it| it.wal_id.system_id != system_id);
+        let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.wal_id.system_id != system_id);
         let lost_slot = match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
             false => is_upgraded.then_some("Postgres was upgraded"),
@@ -234,15 +241,15 @@ impl Recorder {
 
     /// The stream is known to continue the log, or starts from a new slot.
     pub fn note_continuity(&mut self, writer: &mut Writer) {
-        if writer.state().identity.is_unproven {
-            writer.state_mut().identity.is_unproven = false;
+        if writer.state().identity.recorded.is_unproven {
+            writer.state_mut().identity.recorded.is_unproven = false;
         }
         self.remember_address(writer);
     }
 
     fn remember_address(&self, writer: &mut Writer) {
-        if !writer.state().identity.addresses.contains(&self.address) {
-            let addresses = &mut writer.state_mut().identity.addresses;
+        if !writer.state().identity.recorded.addresses.contains(&self.address) {
+            let addresses = &mut writer.state_mut().identity.recorded.addresses;
             addresses.push(self.address.clone());
             addresses.drain(..addresses.len().saturating_sub(ADDRESSES_REMEMBERED));
         }
@@ -251,15 +258,15 @@ impl Recorder {
     /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that it has and those
     /// that it must have before [`Self::note_renaming`].
     pub fn plan_renaming(&self, writer: &Writer) -> Option<(Watermarks, Watermarks)> {
-        let logged = writer.state().identity.logged_watermarks();
+        let logged = writer.state().identity.recorded.logged_watermarks();
         let renamed = Watermarks { renamings: logged.renamings + 1, ..logged.clone() };
-        writer.state().identity.is_unproven.then(|| (logged.clone(), renamed))
+        writer.state().identity.recorded.is_unproven.then(|| (logged.clone(), renamed))
     }
 
     /// The caller must rename every bucket in the same entry.
     pub fn note_renaming(&self, writer: &mut Writer, marks: Watermarks) {
-        let identity = &mut writer.state_mut().identity;
-        (identity.watermarks, identity.is_unproven) = (Some(marks), false);
+        let recorded = &mut writer.state_mut().identity.recorded;
+        (recorded.watermarks, recorded.is_unproven) = (Some(marks), false);
     }
 
     /// Takes an operator's word for the database that was last refused, and for no other.
@@ -291,22 +298,22 @@ impl Recorder {
         let state = writer.state();
         let Some(newest) = state.configs.newest() else { return Ok(true) };
         let now = (newest.version, is_activating || state.configs.pending.is_none());
-        if self.recorded_config == Some(now) && !state.identity.awaits_config() {
+        if self.recorded_config == Some(now) && !state.identity.recorded.awaits_config() {
             return Ok(true);
         }
         ensure_config_is_current(writer)?;
         if self.is_writing {
             return Ok(false);
         }
-        let mut marks = writer.state().identity.logged_watermarks().clone();
+        let mut marks = writer.state().identity.recorded.logged_watermarks().clone();
         marks.note_configs(&writer.state().configs);
         marks.config.is_active |= now.1;
-        if marks != *writer.state().identity.logged_watermarks() {
+        if marks != *writer.state().identity.recorded.logged_watermarks() {
             let is_same =
                 |(next, _): &(Watermarks, _)| (next.config, &next.files) == (marks.config, &marks.files);
             let entry =
                 self.next_config.take().filter(is_same).map(|(_, entry)| entry).unwrap_or_else(|| {
-                    account_for(writer, marks.config, writer.state().identity.required_config);
+                    account_for(writer, marks.config, writer.state().identity.recorded.required_config);
                     writer.seal()
                 });
             match writer.applied() >= entry {
@@ -316,8 +323,8 @@ impl Recorder {
             return Ok(false);
         }
         // This goes into the same entry as the switch.
-        if now.1 && writer.state().identity.awaits_config() {
-            writer.state_mut().identity.required_config = None;
+        if now.1 && writer.state().identity.recorded.awaits_config() {
+            writer.state_mut().identity.recorded.required_config = None;
         }
         self.recorded_config = Some(now);
         Ok(true)
@@ -325,7 +332,7 @@ impl Recorder {
 
     /// Changes the watermarks in the source. The log's follow in [`Self::note_written`].
     fn write(&mut self, writer: &Writer, marks: Watermarks) {
-        let before = writer.state().identity.logged_watermarks().clone();
+        let before = writer.state().identity.recorded.logged_watermarks().clone();
         assert!(
             marks.id_ceiling >= before.id_ceiling && marks.config >= before.config,
             "watermarks went back, from {before:?} to {marks:?}"
@@ -340,7 +347,7 @@ impl Recorder {
     }
 
     pub fn note_written(&mut self, writer: &mut Writer, marks: Watermarks) {
-        (writer.state_mut().identity.watermarks, self.is_writing) = (Some(marks), false);
+        (writer.state_mut().identity.recorded.watermarks, self.is_writing) = (Some(marks), false);
         self.eras.note_written(writer);
     }
 
@@ -354,18 +361,18 @@ impl Recorder {
 
 /// Logs all that follows from a mark. Once that is committed, the mark may be written to the source.
 fn account_for(writer: &mut Writer, mark: ConfigMark, required: Option<ConfigMark>) {
-    let identity = &writer.state().identity;
-    let known = identity.known_config.max(Some(mark));
-    if (identity.known_config, identity.required_config) != (known, required) {
+    let recorded = &writer.state().identity.recorded;
+    let known = recorded.known_config.max(Some(mark));
+    if (recorded.known_config, recorded.required_config) != (known, required) {
         let state = writer.state_mut();
-        (state.identity.known_config, state.identity.required_config) = (known, required);
+        (state.identity.recorded.known_config, state.identity.recorded.required_config) = (known, required);
         state.configs.skip_versions(mark.version);
     }
 }
 
 pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
     let state = writer.state();
-    match state.identity.required_config.filter(|required| !required.is_of(state.configs.newest())) {
+    match state.identity.recorded.required_config.filter(|required| !required.is_of(state.configs.newest())) {
         Some(required) => Err(await_operator(
             writer,
             format!(
@@ -388,5 +395,5 @@ fn await_operator(writer: &mut Writer, problem: String) -> Stop {
 
 fn assume_loss(writer: &mut Writer) {
     let last_id = writer.progress.last_id;
-    writer.state_mut().identity.loss.assume(last_id);
+    writer.state_mut().identity.recorded.loss.assume(last_id);
 }

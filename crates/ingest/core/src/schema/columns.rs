@@ -15,9 +15,9 @@ use itertools::Itertools;
 
 use super::drift::{Comparison, Drift, Upkeep, require};
 use super::shape::prints_alike;
-use super::{Evolution, NewLabels};
 use crate::record::DefinitionId;
 use crate::rules::{Target, Usage};
+use crate::table::{Evolution, NewLabels};
 
 /// Up to this many rows, a table's readers wait while a column is filled in or taken out, which takes a fraction of a
 /// second.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_source::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
-use super::Evolution;
 use crate::rules::Rules;
+use crate::table::Evolution;
 
 /// Why the rows that we hold may be wrong.
 pub type Drift = &'static str;

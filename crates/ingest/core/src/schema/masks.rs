@@ -6,9 +6,9 @@
 use bucketsync_source::{ObjectId, TableName};
 use serde::{Deserialize, Serialize};
 
-use super::renames::Rename;
 use crate::rules::Rules;
-use crate::state::{State, Tracked};
+use crate::table::{Rename, Tracked};
+use crate::tables::Tables;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MaskedColumn {
@@ -44,8 +44,8 @@ impl MaskedColumn {
 }
 
 /// Follows the known columns through renames, and adds those that the rules mask.
-pub(super) fn review(state: &mut State, rules: &Rules) {
-    let (known, tables) = (&mut state.masked_columns, state.tables.values());
+pub(super) fn review(known: &mut Vec<MaskedColumn>, tables: &Tables, rules: &Rules) {
+    let tables = tables.values();
     known.retain_mut(|column| column.follow(tables.clone()));
     for (pattern, name) in rules.definitions().flat_map(|(definition, _)| definition.masked_names()) {
         for table in tables.clone().filter(|it| it.names().any(|it| pattern.matches(&it.schema, &it.name))) {

@@ -5,27 +5,24 @@
 //! | Witness | Shows | Judged in |
 //! | --- | --- | --- |
 //! | The catalog's rows, with their versions | what a table is now, and that it was touched meanwhile | [`drift`], [`columns`] |
-//! | The stream's relation messages and values | the shapes in which it was written | [`shape`], [`Evolution`] |
+//! | The stream's relation messages and values | the shapes in which it was written | [`shape`], `Evolution` |
 //!
-//! The catalog is read ahead of the stream, so a question that it leaves open is noted in the table's [`Evolution`]
+//! The catalog is read ahead of the stream, so a question that it leaves open is noted in the table's [`Evolution`](crate::table::Evolution)
 //! until the stream has caught up. [`names`] finds what queries name and the source lacks, [`renames`] remembers what
-//! columns were called, [`transient`] covers tables that neither witness shows, a [`Changeover`] covers writes that were
-//! open during a change, and [`Review`] puts it all into the state.
+//! columns were called, [`transient`] covers tables that neither witness shows, a [`Changeover`](crate::table::Changeover) covers writes that were
+//! open during a change, and [`Review`] puts it all into the [`SchemaState`] and the tables.
 
-mod changeover;
 mod columns;
 mod drift;
-mod evolution;
 mod masks;
 pub mod names;
-pub mod renames;
+mod renames;
 mod review;
 pub mod shape;
+mod state;
 mod successors;
-pub mod transient;
+mod transient;
 
-pub use changeover::{Changeover, OlderWriters};
-pub use evolution::{Evolution, NewLabels};
-pub use masks::MaskedColumn;
-pub use review::{Review, UnresolvedDefinition};
-pub use successors::SeenRenames;
+pub use review::Review;
+pub use state::SchemaState;
+pub use transient::has_open_names;

@@ -6,8 +6,8 @@ use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
 use bucketsync_source::{Exclusion, Publication, Severity, Table, TableName, Unpublished, Unstreamed};
 use itertools::Itertools;
 
+use crate::finding::Finding;
 use crate::rules::{ReaderIndex, visible_columns};
-use crate::validate::Finding;
 
 /// A name in one definition that does not resolve, or not wholly.
 pub struct Unresolved {

@@ -7,84 +7,36 @@
 use std::collections::BTreeSet;
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::{Remedy, Renamed};
-use bucketsync_source::{Table, TableName};
+use bucketsync_rules::Remedy;
+use bucketsync_source::TableName;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-use super::{Evolution, MaskedColumn, masks};
+use super::masks::MaskedColumn;
 use crate::record::DefinitionId;
 use crate::rules::Rules;
-use crate::state::{State, Tracked, Urgency};
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rename {
-    pub from: String,
-    /// Its name now. The stream gives no column numbers, and each partition has its own.
-    pub to: String,
-    /// Whether no other column has had the former name since.
-    pub is_followed: bool,
-}
-
-impl Evolution {
-    pub(super) fn note_renames(&mut self, then: &Table, now: &Table) {
-        let has = |name: &String| now.columns.iter().any(|it| it.name == *name);
-        let successor = |name: &String| {
-            let column = then.columns.iter().find(|it| it.name == *name).filter(|_| then.oid == now.oid);
-            let same = column.and_then(|column| now.columns.iter().find(|it| it.number == column.number));
-            let is_unstreamed = now.unstreamed.iter().any(|(it, _)| it == name);
-            let keeps_name = is_unstreamed || column.is_none() && has(name);
-            same.map(|it| it.name.clone()).or(keeps_name.then(|| name.clone()))
-        };
-        let names = then.columns.iter().map(|it| it.name.clone());
-        let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
-        let known = std::mem::take(&mut self.renames).into_iter().chain(present);
-        let renames = known.filter_map(|Rename { from, to, is_followed }| {
-            let to = successor(&to).filter(|to| *to != from)?;
-            Some(Rename { is_followed: is_followed && !has(&from), from, to })
-        });
-        self.renames = renames.collect();
-    }
-
-    /// The renames, by their places among `table`'s columns.
-    pub fn renamed<'a>(&'a self, table: &Table) -> Vec<Renamed<'a>> {
-        let renamed = |rename: &'a Rename| {
-            let column = table.columns.iter().position(|it| it.name == rename.to)?;
-            Some(Renamed { from: &rename.from, column, is_followed: rename.is_followed })
-        };
-        self.renames.iter().filter_map(renamed).collect()
-    }
-
-    /// The name under which a column's large values are kept. It outlasts a rename that is followed.
-    pub fn kept_name<'a>(&'a self, column: &'a str) -> &'a str {
-        self.renames.iter().find(|it| it.is_followed && it.to == column).map_or(column, |it| &it.from)
-    }
-
-    /// What a column that the stream gives under a followed name is called now.
-    pub(super) fn present_name<'a>(&'a self, streamed: &'a str) -> &'a str {
-        self.renames.iter().find(|it| it.is_followed && it.from == streamed).map_or(streamed, |it| &it.to)
-    }
-}
+use crate::table::{Rename, Tracked, Urgency};
+use crate::tables::Tables;
 
 /// Every rename that is known, under the name of its table's root.
-pub fn by_table(state: &State) -> Vec<(TableName, Vec<Rename>)> {
-    let tables =
-        state.tables.values().chain(state.parked.values()).filter(|it| !it.evolution.renames.is_empty());
+pub fn by_table(tables: &Tables, abandoned: &[(TableName, Vec<Rename>)]) -> Vec<(TableName, Vec<Rename>)> {
+    let tables = tables.with_parked().map(|(_, it)| it).filter(|it| !it.evolution.renames.is_empty());
     let tracked = tables.map(|it| (it.root().clone(), it.evolution.renames.clone()));
-    tracked.chain(state.abandoned_renames.iter().cloned()).dedup().collect()
+    tracked.chain(abandoned.iter().cloned()).dedup().collect()
 }
 
 /// Forgets the renames that no query needs, and gives a table those of its relatives and its masks. Returns the tables that
 /// are read otherwise as a result.
-pub(super) fn review(state: &mut State, rules: &Rules, changed: &[TableId]) -> Vec<TableId> {
-    if state.configs.active.is_some() {
-        state.abandoned_renames.clear();
-    }
-    masks::review(state, rules);
-    let mut donors = by_table(state);
-    donors.extend(state.masked_columns.iter().filter_map(MaskedColumn::rename));
+pub(super) fn review(
+    tables: &mut Tables,
+    rules: &Rules,
+    changed: &[TableId],
+    abandoned: &[(TableName, Vec<Rename>)],
+    masked: &[MaskedColumn],
+) -> Vec<TableId> {
+    let mut donors = by_table(tables, abandoned);
+    donors.extend(masked.iter().filter_map(MaskedColumn::rename));
     let mut affected = Vec::new();
-    for (&id, table) in state.tables.iter_mut().filter(|_| !donors.is_empty()) {
+    for (id, table) in tables.iter_mut().filter(|_| !donors.is_empty()) {
         let own = table.evolution.renames.clone();
         let relatives = donors.iter().filter(|(root, _)| root == table.root());
         for rename in relatives.flat_map(|(_, renames)| renames).collect_vec() {
@@ -122,9 +74,9 @@ fn forget_unused(table: &mut Tracked, rules: &Rules) {
 }
 
 /// The active definitions that read a table by `*` and whose `id` has been renamed, each with the reason to hold it.
-pub(super) fn without_id(state: &State, rules: &Rules) -> Vec<(DefinitionId, String)> {
+pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, String)> {
     let mut found = Vec::new();
-    for table in state.tables.values() {
+    for table in tables.values() {
         let rename = table.evolution.renames.iter().find(|it| it.from == "id");
         let Some((rename, description)) = rename.zip(table.description.as_ref()) else { continue };
         let why = format!(
@@ -141,9 +93,9 @@ pub(super) fn without_id(state: &State, rules: &Rules) -> Vec<(DefinitionId, Str
 }
 
 /// One message for each column that tablets get otherwise than the active config says.
-pub(super) fn problems(state: &State, rules: &Rules, tables: impl Fn(&Tracked) -> bool) -> Vec<String> {
+pub(super) fn problems(tables: &Tables, rules: &Rules, is_lacking: impl Fn(&Tracked) -> bool) -> Vec<String> {
     let mut messages = Vec::new();
-    for table in state.tables.values().filter(|it| !it.evolution.renames.is_empty() || tables(it)) {
+    for table in tables.values().filter(|it| !it.evolution.renames.is_empty() || is_lacking(it)) {
         let Some(description) = &table.description else { continue };
         let (name, name_of) = (table.root(), |index: usize| &description.columns[index].name);
         let served = rules.bind_each(description, &table.evolution);

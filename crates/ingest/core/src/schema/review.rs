@@ -9,25 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_row_index::TableId;
 use bucketsync_source::{ObjectId, Position, Publication, Table, TableName};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::drift::{self, Comparison, Upkeep};
 use super::names::{Subject, Unresolved, unresolved};
-use super::{Changeover, NewLabels, OlderWriters, SeenRenames, renames, transient};
+use super::state::{SchemaState, UnresolvedDefinition};
+use super::successors::SeenRenames;
+use super::{masks, renames, transient};
 use crate::record::DefinitionId;
 use crate::rules::Rules;
-use crate::state::{State, Tracked, Urgency};
 use crate::stop::Result;
+use crate::table::{Changeover, NewLabels, OlderWriters, Tracked, Urgency};
+use crate::tables::Tables;
 
 const MISSING_TABLES_NAMED: usize = 100;
-
-/// Why a definition is held until its names resolve again, or a deploy replaces it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct UnresolvedDefinition {
-    pub why: String,
-    /// The tables that it has lost.
-    tables: BTreeSet<TableName>,
-}
 
 pub struct Review<'a> {
     pub rules: &'a Rules,
@@ -46,7 +40,7 @@ pub struct Review<'a> {
 #[derive(Default)]
 pub struct Outcome {
     /// Tables whose description has changed at all.
-    pub changed: Vec<TableId>,
+    changed: Vec<TableId>,
     /// Those of them whose copy, if one is under way, must start again.
     pub outdated: Vec<TableId>,
     /// Those of them that have a new partition.
@@ -57,21 +51,26 @@ pub struct Outcome {
 }
 
 impl Review<'_> {
-    pub fn apply(&self, state: &mut State) -> Result<Outcome> {
+    pub fn apply(&self, state: &mut SchemaState, tables: &mut Tables) -> Result<Outcome> {
         let rules = self.rules;
-        state.transient_hold =
-            transient::hold(state, rules, self.earlier.filter(|_| self.is_continuous), self.publication)
-                .filter(|it| self.position < it.until);
+        state.transient_hold = transient::hold(
+            state.transient_hold.as_ref(),
+            tables,
+            rules,
+            self.earlier.filter(|_| self.is_continuous),
+            self.publication,
+        )
+        .filter(|it| self.position < it.until);
         let names = rules.active_plan().map(|plan| unresolved(plan, self.publication)).unwrap_or_default();
-        let held = self.definitions_to_hold(state, &names);
+        let held = self.definitions_to_hold(state, tables, &names);
         let were_held = std::mem::replace(&mut state.unresolved, held);
         let mut outcome = Outcome { missing_tables: missing_tables(&names), ..Outcome::default() };
 
         let wanted =
             self.publication.tables.iter().filter(|table| rules.readers(table.names()).next().is_some());
         let mut wanted: BTreeMap<_, _> = wanted.map(|table| (&table.name, table)).collect();
-        self.park_tables(state, &wanted, &mut outcome);
-        for (&id, tracked) in &mut state.tables {
+        self.park_tables(state, tables, &wanted, &mut outcome);
+        for (id, tracked) in tables.iter_mut() {
             self.advance(tracked);
             let now = wanted.remove(&tracked.name);
             if now != tracked.description.as_ref() {
@@ -81,7 +80,7 @@ impl Review<'_> {
                 outcome.grown.extend((heaps(now) > heaps(tracked.description.as_ref())).then_some(id));
                 outcome
                     .outdated
-                    .extend(self.redescribe(tracked, now, !state.unseen.is_empty()).then_some(id));
+                    .extend(self.redescribe(tracked, now, !state.unseen().is_empty()).then_some(id));
                 if !rerouted.is_empty() {
                     tracked.require_heaps(
                         rules.urgency_of_fault(tracked),
@@ -92,16 +91,19 @@ impl Review<'_> {
             }
         }
         for (name, description) in wanted {
-            let id = state.track(name.clone(), Some(description.clone()), rules)?;
-            state.tables.entry(id).and_modify(|it| it.changeover = Some(self.first_changeover(description)));
+            let id = tables.track(name.clone(), Some(description.clone()), rules)?;
+            tables.edit(id).changeover = Some(self.first_changeover(description));
             outcome.changed.push(id);
         }
-        self.follow_columns(state, &names, &were_held, &mut outcome);
-        self.end_changeovers(state);
+        self.follow_columns(state, tables, &names, &were_held, &mut outcome);
+        self.end_changeovers(state, tables);
         state.seen_renames = Some(SeenRenames::of(self.publication));
-        for tracked in state.tables.values_mut() {
+        for (_, tracked) in tables.iter_mut() {
             self.note_readers(tracked);
             self.note_empty_partitions(tracked);
+        }
+        if !outcome.changed.is_empty() {
+            tables.outdate_layouts();
         }
         Ok(outcome)
     }
@@ -109,13 +111,24 @@ impl Review<'_> {
     /// Deals with the columns that queries can do without.
     fn follow_columns(
         &self,
-        state: &mut State,
+        state: &mut SchemaState,
+        tables: &mut Tables,
         names: &[Unresolved],
         were_held: &BTreeMap<DefinitionId, UnresolvedDefinition>,
         outcome: &mut Outcome,
     ) {
-        let mut affected = renames::review(state, self.rules, &outcome.changed);
-        for (id, why) in renames::without_id(state, self.rules) {
+        if self.rules.active_plan().is_some() {
+            state.abandoned_renames.clear();
+        }
+        masks::review(&mut state.masked_columns, tables, self.rules);
+        let mut affected = renames::review(
+            tables,
+            self.rules,
+            &outcome.changed,
+            &state.abandoned_renames,
+            &state.masked_columns,
+        );
+        for (id, why) in renames::without_id(tables, self.rules) {
             state.unresolved.entry(id).or_insert(UnresolvedDefinition { why, tables: BTreeSet::new() });
         }
         let is_released = |id| were_held.contains_key(&id) && !state.unresolved.contains_key(&id);
@@ -126,7 +139,7 @@ impl Review<'_> {
             }
         }
         // Earlier releases held a definition for any missing column, and did not keep its rows up.
-        for (&id, table) in state.tables.iter_mut().filter(|(_, it)| lacking.get(&it.name) == Some(&true)) {
+        for (id, table) in tables.iter_mut().filter(|(_, it)| lacking.get(&it.name) == Some(&true)) {
             table.require(Urgency::Repair, "its readers were held while it lacked a column");
             affected.push(id);
         }
@@ -134,7 +147,7 @@ impl Review<'_> {
         outcome.outdated.extend(affected);
         outcome
             .missing_tables
-            .extend(renames::problems(state, self.rules, |it| lacking.contains_key(&it.name)));
+            .extend(renames::problems(tables, self.rules, |it| lacking.contains_key(&it.name)));
     }
 
     /// A writer that is still open will commit above this description, and may have used a label's old name.
@@ -180,11 +193,11 @@ impl Review<'_> {
     }
 
     /// A new stream decodes the last transaction again, so it starts only after one that is later than the writers.
-    fn end_changeovers(&self, state: &mut State) {
+    fn end_changeovers(&self, state: &mut SchemaState, tables: &mut Tables) {
         let as_of = self.publication.as_of;
         // After a failover, the description may be at a lower position.
         state.restart_stream_at = state.restart_stream_at.map(|at| at.min(as_of));
-        for tracked in state.tables.values_mut() {
+        for (_, tracked) in tables.iter_mut() {
             if tracked
                 .changeover
                 .take_if(|it| it.is_over(self.publication))
@@ -197,12 +210,13 @@ impl Review<'_> {
 
     fn definitions_to_hold(
         &self,
-        state: &State,
+        state: &SchemaState,
+        tables: &Tables,
         names: &[Unresolved],
     ) -> BTreeMap<DefinitionId, UnresolvedDefinition> {
         let mut held = BTreeMap::new();
-        let followed = if names.is_empty() { BTreeMap::new() } else { followed_names(state) };
-        let may_be_succeeded = !names.is_empty() && self.has_renamed_a_stranger(state);
+        let followed = if names.is_empty() { BTreeMap::new() } else { followed_names(tables) };
+        let may_be_succeeded = !names.is_empty() && self.has_renamed_a_stranger(state, tables);
         for Unresolved { definition, subject, finding } in names {
             let Some(target) = self.rules.active_target(*definition) else { continue };
             let was_lost = |name| state.unresolved.get(&target.id).is_some_and(|it| it.tables.contains(name));
@@ -227,8 +241,8 @@ impl Review<'_> {
     }
 
     /// Whether a table that no query read or reads has a new name, and so [may have had](super::successors) any other.
-    fn has_renamed_a_stranger(&self, state: &State) -> bool {
-        let followed = state.tables.values().chain(state.parked.values()).flat_map(|it| &it.description);
+    fn has_renamed_a_stranger(&self, state: &SchemaState, tables: &Tables) -> bool {
+        let followed = tables.with_parked().flat_map(|(_, it)| &it.description);
         let heaps = |table: &Table| table.heaps.iter().map(|it| it.oid).chain([table.oid]).collect_vec();
         let known: BTreeSet<_> = followed.chain(&self.publication.tables).flat_map(heaps).collect();
         state
@@ -240,7 +254,13 @@ impl Review<'_> {
 
     /// The rows of a table that has left stay as they are while all its readers are held. If it comes back, tablets
     /// are then sent only what differs.
-    fn park_tables(&self, state: &mut State, wanted: &BTreeMap<&TableName, &Table>, outcome: &mut Outcome) {
+    fn park_tables(
+        &self,
+        state: &SchemaState,
+        tables: &mut Tables,
+        wanted: &BTreeMap<&TableName, &Table>,
+        outcome: &mut Outcome,
+    ) {
         let is_active = |id: &&DefinitionId| self.rules.target(**id).is_some_and(|target| target.is_active);
         let is_parked = |table: &Tracked| {
             let mut readers = table.readers.iter().flatten().filter(is_active).peekable();
@@ -248,17 +268,14 @@ impl Review<'_> {
                 && readers.peek().is_some()
                 && readers.all(|id| state.unresolved.contains_key(id))
         };
-        for (id, mut table) in state.parked.extract_if(.., |_, table| !is_parked(table)) {
-            table.require(Urgency::Repair, "it was out of the publication for a while");
+        for id in tables.unpark(|table| !is_parked(table)) {
+            let table = tables.edit(id);
             table.changeover = wanted.get(&table.name).map(|now| self.first_changeover(now));
-            state.tables.insert(id, table);
             outcome.changed.push(id);
         }
-        for (id, table) in state.tables.extract_if(.., |_, table| is_parked(table)) {
-            state.parked.insert(id, table);
-            outcome.changed.push(id);
-            outcome.outdated.push(id);
-        }
+        let parked = tables.park(is_parked);
+        outcome.changed.extend(&parked);
+        outcome.outdated.extend(parked);
     }
 
     /// Returns whether a copy that is under way must start again.
@@ -336,9 +353,9 @@ impl Review<'_> {
 }
 
 /// Each name under which rows have been followed, with a relation that held them.
-fn followed_names(state: &State) -> BTreeMap<&TableName, ObjectId> {
+fn followed_names(tables: &Tables) -> BTreeMap<&TableName, ObjectId> {
     let mut names = BTreeMap::new();
-    for table in state.tables.values().chain(state.parked.values()).flat_map(|it| &it.description) {
+    for table in tables.with_parked().flat_map(|(_, it)| &it.description) {
         names.extend(table.names().map(|name| (name, table.oid)));
         names.extend(table.heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)));
     }

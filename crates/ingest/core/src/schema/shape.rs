@@ -3,8 +3,8 @@
 use bucketsync_source::{Column, ObjectId, Position, Relation, RelationColumn, ReplicaIdentity, Table, Type};
 use itertools::Itertools;
 
-use super::Evolution;
 use crate::rules::Rules;
+use crate::table::Evolution;
 
 /// The table with the columns of `relation`, unless they differ in a way that matters. The stream, which has come to
 /// `position`, is usually a little older than the description.

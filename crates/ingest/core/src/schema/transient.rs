@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;
 use crate::rules::Rules;
-use crate::state::State;
+use crate::tables::Tables;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TransientHold {
@@ -20,20 +20,21 @@ pub struct TransientHold {
     pub definitions: BTreeSet<DefinitionId>,
 }
 
-/// The hold that is due after a review, given the state before it. Without an `earlier` description that probes have
+/// The hold that is due after a review, given the hold and the tables before it. Without an `earlier` description that probes have
 /// confirmed ever since, any table may have come and gone.
 pub fn hold(
-    state: &State,
+    held: Option<&TransientHold>,
+    tables: &Tables,
     rules: &Rules,
     earlier: Option<&Publication>,
     now: &Publication,
 ) -> Option<TransientHold> {
     // `INHERIT` leaves no mark that a description shows.
     let mut exposed: BTreeSet<_> = rules.readers(now.parents.iter()).map(|reader| reader.id).collect();
-    if earlier.is_none_or(|earlier| has_moved_a_table(state, earlier, now)) {
-        exposed.extend(open_definitions(state, rules, now));
+    if earlier.is_none_or(|earlier| has_moved_a_table(tables, earlier, now)) {
+        exposed.extend(open_definitions(tables, rules, now));
     }
-    let Some(TransientHold { until, definitions }) = &state.transient_hold else {
+    let Some(TransientHold { until, definitions }) = held else {
         return (!exposed.is_empty()).then_some(TransientHold { until: now.as_of, definitions: exposed });
     };
     // After a failover, the description may be at a lower position.
@@ -53,18 +54,18 @@ fn is_open(pattern: &TablePattern, settled: &BTreeSet<&TableName>) -> bool {
 }
 
 /// Whether a table that may have had rows was renamed, attached, detached or dropped.
-fn has_moved_a_table(state: &State, earlier: &Publication, now: &Publication) -> bool {
+fn has_moved_a_table(tables: &Tables, earlier: &Publication, now: &Publication) -> bool {
     let dropped = earlier.existing.difference(&now.existing);
     let moved = now.moves.iter().filter(|(oid, version)| earlier.moves.get(oid) != Some(version));
-    let was_empty = |oid| state.tables.values().any(|table| table.evolution.empty_partitions.contains(oid));
+    let was_empty = |oid| tables.values().any(|table| table.evolution.empty_partitions.contains(oid));
     dropped.chain(moved.map(|(oid, _)| oid)).any(|oid| !now.empty_heaps.contains(oid) && !was_empty(oid))
 }
 
 /// Those to which another table could have been joined: they have a wildcard, or name a table that is partitioned, or
 /// missing, or whose row in the catalog has been written.
-fn open_definitions(state: &State, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
+fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
     let version = |table: &Table| (table.oid, table.version);
-    let known: BTreeSet<_> = state.tables.values().flat_map(|it| &it.description).map(version).collect();
+    let known: BTreeSet<_> = tables.values().flat_map(|it| &it.description).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));
     let untouched: BTreeSet<_> = untouched.map(|table| &table.name).collect();
     let is_open = |pattern| is_open(pattern, &untouched);

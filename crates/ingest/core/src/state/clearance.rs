@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Holds;
 
-use crate::hold::{Held, Hold};
-use crate::state::State;
+use super::State;
+use super::hold::{Held, Hold};
 
 /// May the open entry publish, and if not why?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ pub enum Clearance {
 impl State {
     /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, Clearance> {
-        if let Some(&xid) = self.unseen.first() {
+        if let Some(&xid) = self.schema.unseen().first() {
             return Err(Clearance::AwaitVisibility(xid));
         }
         let repairs = held.iter().filter(|(hold, _)| matches!(hold, Hold::Repair { .. }));
@@ -43,7 +43,7 @@ impl State {
             return Err(Clearance::AwaitRepair);
         } else if self.configs.is_abandoned() {
             return Err(Clearance::AwaitRebuild);
-        } else if self.identity.awaits_config() {
+        } else if self.identity.recorded.awaits_config() {
             return Err(Clearance::AwaitConfig);
         }
         Ok(Holds(held.values().flatten().map(|id| self.configs.definitions[id].clone()).collect()))

@@ -8,8 +8,9 @@ use itertools::Itertools;
 
 use crate::Refusal;
 use crate::configs::Configs;
+use crate::finding::Finding;
 use crate::schema::names::{Subject, unresolved};
-use crate::validate::{Finding, check_plan};
+use crate::validate::check_plan;
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
 const MAX_CONFIG_BYTES: usize = 1 << 20;

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
 
+use super::State;
 use crate::configs::definition_name;
 use crate::record::DefinitionId;
-use crate::state::{State, Urgency};
+use crate::table::Urgency;
 use crate::{Problem, ProblemKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,10 +53,10 @@ impl State {
         for (id, why) in &self.suspended {
             hold(Hold::Suspended { why: why.clone() }, &mut [id].into_iter());
         }
-        for (id, unresolved) in self.unresolved.iter().filter(|(id, _)| !self.suspended.contains_key(id)) {
-            hold(Hold::Unresolved { why: unresolved.why.clone() }, &mut [id].into_iter());
+        for (id, why) in self.schema.unresolved().filter(|(id, _)| !self.suspended.contains_key(id)) {
+            hold(Hold::Unresolved { why: why.to_owned() }, &mut [&id].into_iter());
         }
-        for (&id, table) in &self.tables {
+        for (&id, table) in self.tables.iter() {
             let Some(need) = table.most_urgent().filter(|need| need.urgency == Urgency::Repair) else {
                 continue;
             };
@@ -65,7 +66,7 @@ impl State {
                 None => hold(Hold::Repair { table: id, why }, &mut active.keys()),
             }
         }
-        if let Some(transient) = &self.transient_hold {
+        if let Some(transient) = self.schema.transient_hold() {
             hold(Hold::Transient, &mut transient.definitions.iter());
         }
         held
@@ -73,7 +74,7 @@ impl State {
 
     /// Whether a definition is held until an operator acts.
     pub fn awaits_operator(&self, id: DefinitionId) -> bool {
-        self.suspended.contains_key(&id) || self.unresolved.contains_key(&id)
+        self.suspended.contains_key(&id) || self.schema.is_unresolved(id)
     }
 
     /// One for each definition that is held until an operator acts.

@@ -1,4 +1,4 @@
-//! Compares the rows that the two definitions of a [takeover](super::takeover) have in the row index.
+//! Compares the rows that the two definitions of a [`Takeover`] have in the row index.
 //!
 //! The stream goes on meanwhile, so the counts are rough. They only choose between two ways that are both right. Which
 //! tables differ at all is exact: the [`Census`] sees each record that was written before it began, and the [`Watch`]
@@ -28,11 +28,11 @@ pub fn keeps_enough(kept: u64, lost: u64) -> bool {
 }
 
 pub struct Census {
-    pub(super) rules: Arc<Rules>,
-    pub(super) questions: Vec<Question>,
+    pub rules: Arc<Rules>,
+    pub questions: Vec<Question>,
 }
 
-pub(super) struct Question {
+pub struct Question {
     pub takeover: Takeover,
     pub edited: Vec<TableId>,
     pub unedited: Vec<TableId>,
@@ -41,9 +41,9 @@ pub(super) struct Question {
 }
 
 pub struct Count {
-    pub(super) rules: Arc<Rules>,
+    pub rules: Arc<Rules>,
     /// Those that are worth it, each with the tables that differ.
-    pub(super) approved: Vec<(Takeover, BTreeSet<TableId>)>,
+    pub approved: Vec<(Takeover, BTreeSet<TableId>)>,
 }
 
 /// The writer shows it every record that it stores.
@@ -51,7 +51,7 @@ pub struct Count {
 pub struct Watch(Vec<(Takeover, BTreeSet<TableId>)>);
 
 impl Watch {
-    pub(super) fn new(takeovers: impl Iterator<Item = Takeover>) -> Self {
+    pub fn new(takeovers: impl Iterator<Item = Takeover>) -> Self {
         Self(takeovers.map(|takeover| (takeover, BTreeSet::new())).collect())
     }
 
@@ -63,7 +63,7 @@ impl Watch {
         }
     }
 
-    pub(super) fn differing(&self, takeover: Takeover) -> impl Iterator<Item = TableId> {
+    pub fn differing(&self, takeover: Takeover) -> impl Iterator<Item = TableId> {
         self.0.iter().filter(move |(it, _)| *it == takeover).flat_map(|(_, tables)| tables).copied()
     }
 }

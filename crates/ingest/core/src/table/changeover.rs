@@ -42,7 +42,7 @@ impl OlderWriters {
 
 impl Changeover {
     /// For a table that has not been followed until now, so that anything may have happened to it.
-    pub(super) fn of_new_table(
+    pub fn of_new_table(
         table: &Table,
         older: &OlderWriters,
         earlier: Option<&Publication>,
@@ -59,12 +59,7 @@ impl Changeover {
     }
 
     /// `None` if the table is streamed as it was. DDL on the table itself has waited for its writers.
-    pub(super) fn between(
-        then: &Table,
-        table: &Table,
-        older: &OlderWriters,
-        now: &Publication,
-    ) -> Option<Self> {
+    pub fn between(then: &Table, table: &Table, older: &OlderWriters, now: &Publication) -> Option<Self> {
         let types = |column: &Column| column.type_versions.clone();
         let options = |table: &Table| table.options.as_ref().map(|it| it.writer);
         let is_republished = table.was_republished_since(then);
@@ -79,13 +74,13 @@ impl Changeover {
         })
     }
 
-    pub(super) fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.writers.extend(other.writers);
         self.restarts_stream |= other.restarts_stream;
     }
 
     /// Forgets the writers that have ended, and returns whether that is all of them.
-    pub(super) fn is_over(&mut self, now: &Publication) -> bool {
+    pub fn is_over(&mut self, now: &Publication) -> bool {
         self.writers.retain(|xid| now.writers.contains_key(xid));
         self.writers.is_empty()
     }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_rules::Renamed;
 use bucketsync_source::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
 use serde::{Deserialize, Serialize};
 
-use super::renames::Rename;
 use crate::record::DefinitionId;
 
 /// Each position in it is one at which the catalog was read. A transaction that commits below it may be older than
@@ -35,6 +35,16 @@ pub struct Evolution {
     pub new_labels: Option<NewLabels>,
 }
 
+/// A column that a query still knows by a former name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rename {
+    pub from: String,
+    /// Its name now. The stream gives no column numbers, and each partition has its own.
+    pub to: String,
+    /// Whether no other column has had the former name since.
+    pub is_followed: bool,
+}
+
 /// Enum labels that may have had other names when they were first used.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewLabels {
@@ -55,7 +65,7 @@ impl NewLabels {
 
 impl Evolution {
     /// Drops the questions that the stream has passed. After a failover, `now` may be below those that are left.
-    pub(super) fn advance(&mut self, position: Position, now: Position) {
+    pub fn advance(&mut self, position: Position, now: Position) {
         let is_open = |before: &mut Position| {
             *before = now.min(*before);
             position < *before
@@ -67,7 +77,7 @@ impl Evolution {
     }
 
     /// A column is withheld by name, which must not pass to another column that takes that name.
-    pub(super) fn forget_replaced_columns(&mut self, then: Option<&Table>, now: &Table) {
+    pub fn forget_replaced_columns(&mut self, then: Option<&Table>, now: &Table) {
         let find = |table: &Table, name: &str| {
             table.columns.iter().find(|column| column.name == name).map(|column| (table.oid, column.number))
         };
@@ -102,5 +112,43 @@ impl Evolution {
         // With no identity, it can have only inserts.
         (!logs_identity && logged().next().is_some())
             .then_some("a partition was written under another replica identity")
+    }
+
+    pub fn note_renames(&mut self, then: &Table, now: &Table) {
+        let has = |name: &String| now.columns.iter().any(|it| it.name == *name);
+        let successor = |name: &String| {
+            let column = then.columns.iter().find(|it| it.name == *name).filter(|_| then.oid == now.oid);
+            let same = column.and_then(|column| now.columns.iter().find(|it| it.number == column.number));
+            let is_unstreamed = now.unstreamed.iter().any(|(it, _)| it == name);
+            let keeps_name = is_unstreamed || column.is_none() && has(name);
+            same.map(|it| it.name.clone()).or(keeps_name.then(|| name.clone()))
+        };
+        let names = then.columns.iter().map(|it| it.name.clone());
+        let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
+        let known = std::mem::take(&mut self.renames).into_iter().chain(present);
+        let renames = known.filter_map(|Rename { from, to, is_followed }| {
+            let to = successor(&to).filter(|to| *to != from)?;
+            Some(Rename { is_followed: is_followed && !has(&from), from, to })
+        });
+        self.renames = renames.collect();
+    }
+
+    /// The renames, by their places among `table`'s columns.
+    pub fn renamed<'a>(&'a self, table: &Table) -> Vec<Renamed<'a>> {
+        let renamed = |rename: &'a Rename| {
+            let column = table.columns.iter().position(|it| it.name == rename.to)?;
+            Some(Renamed { from: &rename.from, column, is_followed: rename.is_followed })
+        };
+        self.renames.iter().filter_map(renamed).collect()
+    }
+
+    /// The name under which a column's large values are kept. It outlasts a rename that is followed.
+    pub fn kept_name<'a>(&'a self, column: &'a str) -> &'a str {
+        self.renames.iter().find(|it| it.is_followed && it.to == column).map_or(column, |it| &it.from)
+    }
+
+    /// What a column that the stream gives under a followed name is called now.
+    pub fn present_name<'a>(&'a self, streamed: &'a str) -> &'a str {
+        self.renames.iter().find(|it| it.is_followed && it.from == streamed).map_or(streamed, |it| &it.to)
     }
 }

@@ -1,0 +1,49 @@
+//! The log's place in the source, and in the op ids.
+
+use bucketsync_model::{Era, OpId};
+use bucketsync_row_index::Key;
+use bucketsync_source::{CommitId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::json::load;
+use crate::{IndexError, RowIndex};
+
+/// How far the log has got. Every entry carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub last_id: OpId,
+    pub checkpoint: OpId,
+    /// Whether ops or events await a checkpoint.
+    pub unpublished: bool,
+    /// Every transaction that commits below this is in the log, whole.
+    pub position: Position,
+    /// The transaction after those, while it is partly in the log.
+    pub transaction: Option<Transaction>,
+    /// The last transaction that was begun. The source must still hold it at the next connect.
+    #[serde(default)]
+    pub last_commit: Option<CommitId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub commit_lsn: Position,
+    /// Counts inserts, updates, deletes and truncations, of any table.
+    pub changes_done: u64,
+    /// A hash of their tables, in order. A sender with a stale route sends other changes than a fresh one does, so the
+    /// count alone might resume at the wrong one. Earlier releases did not store it.
+    #[serde(default)]
+    pub tables_done: Option<u64>,
+}
+
+impl Progress {
+    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
+        Ok(load(index, Key::PROGRESS)?.unwrap_or(Self {
+            last_id: Era::FIRST.start(),
+            checkpoint: OpId::ZERO,
+            unpublished: false,
+            position: Position(0),
+            transaction: None,
+            last_commit: None,
+        }))
+    }
+}

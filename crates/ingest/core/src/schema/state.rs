@@ -1,0 +1,115 @@
+//! What the reviews of the catalog have to remember, and what the stream has yet to pass.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_source::{Position, TableName, Visibility};
+use serde::{Deserialize, Serialize};
+
+use super::masks::MaskedColumn;
+use super::renames;
+use super::successors::SeenRenames;
+use super::transient::TransientHold;
+use crate::configs::Takeover;
+use crate::record::DefinitionId;
+use crate::table::Rename;
+use crate::tables::Tables;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SchemaState {
+    /// What the columns of abandoned tables were called, until a config is active again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) abandoned_renames: Vec<(TableName, Vec<Rename>)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) masked_columns: Vec<MaskedColumn>,
+    unseen: Vec<u32>,
+    #[serde(default)]
+    pub(super) restart_stream_at: Option<Position>,
+    #[serde(default)]
+    pub(super) unresolved: BTreeMap<DefinitionId, UnresolvedDefinition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) transient_hold: Option<TransientHold>,
+    /// As of the last review.
+    #[serde(default)]
+    pub(super) seen_renames: Option<SeenRenames>,
+}
+
+/// Why a definition is held until its names resolve again, or a deploy replaces it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnresolvedDefinition {
+    pub(super) why: String,
+    /// The tables that it has lost.
+    pub(super) tables: BTreeSet<TableName>,
+}
+
+impl SchemaState {
+    /// The transactions in the log that Postgres had not made visible, so that their DDL is still unknown. Nothing is
+    /// published while there are any.
+    pub fn unseen(&self) -> &[u32] {
+        &self.unseen
+    }
+
+    pub fn note_unseen(&mut self, xid: u32) {
+        self.unseen.push(xid);
+    }
+
+    /// A read of the catalog with this visibility has been reviewed.
+    pub fn note_seen(&mut self, visibility: &Visibility) {
+        self.unseen.retain(|&xid| !visibility.sees(xid));
+    }
+
+    /// The slot is given up, and the copies that follow cover the unseen transactions.
+    pub fn forget_unseen(&mut self) {
+        self.unseen.clear();
+    }
+
+    /// Set while the stream may have [stale routes](bucketsync_source::StaleRoutes). It is started again after the first
+    /// commit at or above this position, and no copy starts until then.
+    pub fn restart_stream_at(&self) -> Option<Position> {
+        self.restart_stream_at
+    }
+
+    /// Has the stream start again at this position, or at a later one that is due already.
+    pub fn require_restart(&mut self, at: Position) {
+        self.restart_stream_at = self.restart_stream_at.max(Some(at));
+    }
+
+    pub fn note_restarted(&mut self) {
+        self.restart_stream_at = None;
+    }
+
+    /// The definitions that are held while a name in them does not resolve, each with the cause and the fix.
+    pub fn unresolved(&self) -> impl Iterator<Item = (DefinitionId, &str)> {
+        self.unresolved.iter().map(|(&id, it)| (id, it.why.as_str()))
+    }
+
+    pub fn is_unresolved(&self, id: DefinitionId) -> bool {
+        self.unresolved.contains_key(&id)
+    }
+
+    pub fn transient_hold(&self) -> Option<&TransientHold> {
+        self.transient_hold.as_ref()
+    }
+
+    /// The stream has reached the position until which the definitions were held.
+    pub fn end_transient_hold(&mut self) {
+        self.transient_hold = None;
+    }
+
+    /// A definition that takes over another's buckets brings its transient hold with it.
+    pub fn note_takeovers(&mut self, takeovers: &[Takeover]) {
+        if let Some(TransientHold { definitions, .. }) = &mut self.transient_hold {
+            let held = takeovers.iter().filter(|it| definitions.contains(&it.heir)).map(|it| it.predecessor);
+            definitions.extend(Vec::from_iter(held));
+        }
+    }
+
+    /// Keeps the former names of these tables' columns, since the tables are about to be abandoned.
+    pub fn keep_renames(&mut self, tables: &Tables) {
+        self.abandoned_renames = renames::by_table(tables, &self.abandoned_renames);
+    }
+
+    /// Whether the stream has yet to pass a schema change, or to show what one did.
+    pub fn awaits_stream(&self) -> bool {
+        !self.unseen.is_empty() || self.restart_stream_at.is_some() || self.transient_hold.is_some()
+    }
+}

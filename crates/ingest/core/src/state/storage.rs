@@ -1,0 +1,107 @@
+//! How the [`State`] is kept in the row index.
+//!
+//! Its parts share one JSON object, with their fields side by side. Each table, and each config that has been active, has
+//! a key of its own.
+
+use std::collections::BTreeMap;
+
+use bucketsync_row_index::{Changes, Key, TableId};
+
+use super::State;
+use crate::config_history::HistoryWriter;
+use crate::json::{decode, encode};
+use crate::table::Tracked;
+use crate::{IndexError, RowIndex};
+
+impl State {
+    /// `None` if no entry has been applied.
+    pub fn load(index: &RowIndex) -> Result<Option<Self>, IndexError> {
+        let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
+        state.tables.restore(load_tables(index)?);
+        Ok(Some(state))
+    }
+
+    fn load_without_tables(index: &RowIndex) -> Result<Option<Self>, IndexError> {
+        let bytes = index.get(Key::STATE)?;
+        (!bytes.is_empty()).then(|| Self::decode(&bytes)).transpose()
+    }
+
+    /// Each part reads the object for itself, because `serde(flatten)` cannot read a map whose keys are numbers.
+    fn decode(bytes: &[u8]) -> Result<Self, IndexError> {
+        Ok(Self {
+            identity: decode(bytes)?,
+            tables: decode(bytes)?,
+            schema: decode(bytes)?,
+            ..decode(bytes)?
+        })
+    }
+}
+
+/// Whether this incarnation was told to leave nothing in the source, by the entries that `index` has applied.
+pub fn is_torn_down(index: &RowIndex, incarnation: u64) -> Result<bool, IndexError> {
+    Ok(State::load_without_tables(index)?.is_some_and(|state| state.identity.torn_down == Some(incarnation)))
+}
+
+/// Puts the state into entries. A table goes in only when it has changed, since there may be thousands.
+pub struct StateWriter {
+    stored: BTreeMap<TableId, Tracked>,
+    history: HistoryWriter,
+}
+
+impl StateWriter {
+    pub fn open(index: &RowIndex) -> Result<Self, IndexError> {
+        Ok(Self { stored: load_tables(index)?, history: HistoryWriter::open(index)? })
+    }
+
+    pub fn write(&mut self, state: &State, changes: &mut Changes) {
+        changes.put(Key::STATE, &encode(state));
+        self.history.write(&state.configs, changes);
+        for (id, _) in self.stored.extract_if(.., |id, _| !state.tables.contains_key(id)) {
+            changes.put(id.key(), &[]);
+        }
+        for (&id, table) in state.tables.iter() {
+            if self.stored.get(&id) != Some(table) {
+                changes.put(id.key(), &encode(&(id, table)));
+                self.stored.insert(id, table.clone());
+            }
+        }
+    }
+}
+
+fn load_tables(index: &RowIndex) -> Result<BTreeMap<TableId, Tracked>, IndexError> {
+    index.range(Key::TABLES).map(|entry| decode(&entry?.1)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_source::Position;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A node of an earlier release reads what a later leader stores, and the other way round.
+    #[test]
+    fn every_field_keeps_the_name_and_the_place_that_releases_stored() {
+        let table = json!({"schema": "public", "name": "items"});
+        let parked = json!({
+            "name": table, "description": null, "need": null, "incomplete": null, "keeps_every_value": true, "readers": [4],
+        });
+        let defaults = serde_json::to_value(State::default()).unwrap();
+        let stored = json!({
+            "history": 1, "seed": 2, "vouched": 3, "torn_down": 4, "era_opened_ms": 5, "eras_paid_ms": 6,
+            "slot": {"lineage": {"system_id": 7, "timeline": 8}, "publication": 9},
+            "identity": defaults["identity"], "configs": defaults["configs"], "holds": defaults["holds"],
+            "parked": {"3": parked}, "last_table": 10, "untidy": [2], "tidies_values": true,
+            "abandoned_renames": [[table, [{"from": "a", "to": "b", "is_followed": true}]]],
+            "masked_columns": [{"root": table, "masked_as": "a", "name": "b", "place": [11, 2]}],
+            "unseen": [12], "restart_stream_at": Position(13),
+            "suspended": {"5": "why"}, "unresolved": {"4": {"why": "why", "tables": [table]}},
+            "transient_hold": {"until": Position(14), "definitions": [4]},
+            "seen_renames": {"oldest_open": 15, "recent": [16]},
+            "reported": [{"kind": "missing_table", "message": "why", "count": 1}],
+            "left_out": {"3": {"count": 1, "named": {u128::MAX.to_string(): "why"}, "definitions": [4]}},
+        });
+        let state = State::decode(&encode(&stored)).unwrap();
+        assert_eq!(decode::<Value>(&encode(&state)).unwrap(), stored);
+    }
+}

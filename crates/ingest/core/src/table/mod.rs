@@ -1,0 +1,153 @@
+//! What is stored about one source table: how it was last described, and whether its rows have to be copied.
+
+mod changeover;
+mod evolution;
+
+use std::collections::BTreeSet;
+
+use bucketsync_source::{ObjectId, RowScope, Table, TableName};
+use serde::{Deserialize, Serialize};
+
+pub use self::changeover::{Changeover, OlderWriters};
+pub use self::evolution::{Evolution, NewLabels, Rename};
+use crate::record::DefinitionId;
+
+/// A source table that a config reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tracked {
+    pub name: TableName,
+    /// As last seen in the source's catalog. `None` if it has left, and its rows have yet to be removed.
+    pub description: Option<Table>,
+    pub need: Option<Need>,
+    /// Set while some of its rows lack a value. Only the leader that met them knows which, so another copies it whole.
+    #[serde(default)]
+    pub incomplete: Option<Need>,
+    /// Set once Postgres has left out a value that we had thought too small to keep.
+    pub keeps_every_value: bool,
+    /// The definitions that read it or, while it has a need, may still hold rows of it. `None`, in a state that an
+    /// earlier release stored, stands for all of them.
+    #[serde(default)]
+    pub readers: Option<BTreeSet<DefinitionId>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub evolution: Evolution,
+    /// While this is set, no copy of the table starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changeover: Option<Changeover>,
+}
+
+/// Why a table has to be compared with a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Need {
+    pub urgency: Urgency,
+    pub reason: String,
+    /// If set, it is enough to add the rows of these partitions.
+    #[serde(default)]
+    pub heaps: Option<BTreeSet<ObjectId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// What we hold is right, but a deploy has added definitions.
+    Extend,
+    /// What we hold may be wrong. The first difference in a bucket that is being served makes it `Repair`.
+    Check,
+    /// Buckets that are being served are wrong, or half repaired. The definitions that read it are held.
+    Repair,
+}
+
+impl Need {
+    pub fn extent(&self) -> RowScope {
+        self.heaps.as_ref().map_or(RowScope::Whole, |heaps| RowScope::Heaps(heaps.iter().copied().collect()))
+    }
+}
+
+impl Tracked {
+    pub fn new(name: TableName, description: Option<Table>) -> Self {
+        Self {
+            name,
+            description,
+            need: None,
+            incomplete: None,
+            keeps_every_value: false,
+            readers: None,
+            evolution: Evolution::default(),
+            changeover: None,
+        }
+    }
+
+    /// The more urgent of its need and its incomplete rows.
+    pub fn most_urgent(&self) -> Option<&Need> {
+        self.incomplete.iter().chain(&self.need).max_by_key(|need| need.urgency)
+    }
+
+    pub fn urgency(&self) -> Option<Urgency> {
+        self.most_urgent().map(|need| need.urgency)
+    }
+
+    /// Whatever its incomplete rows.
+    pub fn need_urgency(&self) -> Option<Urgency> {
+        self.need.as_ref().map(|need| need.urgency)
+    }
+
+    pub fn needs_whole_copy(&self) -> bool {
+        self.need.as_ref().is_some_and(|need| need.heaps.is_none())
+    }
+
+    /// The names that queries may read it under, nearest first.
+    pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
+        std::iter::once(&self.name).chain(self.description.iter().flat_map(|table| &table.partition_of))
+    }
+
+    /// The furthest table that it is a partition or child of, or else itself.
+    pub fn root(&self) -> &TableName {
+        self.names().last().unwrap_or(&self.name)
+    }
+
+    /// These heaps have been compared with a snapshot, and are right as of the stream's position. Any that the table has
+    /// gained meanwhile are still to do.
+    pub fn copied(&mut self, read: &BTreeSet<ObjectId>) {
+        let Some(need) = self.need.take() else { return };
+        let all = || self.description.iter().flat_map(|table| &table.heaps).map(|heap| heap.oid).collect();
+        let left = &need.heaps.clone().unwrap_or_else(all) - read;
+        self.need = (!left.is_empty()).then_some(Need { heaps: Some(left), ..need });
+        if self.need.is_none() {
+            self.evolution.fading_columns.clear();
+        }
+    }
+
+    /// Records a need for a whole copy. It is no less urgent than any that it replaces.
+    pub fn require(&mut self, urgency: Urgency, reason: &str) {
+        if self.need_urgency() < Some(urgency) {
+            tracing::info!(table = %self.name, ?urgency, reason, "a table has to be copied");
+            self.need = Some(Need { urgency, reason: reason.to_owned(), heaps: None });
+        } else if let Some(need) = &mut self.need {
+            need.heaps = None;
+        }
+    }
+
+    /// Records that the rows of these partitions have to be added.
+    pub fn require_heaps(&mut self, urgency: Urgency, reason: &str, added: Vec<ObjectId>) {
+        let earlier = self.need.as_ref().map_or(Some(BTreeSet::new()), |need| need.heaps.clone());
+        self.require(urgency, reason);
+        if let Some(need) = &mut self.need {
+            need.heaps = earlier.map(|heaps| heaps.into_iter().chain(added).collect());
+        }
+    }
+
+    /// The copy has changed a bucket that is being served, which was therefore wrong unless a column is fading.
+    pub fn escalate(&mut self) {
+        if self.need_urgency() == Some(Urgency::Extend) && !self.evolution.fading_columns.is_empty() {
+            return;
+        }
+        let heaps = self.need.take().and_then(|need| need.heaps);
+        self.need = Some(Need {
+            urgency: Urgency::Repair,
+            reason: "its rows differ from the source's".into(),
+            heaps,
+        });
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

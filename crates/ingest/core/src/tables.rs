@@ -1,0 +1,209 @@
+//! The tables that ingest follows, and those whose records it has yet to clear out of the row index.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+
+use bucketsync_row_index::TableId;
+use bucketsync_source::{Table, TableName};
+use serde::{Deserialize, Serialize};
+
+use crate::record::DefinitionId;
+use crate::rules::Rules;
+use crate::stop::{Result, Stop};
+use crate::table::{Tracked, Urgency};
+
+/// It derefs to the tables that are followed. A table's id is never used again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tables {
+    /// Stored one by one, since there may be thousands. The first release stored them here.
+    #[serde(rename = "tables", default, skip_serializing)]
+    followed: BTreeMap<TableId, Tracked>,
+    /// Tables that have left the publication, and whose rows are kept while all their readers are held.
+    #[serde(default)]
+    parked: BTreeMap<TableId, Tracked>,
+    last_table: TableId,
+    /// Tables whose records may still name definitions that are gone.
+    untidy: BTreeSet<TableId>,
+    /// False in a state of release 0.1, which left large values behind in any table. Each is then tidied once.
+    #[serde(default)]
+    tidies_values: bool,
+    #[serde(skip)]
+    layout_version: u64,
+}
+
+impl Deref for Tables {
+    type Target = BTreeMap<TableId, Tracked>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.followed
+    }
+}
+
+impl Tables {
+    /// For a log that has never been written to.
+    pub fn new() -> Self {
+        Self { tidies_values: true, ..Self::default() }
+    }
+
+    /// Adds the tables that were stored one by one.
+    pub fn restore(&mut self, stored: BTreeMap<TableId, Tracked>) {
+        self.followed.extend(stored);
+    }
+
+    /// # Panics
+    /// If the table is not followed.
+    pub fn edit(&mut self, id: TableId) -> &mut Tracked {
+        self.followed.get_mut(&id).expect("only a table that is followed is edited")
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Tracked)> {
+        self.followed.iter_mut().map(|(&id, table)| (id, table))
+    }
+
+    pub fn parked(&self) -> impl Iterator<Item = &Tracked> {
+        self.parked.values()
+    }
+
+    /// The followed tables, and then the parked ones.
+    pub fn with_parked(&self) -> impl Iterator<Item = (TableId, &Tracked)> {
+        self.followed.iter().chain(&self.parked).map(|(&id, table)| (id, table))
+    }
+
+    pub fn with_parked_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Tracked)> {
+        self.followed.iter_mut().chain(&mut self.parked).map(|(&id, table)| (id, table))
+    }
+
+    /// A layout that was made under an earlier version may be out of date. It is not stored.
+    pub fn layout_version(&self) -> u64 {
+        self.layout_version
+    }
+
+    pub fn outdate_layouts(&mut self) {
+        self.layout_version += 1;
+    }
+
+    /// Starts to follow a table. Without a description, it has come and gone before we could see it. Its readers are
+    /// then held until the stream has passed the time in which it had rows.
+    pub fn track(&mut self, name: TableName, description: Option<Table>, rules: &Rules) -> Result<TableId> {
+        let id = self.last_table.next().ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
+        let mut table = Tracked::new(name, description);
+        table.readers = Some(rules.readers(table.names()).map(|reader| reader.id).collect());
+        match rules.urgency_of_fault(&table) {
+            Urgency::Repair => table.require(Urgency::Repair, "it is new to the publication"),
+            _ => table.require(Urgency::Extend, "a new sync config reads it"),
+        }
+        self.last_table = id;
+        assert!(self.followed.insert(id, table).is_none(), "table number {id:?} was used twice");
+        Ok(id)
+    }
+
+    /// Stops following a table that has left the source. All its rows must have been removed.
+    pub fn forget(&mut self, id: TableId) {
+        self.followed.remove(&id);
+        self.outdate_layouts();
+    }
+
+    /// The source has left out a value of this table that we had thought too small to keep.
+    pub fn keep_every_value(&mut self, id: TableId) {
+        self.followed.entry(id).and_modify(|table| table.keeps_every_value = true);
+        self.outdate_layouts();
+    }
+
+    /// Has each of the `chosen` tables copied whole.
+    pub fn require(&mut self, urgency: Urgency, reason: &str, chosen: impl Fn(&Tracked) -> bool) {
+        self.followed
+            .values_mut()
+            .filter(|table| chosen(table))
+            .for_each(|table| table.require(urgency, reason));
+    }
+
+    /// Sets the `chosen` tables aside with their rows as they are, and returns their ids.
+    pub fn park(&mut self, chosen: impl Fn(&Tracked) -> bool) -> Vec<TableId> {
+        move_tables(&mut self.followed, &mut self.parked, chosen)
+    }
+
+    /// Follows the `chosen` ones of the parked tables again, and returns their ids. Each has missed changes, and is repaired.
+    pub fn unpark(&mut self, chosen: impl Fn(&Tracked) -> bool) -> Vec<TableId> {
+        let ids = move_tables(&mut self.parked, &mut self.followed, chosen);
+        ids.iter().for_each(|&id| {
+            self.edit(id).require(Urgency::Repair, "it was out of the publication for a while")
+        });
+        ids
+    }
+
+    /// Tables that have lost a reader are left to be tidied, and those that have none left are forgotten, since the stream
+    /// no longer keeps them up.
+    pub fn follow_rules(&mut self, earlier: &Rules, rules: &Rules) {
+        self.outdate_layouts();
+        self.untidy.extend(self.parked.keys());
+        self.parked.retain(|_, table| table.readers.iter().flatten().any(|&id| rules.target(id).is_some()));
+        self.followed.retain(|&id, table| {
+            // One that may be wrong can have rows in buckets that its present names do not explain.
+            let is_read =
+                rules.readers(table.names()).next().is_some() || table.urgency() >= Some(Urgency::Check);
+            if !is_read || earlier.readers(table.names()).any(|reader| rules.target(reader.id).is_none()) {
+                self.untidy.insert(id);
+            }
+            is_read
+        });
+    }
+
+    /// Stops following every table, and leaves their records to be tidied away.
+    pub fn abandon(&mut self) {
+        self.untidy.extend(std::mem::take(&mut self.followed).into_keys());
+    }
+
+    /// Has every followed table tidied.
+    pub fn mark_untidy(&mut self) {
+        self.untidy.extend(self.followed.keys());
+        self.tidies_values = true;
+    }
+
+    /// Whether release 0.1 may have left large values behind in any table, until [`Self::mark_untidy`].
+    pub fn may_have_stray_values(&self) -> bool {
+        !self.tidies_values
+    }
+
+    pub fn first_untidy(&self) -> Option<TableId> {
+        self.untidy.first().copied()
+    }
+
+    pub fn note_tidied(&mut self, id: TableId) {
+        self.untidy.remove(&id);
+    }
+
+    /// Whether a definition's `*` leaves out a new column.
+    pub fn withholds_from(&self, definition: DefinitionId) -> bool {
+        let mut withheld = self.followed.values().flat_map(|table| table.evolution.withheld_columns.values());
+        withheld.any(|definitions| definitions.contains(&definition))
+    }
+
+    /// The definitions whose rows are not kept up, because a column or a table that they name is out of reach.
+    pub fn lapsed_definitions(&self, rules: &Rules) -> BTreeSet<DefinitionId> {
+        let mut lapsed: BTreeSet<_> =
+            self.parked().flat_map(|table| table.readers.iter().flatten().copied()).collect();
+        for table in self.followed.values() {
+            let Some(description) = &table.description else { continue };
+            lapsed.extend(
+                rules.lapsed_readers(description, &rules.bind(description, &table.evolution, |_| true)),
+            );
+        }
+        lapsed
+    }
+
+    /// The first table whose readers are held until it has been copied.
+    pub fn under_repair(&self) -> Option<&Tracked> {
+        self.followed.values().find(|table| table.urgency() == Some(Urgency::Repair))
+    }
+}
+
+fn move_tables(
+    from: &mut BTreeMap<TableId, Tracked>,
+    to: &mut BTreeMap<TableId, Tracked>,
+    chosen: impl Fn(&Tracked) -> bool,
+) -> Vec<TableId> {
+    let moved: BTreeMap<_, _> = from.extract_if(.., |_, table| chosen(table)).collect();
+    let ids = moved.keys().copied().collect();
+    to.extend(moved);
+    ids
+}
