@@ -13,23 +13,79 @@ const DISTANCE_SYMBOLS: usize = 30;
 
 /// With more tokens than this, a quick block's code is made for a sample of them.
 const COUNTED_TOKENS: usize = 8 << 10;
-/// A code of the block's own takes about 50 bytes to describe. Below the first number of tokens it never earns that, and
-/// above the second it always does.
-const MAY_SUIT_EITHER_CODE: std::ops::Range<usize> = 64..1024;
+/// A code of the block's own takes about 50 bytes to describe, which a block with fewer tokens never earns.
+const TINY_BLOCK_TOKENS: usize = 64;
+/// About 8 kB of rows. A longer block always gets a code of its own.
+const SHORT_BLOCK_TOKENS: usize = 4096;
+/// The [`USUAL`] code suits a block whose tokens take at most this many half bits each in it.
+const MOST_USUAL_HALF_BITS: usize = 13;
 
 /// For each kind of token: its bits at the top of a word, and their number in the lowest byte.
 type Spellings = [u64; KINDS];
 
-/// The code that every decoder knows (section 3.2.6), and its end of a block.
-static FIXED: LazyLock<(Spellings, Code)> = LazyLock::new(|| {
+/// A code that is made once, for many blocks.
+struct ReadyCode {
+    /// What a block in it starts with, as words and their numbers of bits.
+    header: Vec<(u64, u32)>,
+    spellings: Spellings,
+    end: Code,
+}
+
+/// The code that every decoder knows (section 3.2.6).
+static FIXED: LazyLock<ReadyCode> = LazyLock::new(|| {
     let bits = |symbol| match symbol {
         144..256 => 9,
         256..280 => 7,
         _ => 8,
     };
     let symbols = huffman::canonical::<288>(std::array::from_fn(bits));
-    (spellings(&symbols, &huffman::canonical([5; DISTANCE_SYMBOLS])), symbols[END_OF_BLOCK])
+    // Not final, and in the fixed code.
+    ReadyCode::new(vec![(0b010, 3)], &symbols, &huffman::canonical([5; DISTANCE_SYMBOLS]))
 });
+
+/// A code for a few rows in the Latin alphabet, with their ids and numbers. Making a code takes twice as long as the rest of
+/// compressing a live update, and saves only 3% of its bytes over this one.
+static USUAL: LazyLock<ReadyCode> = LazyLock::new(|| {
+    let symbol_weight = |symbol: usize| match u8::try_from(symbol) {
+        Ok(0 | b'0'..=b'9' | b'a'..=b'e') => 256,
+        Ok(b'"' | b'-' | b' ' | b't' | b'o' | b'i' | b'n' | b'r' | b's') => 192,
+        Ok(b'f'..=b'z' | b',' | b':' | b'_' | 1..=3) => 64,
+        Ok(b'.' | b'A'..=b'Z') => 16,
+        Ok(..0x80) => 4,
+        Ok(_) => 1,
+        // Matches of up to 58 bytes.
+        Err(_) if symbol < 276 => 32,
+        Err(_) => 4,
+    };
+    // From 33 bytes to 2 kB.
+    let distance_weight = |symbol| if (10..22).contains(&symbol) { 16 } else { 1 };
+    let symbols = huffman::codes::<LITERAL_AND_LENGTH_SYMBOLS>(std::array::from_fn(symbol_weight), 15);
+    let distances = huffman::codes::<DISTANCE_SYMBOLS>(std::array::from_fn(distance_weight), 15);
+    let mut header = Vec::new();
+    write_header(&symbols, &distances, |value, bits| match header.last_mut() {
+        Some((word, filled)) if *filled + bits <= 56 => {
+            (*word, *filled) = (*word | value << *filled, *filled + bits)
+        }
+        _ => header.push((value, bits)),
+    });
+    ReadyCode::new(header, &symbols, &distances)
+});
+
+impl ReadyCode {
+    fn new(header: Vec<(u64, u32)>, symbols: &[Code], distances: &[Code]) -> Self {
+        Self { header, spellings: spellings(symbols, distances), end: symbols[END_OF_BLOCK] }
+    }
+
+    fn header_bits(&self) -> usize {
+        self.header.iter().map(|&(_, bits)| bits as usize).sum()
+    }
+
+    /// The length of these tokens in this code, with its header.
+    fn bits(&self, tokens: &[Token]) -> usize {
+        let bits = |&token: &Token| usize::from(self.spellings[usize::from(token) % KINDS] as u8);
+        self.header_bits() + tokens.iter().map(bits).sum::<usize>()
+    }
+}
 
 pub struct BlockCode {
     /// The codes of the literals and lengths.
@@ -86,23 +142,29 @@ fn spellings(symbols: &[Code], distances: &[Code]) -> Spellings {
 
 /// Writes the tokens as a block in the code that suits them, and then an empty stored block, which ends on a byte.
 pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -> &'a [u8] {
-    let (fixed, fixed_end) = &*FIXED;
-    if tokens.len() >= MAY_SUIT_EITHER_CODE.start {
+    let is_short = tokens.len() < SHORT_BLOCK_TOKENS;
+    let fixed_bits = if is_short { FIXED.bits(tokens) } else { usize::MAX };
+    let mut ready = &*FIXED;
+    let usual_bits = (is_short && effort == Effort::Quick).then(|| USUAL.bits(tokens));
+    if let Some(bits) =
+        usual_bits.filter(|bits| bits - USUAL.header_bits() <= tokens.len() * MOST_USUAL_HALF_BITS / 2)
+    {
+        if bits < fixed_bits {
+            ready = &USUAL;
+        }
+    } else if tokens.len() >= TINY_BLOCK_TOKENS {
         let one_in = if effort == Effort::Quick && tokens.len() > COUNTED_TOKENS { 5 } else { 1 };
         let BlockCode { symbols, distances } = BlockCode::made_for(tokens, one_in);
         let mut out = Bits::new(output);
-        write_header(&symbols, &distances, &mut out);
+        write_header(&symbols, &distances, |value, bits| out.put(value, bits));
         let len = write_tokens(tokens, &spellings(&symbols, &distances), symbols[END_OF_BLOCK], out);
-        let fixed_bits =
-            || tokens.iter().map(|&token| fixed[usize::from(token) % KINDS] as u8 as usize).sum::<usize>();
-        if tokens.len() >= MAY_SUIT_EITHER_CODE.end || len < fixed_bits() / 8 + 6 {
+        if len < fixed_bits / 8 + 6 {
             return &output[..len];
         }
     }
     let mut out = Bits::new(output);
-    // Not final, and in the fixed code.
-    out.put(0b010, 3);
-    let len = write_tokens(tokens, fixed, *fixed_end, out);
+    ready.header.iter().for_each(|&(value, bits)| out.put(value, bits));
+    let len = write_tokens(tokens, &ready.spellings, ready.end, out);
     &output[..len]
 }
 
@@ -136,19 +198,25 @@ fn write_tokens(tokens: &[Token], spellings: &Spellings, end: Code, mut out: Bit
     out.written().len()
 }
 
-/// Writes a block's header (section 3.2.7): the lengths of both codes, in a third code that also has a symbol for a run
-/// of zeros.
+/// Writes a block's header (section 3.2.7): the lengths of both codes, in a third code that also has symbols for
+/// runs.
 #[inline(always)]
-fn write_header(symbols: &[Code], distances: &[Code], out: &mut Bits<'_>) {
+fn write_header(symbols: &[Code], distances: &[Code], mut put: impl FnMut(u64, u32)) {
     const ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
     // Each is a symbol, and the value and number of its extra bits.
     let mut spelled = Vec::with_capacity(symbols.len() + distances.len());
-    let runs = [symbols, distances].map(|codes| codes.chunk_by(|a, b| a.bits == 0 && b.bits == 0));
-    for run in runs.into_iter().flatten().flat_map(|run| run.chunks(138)) {
-        match run.len() as u8 {
-            len @ 11.. => spelled.push((18, len - 11, 7)),
-            len @ 3.. => spelled.push((17, len - 3, 3)),
-            _ => spelled.extend(run.iter().map(|code| (code.bits, 0, 0))),
+    for run in [symbols, distances].into_iter().flat_map(|codes| codes.chunk_by(|a, b| a.bits == b.bits)) {
+        // A run that is not of zeros repeats the length before it.
+        let bits = run[0].bits;
+        let (repeats, longest) = if bits == 0 { (run, 138) } else { (&run[1..], 6) };
+        spelled.extend((bits > 0).then_some((bits, 0, 0)));
+        for part in repeats.chunks(longest) {
+            match (bits, part.len() as u8) {
+                (0, len @ 11..) => spelled.push((18, len - 11, 7)),
+                (0, len @ 3..) => spelled.push((17, len - 3, 3)),
+                (_, len @ 3..) => spelled.push((16, len - 3, 2)),
+                _ => spelled.extend(part.iter().map(|_| (bits, 0, 0))),
+            }
         }
     }
     let mut counts = [0; ORDER.len()];
@@ -156,13 +224,14 @@ fn write_header(symbols: &[Code], distances: &[Code], out: &mut Bits<'_>) {
     let codes = huffman::codes(counts, 7);
 
     // Not final, and with codes of its own.
-    out.put(0b100, 3);
-    out.put(symbols.len() as u64 - 257, 5);
-    out.put(distances.len() as u64 - 1, 5);
-    out.put(ORDER.len() as u64 - 4, 4);
-    ORDER.iter().for_each(|&symbol| out.put(codes[symbol].bits.into(), 3));
+    put(0b100, 3);
+    put(symbols.len() as u64 - 257, 5);
+    put(distances.len() as u64 - 1, 5);
+    put(ORDER.len() as u64 - 4, 4);
+    ORDER.iter().for_each(|&symbol| put(codes[symbol].bits.into(), 3));
     for (symbol, extra, extra_bits) in spelled {
-        out.put_code(codes[usize::from(symbol)]);
-        out.put(extra.into(), extra_bits);
+        let code = codes[usize::from(symbol)];
+        put(code.value.into(), code.bits.into());
+        put(extra.into(), extra_bits);
     }
 }

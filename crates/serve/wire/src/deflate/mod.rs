@@ -147,6 +147,17 @@ mod tests {
     }
 
     #[test]
+    fn a_short_block_gets_a_code_that_suits_its_alphabet() {
+        for alphabet in ["0123456789abcdef", "etaoin shrdlucmf", "абвгдежзиклмнопр", "ABCDEFGHIJKLMNOP"]
+        {
+            let letters: Vec<_> = alphabet.chars().collect();
+            let text: String = noise(900, 4).into_iter().map(|at| letters[usize::from(at) % 16]).collect();
+            // A letter has four bits of news, and the fixed code takes at least eight.
+            assert!(assert_round_trip(&mut Deflater::new(), text.as_bytes()) < 900 * 7 / 8, "{alphabet}");
+        }
+    }
+
+    #[test]
     fn counts_that_want_a_very_deep_code_get_one_within_the_limit() {
         let fibonacci = std::iter::successors(Some((1, 1)), |&(a, b)| Some((b, a + b)));
         let counts: Vec<u32> = fibonacci.take(30).map(|(count, _)| count).collect();
