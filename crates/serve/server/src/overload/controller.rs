@@ -193,7 +193,7 @@ impl Controller {
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
         self.load.wait = wait;
-        self.load.add(now.tablets, now.elapsed);
+        self.load.add(now.tablets, self.referrals.are_rationed(), now.elapsed);
         let referrals = self.referrals.decide(&Situation {
             elapsed: now.elapsed,
             load: self.load,
@@ -205,10 +205,14 @@ impl Controller {
             peers: &now.peers,
         });
         self.load.is_closed = referrals.is_closed;
-        // A surge of handshakes has probably reached the peers too, since they made their reports.
-        let surge = now.handshakes_waiting - self.handshakes.least_with(now.handshakes_waiting);
-        let queue_for =
-            |wait: Duration| now.cores + surge + (wait.as_secs_f64() / self.seconds_per_opening()) as usize;
+        // A surge of handshakes has probably reached the peers too, since they made their reports. Those that have waited for
+        // longer are part of the queue: a node that went on opening sessions beside them would be too slow even to refer.
+        let lasting_handshakes = self.handshakes.least_with(now.handshakes_waiting);
+        let surge = now.handshakes_waiting - lasting_handshakes;
+        let queue_for = |wait: Duration| {
+            let fair_length = now.cores + surge + (wait.as_secs_f64() / self.seconds_per_opening()) as usize;
+            fair_length.saturating_sub(lasting_handshakes)
+        };
         let sheds = referrals.no_room == Some(NoRoom::Leading) && is_falling_behind;
 
         let is_overloaded = lasting_wait.max(self.backlog_age).max(now.update_wait) > OVERLOADED_WAIT;

@@ -17,7 +17,7 @@ pub struct Load {
     pub arrivals: f32,
     /// Sessions opened in the last half minute or so.
     pub sessions: f32,
-    /// Tablets referred in that time, except while it was closed.
+    /// Tablets referred in that time to peers that were past their capacity, except while it was closed.
     pub referrals: f32,
 }
 
@@ -32,13 +32,17 @@ pub struct Counts {
 }
 
 impl Load {
-    pub(super) fn add(&mut self, counts: Counts, elapsed: Duration) {
+    pub(super) fn add(&mut self, counts: Counts, is_rationed: bool, elapsed: Duration) {
         let add = |sum: &mut f32, count: u64, memory| {
             *sum = *sum * (-elapsed.div_duration_f32(memory)).exp() + count as f32;
         };
         add(&mut self.arrivals, counts.arrivals, ARRIVALS_MEMORY);
         add(&mut self.sessions, counts.sessions, SESSIONS_MEMORY);
-        add(&mut self.referrals, if self.is_closed { 0 } else { counts.referrals }, SESSIONS_MEMORY);
+        add(
+            &mut self.referrals,
+            if is_rationed && !self.is_closed { counts.referrals } else { 0 },
+            SESSIONS_MEMORY,
+        );
     }
 
     /// The wait in milliseconds, a byte of flags, and the three sums. A later release may add more.

@@ -24,7 +24,7 @@ const SLOWER_FOR: Duration = Duration::from_secs(2);
 const NEEDY_FOR: Duration = Duration::from_secs(30);
 
 /// The cluster's referrals for each session, past which they are for nodes that are [`MOST_TOLERANCE`] times as slow.
-const RATION: f64 = 0.045;
+const RATION: f64 = 0.04;
 const MOST_TOLERANCE: f64 = 4.0;
 /// How slowly a node forgets its peers' longest wait, while its own queue lasts.
 const WORST_WAIT_MEMORY: Duration = Duration::from_secs(60);
@@ -87,6 +87,11 @@ impl Referrals {
     /// Whether the last verdict was to refer new tablets, or some of them.
     pub fn are_on(&self) -> bool {
         self.are_on
+    }
+
+    /// Whether its peers are past their capacity, or have been since its own queue formed.
+    pub fn are_rationed(&self) -> bool {
+        self.peers_worst_wait >= OVERLOADED_WAIT
     }
 
     pub fn decide(&mut self, now: &Situation) -> Verdict {

@@ -346,3 +346,13 @@ fn crowds_are_held_back_for_long_only_at_capacity_and_less_as_the_log_is_late() 
     // A hundred applicants are a second's work.
     assert_eq!([delay(50, 0), delay(500, 0), delay(500, 900), delay(500, 1900)], [200, 1200, 700, 200]);
 }
+
+#[test]
+fn a_node_of_half_the_usual_speed_does_not_let_its_handshakes_pile_up() {
+    let mut nodes = Vec::from_iter(
+        (0..20).map(|at| Node::new(if at == 0 { 0.64 } else { 1.1 + 0.01 * f64::from(at) }, 0.0)),
+    );
+    nodes.iter_mut().for_each(|node| node.costs = Costs::FIELDLINE);
+    let outcome = wave(&mut nodes, 300_000.0, 5000.0);
+    assert!(outcome.p99 < 2.0, "{outcome:?}");
+}
