@@ -104,6 +104,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Taking the socket from the HTTP library](taking-the-socket-over.md) | Current |
 | [What a served row costs](what-a-row-costs.md) | Current |
 | [A tablet's CPU: four tries that gained little](a-tablets-cpu.md) | Current |
+| [A tablet in a wave](a-tablet-in-a-wave.md) | Current |
 
 ## The wire and the device
 
