@@ -5,6 +5,7 @@
 
 use std::hint::select_unpredictable;
 
+use super::shape::find_in_word;
 use super::symbols::Symbols;
 use super::value::{ESCAPE, ZSTD_FROM};
 
@@ -13,8 +14,10 @@ const SLOT_BITS: u32 = 13;
 const MULTIPLIERS_TRIED: u64 = 1024;
 /// No UTF-8 has this byte, so no symbol reaches into it.
 const PADDING: [u8; 8] = [0xff; 8];
-/// Shorter text is not split in halves, since a cut can cost a code.
-const SPLIT_FROM: usize = 32;
+/// Each code waits for the length of the one before it, so up to this many parts of a text are worked on in turns.
+const PARTS: usize = 4;
+/// No part is much shorter, since a cut can cost a code.
+const PART_BYTES: usize = 16;
 
 pub struct Compressor {
     /// By code: the symbol, and a mask of its bytes. One that is unused matches nothing.
@@ -27,19 +30,35 @@ pub struct Compressor {
     multiplier: u64,
 }
 
-/// Each code waits for the length of the one before it, so two halves of a text are worked on in turns.
-pub struct Scratch(Box<[HalfBuffers; 2]>);
+pub struct Scratch(Box<[Part; PARTS]>);
 
-#[derive(Clone)]
-struct HalfBuffers {
+struct Part {
     text: [u8; ZSTD_FROM + PADDING.len()],
     codes: [u8; 2 * ZSTD_FROM + 1],
 }
 
+impl Part {
+    fn load(&mut self, text: &[u8]) {
+        self.text[..text.len()].copy_from_slice(text);
+        self.text[text.len()..][..PADDING.len()].copy_from_slice(&PADDING);
+    }
+}
+
 impl Default for Scratch {
     fn default() -> Self {
-        Self(Box::new([(); 2].map(|()| HalfBuffers { text: [0; _], codes: [0; _] })))
+        Self(Box::new([(); PARTS].map(|()| Part { text: [0; _], codes: [0; _] })))
     }
+}
+
+/// Where one of a text's `count` parts ends. It is after a space if one is near, since symbols seldom reach across that.
+#[inline(always)]
+fn end_of_part(text: &[u8], nth: usize, count: usize) -> usize {
+    if nth + 1 == count {
+        return text.len();
+    }
+    let earliest = (nth + 1) * text.len() / count - 4;
+    let word = text[earliest..].first_chunk().expect("another part follows");
+    earliest + find_in_word([b' '], word).map_or(4, |at| at + 1)
 }
 
 impl Compressor {
@@ -74,42 +93,49 @@ impl Compressor {
         (start.wrapping_mul(self.multiplier) >> (64 - SLOT_BITS)) as usize
     }
 
-    /// The codes of a text shorter than [`ZSTD_FROM`], in two parts.
-    pub fn compress<'a>(&self, text: &[u8], scratch: &'a mut Scratch) -> [&'a [u8]; 2] {
-        // Symbols seldom reach across the end of a word.
-        let middle = if text.len() < SPLIT_FROM { text.len() } else { text.len() / 2 - 4 };
-        let space = text[middle..].iter().take(12).position(|byte| *byte == b' ');
-        let halves = text.split_at(space.map_or(middle, |at| middle + at + 1));
-        let [first, second] = &mut *scratch.0;
-        for (buffers, half) in [(&mut *first, halves.0), (&mut *second, halves.1)] {
-            buffers.text[..half.len()].copy_from_slice(half);
-            buffers.text[half.len()..][..PADDING.len()].copy_from_slice(&PADDING);
+    /// The codes of a text shorter than [`ZSTD_FROM`], in parts.
+    pub fn compress<'a>(&self, text: &[u8], scratch: &'a mut Scratch) -> [&'a [u8]; PARTS] {
+        let written = match text.len() / PART_BYTES {
+            0..2 => self.compress_parts::<1>(text, &mut scratch.0),
+            2..PARTS => self.compress_parts::<2>(text, &mut scratch.0),
+            _ => self.compress_parts::<PARTS>(text, &mut scratch.0),
+        };
+        let parts = &*scratch.0;
+        std::array::from_fn(|nth| &parts[nth].codes[..written[nth]])
+    }
+
+    /// Returns the length of each part's codes.
+    #[inline(always)]
+    fn compress_parts<const COUNT: usize>(&self, text: &[u8], parts: &mut [Part; PARTS]) -> [usize; PARTS] {
+        let (mut start, mut read, mut written) = (0, [0; COUNT], [0; PARTS]);
+        let lens: [_; COUNT] = std::array::from_fn(|nth| {
+            let end = end_of_part(text, nth, COUNT);
+            parts[nth].load(&text[start..end]);
+            end - std::mem::replace(&mut start, end)
+        });
+        // A part that has ended steps on with the others, and its codes no longer count. That takes no branch.
+        while (0..COUNT).fold(false, |has_more, nth| has_more | (read[nth] < lens[nth])) {
+            for nth in 0..COUNT {
+                let next = self.step(&mut parts[nth], (read[nth], written[nth]));
+                written[nth] = select_unpredictable(read[nth] < lens[nth], next.1, written[nth]);
+                read[nth] = next.0;
+            }
         }
-        let (mut in_first, mut in_second) = ((0, 0), (0, 0));
-        while in_first.0 < halves.0.len() && in_second.0 < halves.1.len() {
-            (in_first, in_second) = (self.step(first, in_first), self.step(second, in_second));
-        }
-        while in_first.0 < halves.0.len() {
-            in_first = self.step(first, in_first);
-        }
-        while in_second.0 < halves.1.len() {
-            in_second = self.step(second, in_second);
-        }
-        [&first.codes[..in_first.1], &second.codes[..in_second.1]]
+        written
     }
 
     /// Codes the longest symbol that the text goes on with. Takes and returns the bytes read and written so far.
     #[inline(always)]
-    fn step(&self, buffers: &mut HalfBuffers, (read, written): (usize, usize)) -> (usize, usize) {
+    fn step(&self, part: &mut Part, (read, written): (usize, usize)) -> (usize, usize) {
         // The remainders change nothing, and spare the checks of bounds.
-        let word = u64::from_le_bytes(*buffers.text[read % ZSTD_FROM..].first_chunk().expect("it is padded"));
+        let word = u64::from_le_bytes(*part.text[read % ZSTD_FROM..].first_chunk().expect("it is padded"));
         let mut code = self.singles[usize::from(word as u8)];
         for start in [word & 0xffff, word & 0xff_ffff] {
             let longer = self.slots[self.slot(start)];
             let (symbol, mask) = self.symbols[usize::from(longer)];
             code = select_unpredictable(word & mask == symbol, longer, code);
         }
-        buffers.codes[written % (2 * ZSTD_FROM)..][..2].copy_from_slice(&[code, word as u8]);
+        part.codes[written % (2 * ZSTD_FROM)..][..2].copy_from_slice(&[code, word as u8]);
         (read + usize::from(self.lens[usize::from(code)]), written + 1 + usize::from(code == ESCAPE))
     }
 }

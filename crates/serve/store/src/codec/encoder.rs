@@ -58,11 +58,14 @@ impl Encoder<'_> {
                 sample.add(text);
             }
             if let Some((compressor, scratch)) = &mut self.compressor {
-                let [first, second] = compressor.compress(text, scratch);
-                if first.len() + second.len() < text.len() {
-                    put_length(SYMBOLS, first.len() + second.len(), out);
-                    out.extend_from_slice(first);
-                    return out.extend_from_slice(second);
+                let parts = compressor.compress(text, scratch);
+                let len = parts.iter().map(|codes| codes.len()).sum();
+                if len < text.len() {
+                    put_length(SYMBOLS, len, out);
+                    return parts
+                        .iter()
+                        .filter(|codes| !codes.is_empty())
+                        .for_each(|codes| out.extend_from_slice(codes));
                 }
             }
         }

@@ -94,19 +94,24 @@ fn strip_literal<'a>(data: &'a [u8], literal: &[u8]) -> Option<&'a [u8]> {
 /// Where the first of these bytes is. It reads a word at a time, and has none of the cost that `memchr` has for each call.
 #[inline(always)]
 fn find_any<const N: usize>(wanted: [u8; N], text: &[u8]) -> Option<usize> {
-    const BYTES: u64 = u64::MAX / 0xff;
     let (words, rest) = text.as_chunks();
     for (nth, word) in words.iter().enumerate() {
-        // A borrow can flag a wrong byte, but only after a right one.
-        let found = wanted.iter().fold(0, |found, byte| {
-            let difference = u64::from_le_bytes(*word) ^ (BYTES * u64::from(*byte));
-            found | difference.wrapping_sub(BYTES) & !difference & BYTES << 7
-        });
-        if found != 0 {
-            return Some(8 * nth + found.trailing_zeros() as usize / 8);
+        if let Some(at) = find_in_word(wanted, word) {
+            return Some(8 * nth + at);
         }
     }
     rest.iter().position(|byte| wanted.iter().any(|each| each == byte)).map(|at| 8 * words.len() + at)
+}
+
+#[inline(always)]
+pub(super) fn find_in_word<const N: usize>(wanted: [u8; N], word: &[u8; 8]) -> Option<usize> {
+    const BYTES: u64 = u64::MAX / 0xff;
+    // A borrow can flag a wrong byte, but only after a right one.
+    let found = wanted.iter().fold(0, |found, byte| {
+        let difference = u64::from_le_bytes(*word) ^ (BYTES * u64::from(*byte));
+        found | difference.wrapping_sub(BYTES) & !difference & BYTES << 7
+    });
+    (found != 0).then(|| found.trailing_zeros() as usize / 8)
 }
 
 /// The length of the JSON string, number or keyword at the start of `text`.
