@@ -7,7 +7,7 @@
 //! The length has a CRC of its own, or a reader would wait for ever for a body that is not coming. Zeroes are
 //! never a frame.
 
-use std::io;
+use std::io::{self, Read};
 
 pub const HEADER_BYTES: usize = 12;
 
@@ -50,6 +50,16 @@ pub fn size(header: &[u8; HEADER_BYTES]) -> Result<usize, Damage> {
     is_sound.then(|| HEADER_BYTES + u32::from_le_bytes(length) as usize).ok_or(Damage::Length)
 }
 
+/// Replaces `out` with the reader's next frame, unchecked. It stops early at damage or the end, which [`split`] then reports.
+pub fn read(mut reader: impl Read, out: &mut Vec<u8>) -> io::Result<()> {
+    out.clear();
+    reader.by_ref().take(HEADER_BYTES as u64).read_to_end(out)?;
+    if let Some(Ok(size)) = out.first_chunk().map(size) {
+        reader.take((size - HEADER_BYTES) as u64).read_to_end(out)?;
+    }
+    Ok(())
+}
+
 /// The body of the frame at the start of `bytes`, and all that follows the frame.
 pub fn split(bytes: &[u8]) -> Result<(&[u8], &[u8]), Damage> {
     let header = bytes.first_chunk().ok_or(Damage::CutShort)?;
@@ -64,17 +74,26 @@ mod tests {
 
     use super::*;
 
+    fn first_frame(bytes: &[u8]) -> Vec<u8> {
+        let mut out = b"stale".to_vec();
+        read(bytes, &mut out).unwrap();
+        out
+    }
+
     #[test]
     fn every_flipped_bit_and_every_cut_is_noticed() {
         let mut bytes = Vec::new();
         append(&mut bytes, |out| out.write_all(b"a body")).unwrap();
         assert_eq!(split(&[&bytes[..], b"rest"].concat()), Ok((&b"a body"[..], &b"rest"[..])));
+        assert_eq!(first_frame(&bytes.repeat(2)), bytes);
         for at in 0..bytes.len() {
             assert_eq!(split(&bytes[..at]), Err(Damage::CutShort));
+            assert_eq!(split(&first_frame(&bytes[..at])), Err(Damage::CutShort));
             for bit in 0..8 {
                 let mut flipped = bytes.clone();
                 flipped[at] ^= 1 << bit;
                 assert_eq!(split(&flipped), Err(if at < 8 { Damage::Length } else { Damage::Body }));
+                assert_eq!(split(&first_frame(&flipped)), split(&flipped));
             }
         }
         assert_eq!(split(&[0; 64]), Err(Damage::Length));

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bucketsync_disk::{Dir, File, Mode};
+use bucketsync_disk::{Dir, File, Mode, frame};
 
 use crate::FileSpan;
 use crate::format::{self, EntryRecord, Unreadable};
@@ -53,6 +53,9 @@ pub struct Segments {
 /// The most that the buffer keeps between appends.
 const BUFFER_BYTES: usize = 4 << 20;
 
+/// Opening reads this much at a time, into the same memory. Whole files would each take fresh pages.
+const OPENING_PIECE_BYTES: usize = 512 << 10;
+
 fn name_of(first: u64) -> String {
     format!("{first:020}.log")
 }
@@ -82,17 +85,18 @@ impl Segments {
     ) -> io::Result<Self> {
         let firsts = list(&dir)?;
         let trimmed = firsts.partition_point(|&first| first <= start).saturating_sub(1);
-        let mut segments = VecDeque::new();
+        let (mut segments, mut record) = (VecDeque::new(), Vec::new());
         let mut next = firsts.get(trimmed).map_or(start, |&first| first.min(start));
         for &first in &firsts[trimmed..] {
             if first != next {
                 break;
             }
             let file = Arc::new(dir.open(&name_of(first), Mode::Write)?);
-            let bytes = file.read_all()?;
-            let mut offset = 0;
+            let (len, mut offset) = (file.size()?, 0);
+            let mut reader = file.reader(0..len, OPENING_PIECE_BYTES);
             loop {
-                let (entry, size) = match format::decode_entry(&bytes[offset..]) {
+                frame::read(&mut reader, &mut record)?;
+                let (entry, size) = match format::decode_entry(&record) {
                     Ok((entry, size)) if entry.log_id.index == next => (entry, size),
                     Ok(_) | Err(Unreadable::Damaged(_)) => break,
                     Err(error) => {
@@ -108,7 +112,7 @@ impl Segments {
                 }
                 (offset, next) = (offset + size, next + 1);
             }
-            if offset < bytes.len() {
+            if (offset as u64) < len {
                 tracing::warn!(index = next, "the log is torn or damaged here; dropping the rest of it");
                 file.truncate(offset as u64)?;
             }
