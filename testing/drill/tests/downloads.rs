@@ -365,6 +365,24 @@ fn a_tablet_that_is_up_to_date_reads_no_file_across_flushes_and_merges() {
 }
 
 #[test]
+fn a_flush_keeps_in_memory_just_what_connected_tablets_may_still_want() {
+    let (mut source, replica, mut reader) = world(100, Options::default());
+    reader.sync(&replica.hub, &source).unwrap();
+    for round in 0..10 {
+        // Enough of the reader's rows to fill several buffers, among four times as many that nobody follows.
+        (0..2500).for_each(|nth| source.put(Key::Item(1000 + nth), (nth + round) % 5));
+        let published = source.publish();
+        replica.catch_up(&source);
+        let before = replica.store.stats();
+        replica.store.flush().unwrap();
+        let freed = before.memory_bytes.saturating_sub(replica.store.stats().memory_bytes);
+        assert!(freed > before.unflushed_bytes / 2, "{freed} of {} bytes", before.unflushed_bytes);
+        assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(published));
+    }
+    assert_eq!(replica.store.stats().reads, 0);
+}
+
+#[test]
 fn fresh_tablets_share_long_lines_and_a_write_costs_only_the_line_that_held_its_row() {
     let (mut source, replica, _) = world(2000, Replica::tiny_pages());
     replica.settle();

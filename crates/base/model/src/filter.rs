@@ -29,6 +29,10 @@ impl Filter {
         Self(vec![0; keys.div_ceil(KEYS_PER_WORD) as usize])
     }
 
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
     pub fn insert(&mut self, signature: Signature) {
         if !self.0.is_empty() {
             let word = self.word_of(signature);

@@ -209,6 +209,8 @@ figures! {
     Gauge store_bytes: u64 = store.disk_bytes;
     /// The part of that which is history, kept for tablets that are offline.
     Gauge store_history_bytes: u64 = store.history_bytes;
+    /// The memory that the bucket store takes for its newest ops, its block cache and its indexes.
+    Gauge store_memory_bytes: u64 = store.memory_bytes;
     /// The sorted files that make up the bucket store.
     Gauge store_runs: u64 = store.runs;
     /// Reads of the bucket store's files for tablets, whether or not the kernel had them cached.

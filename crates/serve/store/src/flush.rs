@@ -24,9 +24,6 @@ use crate::tree::{Layer, Tree};
 use crate::version::Version;
 use crate::{Options, Safeguard};
 
-/// Their rows are about 50 kB, and so fit the processor's cache.
-const WARMED_TAILS: usize = 32;
-
 /// Whoever holds it knows that no run is added and no file is deleted.
 pub(crate) struct Flusher {
     packer: Packer,
@@ -46,6 +43,8 @@ struct Written {
     prefixes: Prefixes,
     ops: u64,
     lookup_ops: u64,
+    /// What stays in memory of it, if not all.
+    followed_part: Option<Memtable>,
 }
 
 impl Flusher {
@@ -109,13 +108,12 @@ impl Flusher {
         });
 
         let (Self { packer, builder, .. }, mut lanes) = (self, LaneWriter::new(files, version.seed));
-        for (at, (key, packed_name, name, tail)) in tails.iter().enumerate() {
-            if at % WARMED_TAILS == 0 {
-                memtable.warm(tails[at..].iter().take(WARMED_TAILS).map(|(.., tail)| *tail));
-            }
+        let mut prefetcher = memtable.prefetcher(tails.iter().map(|(.., tail)| *tail));
+        for (key, packed_name, name, tail) in &tails {
             let (writer, context) = (lanes.writer_for(*key)?, BucketContext::of(name));
             builder.begin(Point::default());
             for op in &tail.ops {
+                prefetcher.next();
                 if builder.size() >= options.page_bytes {
                     writer.page_of(builder)?;
                 }
@@ -130,7 +128,13 @@ impl Flusher {
             }
             writer.record(*key, &packed_names[packed_name.clone()], header, &builder.finish())?;
         }
-        Ok(Written { runs: lanes.finish()?, prefixes, ops, lookup_ops })
+        Ok(Written {
+            runs: lanes.finish()?,
+            prefixes,
+            ops,
+            lookup_ops,
+            followed_part: memtable.followed_part(),
+        })
     }
 
     fn install(
@@ -140,7 +144,7 @@ impl Flusher {
         tree: &Tree,
         files: &Arc<Files>,
     ) -> Result<()> {
-        let Written { runs, mut prefixes, ops, lookup_ops } = written;
+        let Written { runs, mut prefixes, ops, lookup_ops, followed_part } = written;
         let dictionary = self.packer.dictionary();
         let file = self.packer.is_unsaved().then(|| save(dictionary, files)).transpose()?;
 
@@ -148,7 +152,7 @@ impl Flusher {
         let forgotten: Vec<_> = dropped.iter().filter_map(|prefix| prefixes.remove(prefix)).collect();
         let share =
             forgotten.iter().map(|prefix| prefix.live_bytes).sum::<u64>() as f64 / live_bytes.max(1) as f64;
-        tree.install_flush(&dropped, |version| {
+        tree.install_flush(&dropped, followed_part, |version| {
             version.add_runs(runs);
             (version.timeline, version.prefixes) = (timeline.into(), prefixes.into());
             if let Some(file) = file {

@@ -13,6 +13,7 @@
 
 mod codec;
 mod compaction;
+mod cpu_cache;
 mod disk;
 mod erasure;
 mod error;

@@ -8,11 +8,15 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+use crate::cpu_cache::prefetch;
 use crate::disk::page::Entry;
 use crate::head::{Head, Heads};
+use crate::key::hash_name;
 
 /// What a memtable holds for an op beside its log entry, with the slack of its tables.
 const OP_BYTES: usize = 144;
+/// About the size of a log entry, so that the allocator can use the memory of either for the other.
+const PART_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Memtable {
@@ -32,9 +36,12 @@ pub(crate) struct Tail {
     /// The bucket's op before the first of these, if someone followed the bucket then. It lets a tablet that is up to
     /// date go on without a read.
     pub previous: Option<OpId>,
+    /// Whether someone followed the bucket at any of these ops.
+    is_followed: bool,
     pub ops: SmallVec<[TailOp; 1]>,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct TailOp {
     /// Its sum counts from the start of the tail.
     pub entry: Entry,
@@ -77,6 +84,49 @@ fn spread(half: u32) -> u64 {
 }
 
 impl Memtable {
+    /// A copy of the tails of the followed buckets alone, if that takes under half of the memory.
+    pub fn followed_part(&self) -> Option<Self> {
+        let followed = || self.tails().filter(|(_, tail)| tail.is_followed);
+        let ops = followed().flat_map(|(_, tail)| &tail.ops);
+        let (count, row_bytes) =
+            ops.fold((0, 0), |(count, bytes), op| (count + 1, bytes + op.row.len as usize));
+        let mut part = Self { bytes: row_bytes + count * OP_BYTES, ..Self::default() };
+        if 2 * part.bytes >= self.bytes {
+            return None;
+        }
+        part.tails.reserve_exact(followed().count());
+        let mut rows = Vec::new();
+        for (name, tail) in followed() {
+            let mut ops = tail.ops.clone();
+            for op in &mut ops {
+                let row = self.row(op);
+                if row.len() > rows.capacity() - rows.len() {
+                    let next = Vec::with_capacity(row.len().max(PART_BUFFER_BYTES));
+                    part.buffers.push(std::mem::replace(&mut rows, next).into());
+                }
+                op.row = Span { buffer: part.buffers.len() as u32, start: rows.len() as u32, ..op.row };
+                rows.extend_from_slice(row);
+            }
+            part.add_tail(hash_name(name), name, tail.previous, ops);
+        }
+        part.buffers.push(rows.into());
+        Some(part)
+    }
+
+    fn add_tail(
+        &mut self,
+        hash: u64,
+        name: &str,
+        previous: Option<OpId>,
+        ops: SmallVec<[TailOp; 1]>,
+    ) -> usize {
+        let (half, index, start) = (hash as u32, self.tails.len(), self.names.len());
+        self.by_name.insert_unique(spread(half), (half, index as u32), |(half, _)| spread(*half));
+        self.names.push_str(name);
+        self.tails.push(Tail { name: start..self.names.len(), previous, is_followed: false, ops });
+        index
+    }
+
     /// Comes before the batch's ops.
     pub fn begin_batch(&mut self, batch: &Batch) {
         if batch.op_count > 0 {
@@ -88,14 +138,10 @@ impl Memtable {
     /// Adds adjoining ops of one bucket. `previous` is its last op before them, if that is known.
     pub fn append(&mut self, hash: u64, ops: &[Op], previous: Option<OpId>) {
         let name = ops[0].bucket;
-        let index = self.index_of(hash, name).unwrap_or_else(|| {
-            let (half, index, start) = (hash as u32, self.tails.len(), self.names.len());
-            self.by_name.insert_unique(spread(half), (half, index as u32), |(half, _)| spread(*half));
-            self.names.push_str(name);
-            let (name, ops) = (start..self.names.len(), SmallVec::with_capacity(ops.len()));
-            self.tails.push(Tail { name, previous, ops });
-            index
-        });
+        let index = self.index_of(hash, name);
+        let index =
+            index.unwrap_or_else(|| self.add_tail(hash, name, previous, SmallVec::with_capacity(ops.len())));
+        self.tails[index].is_followed |= previous.is_some();
         let (tail, buffer) = (&mut self.tails[index].ops, self.buffers.len() - 1);
         let (mut head, base) =
             (tail.last().map_or(Head::default(), |op| op.head), self.buffers[buffer].as_ptr());
@@ -134,24 +180,21 @@ impl Memtable {
         op.row.of(&self.buffers)
     }
 
-    /// Pulls the tails' names, first ops and rows into the processor's cache. They lie all over memory, and in a plain loop
-    /// the misses overlap. Each loop finds the addresses that it needs in the cache.
-    pub fn warm<'a>(&self, tails: impl Iterator<Item = &'a Tail> + Clone) {
-        let ops = |tail: &'a Tail| &tail.ops[..tail.ops.len().min(16)];
-        let mut all = 0;
-        for tail in tails.clone() {
-            all |=
-                u32::from(self.names.as_bytes()[tail.name.start] | self.names.as_bytes()[tail.name.end - 1]);
-            ops(tail).iter().for_each(|op| all |= op.row.len | op.entry.row_len);
-        }
-        for row in tails.flat_map(ops).map(|op| self.row(op)) {
-            // As many for every row, so that no mispredicted branch holds up the next.
-            (0..8).for_each(|line| {
-                all |=
-                    row.get((64 * line).min(row.len().saturating_sub(1))).map_or(0, |byte| u32::from(*byte))
-            });
-        }
-        std::hint::black_box(all);
+    /// For a reader who visits every op of these tails, and takes one step of the result for each. It fetches their
+    /// parts a little ahead of that reader, since they lie all over memory.
+    pub fn prefetcher<'a>(
+        &'a self,
+        tails: impl Iterator<Item = &'a Tail> + Clone,
+    ) -> impl Iterator<Item = ()> {
+        /// Each stage reads what the stage before it fetched this many steps earlier.
+        const LEAD: usize = 4;
+        let mut far = tails.clone().skip(2 * LEAD).map(prefetch);
+        let mut near = tails.clone().skip(LEAD).map(|tail| {
+            prefetch(&tail.ops[..]);
+            prefetch(&self.names.as_bytes()[tail.name.clone()]);
+        });
+        let tails = tails.inspect(move |_| _ = (far.next(), near.next()));
+        tails.flat_map(|tail| &tail.ops).skip(LEAD).map(|op| prefetch(self.row(op)))
     }
 
     pub fn shared_row(&self, op: &TailOp) -> Bytes {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bucketsync_model::OpId;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::files::Files;
 use crate::disk::record::BucketRecord;
 use crate::error::Result;
 use crate::memtable::Tail;
@@ -57,6 +58,9 @@ pub struct Stats {
     pub history_bytes: u64,
     pub runs: u64,
     pub unflushed_bytes: u64,
+    /// The memtables, the block cache, the runs' indexes and the table of groups. It leaves out [heads](crate::Store::followed_bytes).
+    #[serde(default)]
+    pub memory_bytes: u64,
     pub compaction_paused: bool,
     /// Runs beyond the number that their lanes' sizes call for.
     pub compaction_queue: u64,
@@ -88,13 +92,15 @@ pub struct BucketStats {
 }
 
 /// Leaves the figures that only the store itself knows at their defaults.
-pub(crate) fn gather(tree: &Tree, counters: &Counters) -> Stats {
+pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
+    let counters = &files.counters;
     let snapshot = tree.snapshot();
     let (layers, timeline) = (snapshot.0.layers.clone(), &snapshot.0.timeline);
     let (applied, published, published_ms) = (timeline.applied, timeline.published, timeline.published_ms);
     drop(snapshot);
 
     let (version, lanes) = (&layers.version, &layers.version.lanes);
+    let memtable_bytes: usize = layers.memtables.iter().map(|layer| layer.table.read().bytes).sum();
     let mut stats = Stats {
         applied,
         published,
@@ -108,6 +114,7 @@ pub(crate) fn gather(tree: &Tree, counters: &Counters) -> Stats {
         disk_bytes: version.bytes(),
         history_bytes: lanes.iter().map(|lane| lane.weight().history_bytes).sum(),
         runs: lanes.iter().map(|lane| lane.runs.len() as u64).sum(),
+        memory_bytes: (memtable_bytes + version.memory_bytes()) as u64 + files.cache.bytes(),
         compaction_queue: lanes.iter().map(crate::compaction::policy::excess_runs).sum(),
         ops_applied: counters.ops_applied.get(),
         checkpoints: counters.checkpoints.get(),

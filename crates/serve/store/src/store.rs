@@ -326,7 +326,7 @@ impl Store {
         Stats {
             durable: self.durable(),
             compaction_paused: is_paused,
-            ..stats::gather(&self.tree, &self.files.counters)
+            ..stats::gather(&self.tree, &self.files)
         }
     }
 

@@ -38,32 +38,28 @@ pub(crate) struct State {
 #[derive(Clone)]
 pub(crate) struct Layers {
     pub version: Arc<Version>,
-    /// Oldest first, and the last takes new ops. The first may be flushed already: it stays until the next flush, so that
-    /// tablets that are up to date never read the disk.
+    /// Oldest first, and the last takes new ops. The first may be flushed already, and then may hold only the followed
+    /// buckets. It stays until the next flush, so that tablets that are up to date never read the disk.
     pub memtables: Vec<Arc<Layer>>,
     /// How many imports came before it.
     pub imports: u64,
 }
 
 pub(crate) struct Layer {
-    /// It holds every op after this id, up to the next layer's.
+    /// Its ops are those after this id, up to the next layer's.
     pub after: OpId,
     pub table: RwLock<Memtable>,
 }
 
 impl Layers {
     fn new(version: Version, imports: u64) -> Arc<Self> {
-        let memtables = vec![Layer::after(version.timeline.last_id())];
+        let memtables = vec![Layer::new(version.timeline.last_id(), Memtable::default())];
         Arc::new(Self { version: version.into(), memtables, imports })
     }
 
     /// The memtables that continue the version.
     pub fn unflushed(&self) -> &[Arc<Layer>] {
-        self.after(self.version.timeline.last_id())
-    }
-
-    /// `flushed` is the last id of some flush.
-    fn after(&self, flushed: OpId) -> &[Arc<Layer>] {
+        let flushed = self.version.timeline.last_id();
         &self.memtables[self.memtables.partition_point(|layer| layer.after < flushed)..]
     }
 
@@ -86,8 +82,8 @@ fn add_tails(stored: Heads, memtables: &[Arc<Layer>], key: &BucketKey, checkpoin
 }
 
 impl Layer {
-    fn after(after: OpId) -> Arc<Self> {
-        Arc::new(Self { after, table: RwLock::default() })
+    fn new(after: OpId, table: Memtable) -> Arc<Self> {
+        Arc::new(Self { after, table: table.into() })
     }
 }
 
@@ -190,10 +186,11 @@ impl Tree {
             let read = self.layers();
             let stored = prefetched.heads(&read.version, &key)?;
             let State { timeline, layers, .. } = &*self.state.read();
-            let flushed = read.version.timeline.last_id();
-            // Otherwise two flushes have passed, and the blocks are in the cache for another try.
-            if layers.imports == read.imports && layers.memtables[0].after <= flushed {
-                let heads = add_tails(stored, layers.after(flushed), &key, timeline.published);
+            // Otherwise a flush has passed, and the older blocks are in the cache for another try.
+            if layers.imports == read.imports
+                && layers.version.timeline.last_id() == read.version.timeline.last_id()
+            {
+                let heads = add_tails(stored, layers.unflushed(), &key, timeline.published);
                 return Ok(self.followers.add(key, heads, timeline.published, follower));
             }
         }
@@ -205,7 +202,7 @@ impl Tree {
         let timeline = state.timeline.clone();
         let memtables = &mut Arc::make_mut(&mut state.layers).memtables;
         let frozen = memtables[memtables.len() - 1].clone();
-        memtables.push(Layer::after(timeline.last_id()));
+        memtables.push(Layer::new(timeline.last_id(), Memtable::default()));
         (frozen, timeline)
     }
 
@@ -216,11 +213,21 @@ impl Tree {
         drop(replaced);
     }
 
-    /// As [`Tree::install`], for a change that adds the frozen memtable and forgets the `dropped` prefixes.
-    pub fn install_flush(&self, dropped: &[String], change: impl FnOnce(&mut Version)) {
+    /// As [`Tree::install`], for a change that adds the frozen memtable and forgets the `dropped` prefixes. The memtable's
+    /// `followed_part` takes its place.
+    pub fn install_flush(
+        &self,
+        dropped: &[String],
+        followed_part: Option<Memtable>,
+        change: impl FnOnce(&mut Version),
+    ) {
         let mut state = self.state.write();
         let replaced = state.install(change);
         let memtables = &mut Arc::make_mut(&mut state.layers).memtables;
+        if let Some(part) = followed_part {
+            let frozen = memtables.len() - 2;
+            memtables[frozen] = Layer::new(memtables[frozen].after, part);
+        }
         memtables.drain(..memtables.len() - if dropped.is_empty() { 2 } else { 1 });
         if !dropped.is_empty() {
             state.timeline.dropped.retain(|prefix| !dropped.contains(prefix));

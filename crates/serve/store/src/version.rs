@@ -188,6 +188,11 @@ impl Version {
         self.files().map(|file| file.len).sum()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let footers = self.lanes.iter().flat_map(|lane| &lane.runs).map(|run| run.footer.memory_bytes());
+        footers.chain(self.placement.tables().map(|table| table.memory_bytes())).sum()
+    }
+
     /// Makes this the version that a restart finds.
     pub fn commit(&self, files: &Files) -> Result<()> {
         files.sync(self.files())?;

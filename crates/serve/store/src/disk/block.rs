@@ -186,6 +186,10 @@ impl BlockCache {
         Self(Cache::with_options(options, Size, Default::default(), Default::default()))
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
     pub fn get(&self, address: Address) -> Option<Arc<Block>> {
         self.0.get(&address)
     }

@@ -81,6 +81,10 @@ pub struct Footer {
 }
 
 impl Footer {
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.blocks[..]) + size_of_val(&self.pieces[..]) + self.filter.bytes()
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         let start = out.len();
         let body = |out: &mut Vec<u8>| {

@@ -56,6 +56,10 @@ impl Table {
         Ok(Arc::new(Self { directory: Directory::of(affinities), words, file: file.into() }))
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.words.len() + self.directory.bytes()
+    }
+
     pub fn warm(&self, affinities: &[Affinity]) {
         let starts = affinities.iter().map(|affinity| self.directory.candidates(*affinity).start * 8);
         std::hint::black_box(
