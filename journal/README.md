@@ -76,6 +76,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Every node applies every write](every-node-applies-every-write.md) | Current |
 | [Raft decides what is committed, and nothing else](raft-only-commits.md) | Current |
 | [Formats of our own, on disk and between nodes](formats-of-our-own.md) | Current |
+| [Feeding replicas in batches](feeding-in-batches.md) | Current |
 | [A log sized by the data, and cheap on a replica](a-cheap-log.md) | Current |
 | [A restarted voter must be admitted](admitting-a-restarted-voter.md) | The cold start replaced by [a-majority-and-a-witness](a-majority-and-a-witness.md) |
 | [A majority and a witness start the cluster](a-majority-and-a-witness.md) | Current |
