@@ -201,6 +201,9 @@ impl SourceLink {
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
+            Action::WriteMasks(masks) => self.call(async move {
+                record::write_masks(&*connection, incarnation, &masks).await.map(|()| Event::MasksWritten)
+            }),
             Action::FindChangedTables { commit, xid, delivered } => self.call(async move {
                 Ok(Event::ChangedTables(connection.tables_changed(commit, xid, delivered).await?))
             }),

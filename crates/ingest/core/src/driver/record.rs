@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::Watermarks;
 use crate::recorder::OWNER_FIELD;
+use crate::schema::MaskedColumn;
 use crate::stop::{Result, Stop};
 
 const WATERMARKS_FIELD: &str = "watermarks";
+const MASKS_FIELD: &str = "masks";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
 
 #[derive(Deserialize)]
@@ -33,6 +35,14 @@ pub fn watermarks(record: &Record) -> Result<Option<Watermarks>> {
 
 pub fn write_ceiling(record: &Record) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
+}
+
+pub fn masks(record: &Record) -> Result<Vec<MaskedColumn>> {
+    Ok(record.get(MASKS_FIELD)?.unwrap_or_default())
+}
+
+pub async fn write_masks(connection: &dyn Connection, incarnation: u64, masks: &[MaskedColumn]) -> Result {
+    update(connection, incarnation, MASKS_FIELD, |_| Ok(masks)).await.map(drop)
 }
 
 /// Fails if the watermarks are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.

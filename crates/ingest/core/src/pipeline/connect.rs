@@ -8,6 +8,7 @@ use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
 use crate::overlay::EntryNumber;
 use crate::progress::Progress;
 use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
+use crate::schema::MaskedColumn;
 use crate::stop::Result;
 
 impl Pipeline {
@@ -71,6 +72,10 @@ impl Pipeline {
 
     pub fn note_write_ceiling(&mut self, ceiling: u64) {
         self.write_checkpoints.note_raised(ceiling);
+    }
+
+    pub fn take_up_masks(&mut self, recorded: Vec<MaskedColumn>) {
+        self.masks.take_up(&mut self.writer, recorded);
     }
 
     /// Fails while the source's record names a deploy that the log has lost.

@@ -15,6 +15,7 @@ use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::recorder::WatermarkWrite;
 use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
+use crate::schema::MaskedColumn;
 use crate::tidy::Scan;
 
 pub enum Event {
@@ -38,6 +39,7 @@ pub enum Event {
     MarkerSent,
     WatermarksWritten(Watermarks),
     WriteCeilingRaised(u64),
+    MasksWritten,
     /// Answers [`Action::FindChangedTables`].
     ChangedTables(Option<Vec<ObjectId>>),
 }
@@ -69,6 +71,8 @@ pub enum Action {
     WriteWatermarks(Box<WatermarkWrite>),
     /// To at least this.
     RaiseWriteCeiling(u64),
+    /// In place of those in the source's record.
+    WriteMasks(Vec<MaskedColumn>),
     StartReconciliation(Start),
     /// In place of any other.
     Scan(Option<Scan>),

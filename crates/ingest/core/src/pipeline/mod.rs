@@ -51,7 +51,7 @@ use crate::clock::Now;
 use crate::deploy::{Deploys, Proposal};
 use crate::overlay::EntryNumber;
 use crate::reconcile::Copies;
-use crate::recorder::Recorder;
+use crate::recorder::{RecordedMasks, Recorder};
 use crate::request::Responder;
 use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
@@ -71,6 +71,7 @@ pub struct Pipeline {
     writer: Writer,
     actions: Vec<Action>,
     recorder: Recorder,
+    masks: RecordedMasks,
     write_checkpoints: WriteCheckpoints,
     markers: Markers,
     deploys: Deploys,
@@ -110,6 +111,7 @@ impl Pipeline {
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
             deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
             recorder: Recorder::new(incarnation, address, options),
+            masks: RecordedMasks::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
             copies: Copies::new(options.copy_connections),
             waits: Waits::open(&writer),
@@ -262,6 +264,7 @@ impl Pipeline {
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
             (Event::WatermarksWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
+            (Event::MasksWritten, _) => self.masks.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
                 return Err(session.stream.skip_transaction(writer, copies, tables));
             }
@@ -330,6 +333,8 @@ impl Pipeline {
             copies.tend(writer)?;
             if writer.is_reviewed {
                 deploys.tend(writer, recorder, &copies.failures().collect_vec())?;
+                let masks = self.masks.take_write(writer.state().schema.masked_columns());
+                actions.extend(masks.map(Action::WriteMasks));
                 actions.extend(deploys.take_census().map(Action::TakeCensus));
                 actions.extend(recorder.take_write().map(Action::WriteWatermarks));
                 session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);

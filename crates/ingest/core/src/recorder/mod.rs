@@ -1,11 +1,13 @@
 //! Keeps the source's copy of the watermarks ahead of the log's, and carries out what follows from the two.
 
 mod eras;
+mod masks;
 
 use bucketsync_model::{Era, Event, OpId};
 use bucketsync_source::{ObjectId, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
+pub use self::masks::RecordedMasks;
 use crate::identity::{self, ConfigMark, Database, Found, Known, Origin, Succession, Successor, Watermarks};
 use crate::overlay::EntryNumber;
 use crate::request::Responder;

@@ -22,6 +22,11 @@ pub struct MaskedColumn {
 }
 
 impl MaskedColumn {
+    /// Whether both are the same mask of one column, perhaps as seen at different times.
+    pub fn is_same(&self, other: &Self) -> bool {
+        (&self.root, &self.masked_as, self.place) == (&other.root, &other.masked_as, other.place)
+    }
+
     pub(super) fn rename(&self) -> Option<(TableName, Vec<Rename>)> {
         let rename = Rename { from: self.masked_as.clone(), to: self.name.clone(), is_followed: false };
         (self.name != self.masked_as).then(|| (self.root.clone(), vec![rename]))

@@ -23,6 +23,7 @@ mod state;
 mod successors;
 mod transient;
 
+pub use masks::MaskedColumn;
 pub use review::Review;
 pub use state::SchemaState;
 pub use transient::has_open_names;

@@ -103,6 +103,16 @@ impl SchemaState {
         }
     }
 
+    /// Every column that a query has masked beside `*`, and that has not been dropped since.
+    pub fn masked_columns(&self) -> &[MaskedColumn] {
+        &self.masked_columns
+    }
+
+    /// The next review finds out what the column is called by now.
+    pub fn add_masked_column(&mut self, column: MaskedColumn) {
+        self.masked_columns.push(column);
+    }
+
     /// Keeps the former names of these tables' columns, since the tables are about to be abandoned.
     pub fn keep_renames(&mut self, tables: &Tables) {
         self.abandoned_renames = renames::by_table(tables, &self.abandoned_renames);

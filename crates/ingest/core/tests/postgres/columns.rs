@@ -2,7 +2,7 @@
 
 use bucketsync_ingest::{Refusal, Request};
 
-use crate::support::{Rig, large};
+use crate::support::{Disks, Rig, large};
 
 const PEOPLE: &str = "
     CREATE TABLE people (id int PRIMARY KEY, name text, nick text, ssn text, private bool);
@@ -290,5 +290,29 @@ async fn a_rollback_does_not_unmask_a_renamed_column() {
         rig.deploy(&masked).await;
         assert_serves(&rig, "id, name, nick, '***' AS ssn").await;
         rig.has_problem("which the query masks").await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_have_lost_their_disks_do_not_unmask_a_renamed_column() {
+    let (masked, rename) = (config("*, '***' AS ssn"), "ALTER TABLE people RENAME ssn TO tax_id");
+    for (before, after, is_emptied) in [(rename, "", true), ("", rename, true), (rename, "", false)] {
+        println!("{before}; {after}; emptied: {is_emptied}");
+        let mut rig = start(&format!("{PEOPLE} ALTER TABLE people DROP private"), &config("id")).await;
+        let backup = if is_emptied { Vec::new() } else { rig.disks.entries.lock().clone() };
+        rig.deploy(&masked).await;
+        rig.sql(before);
+        rig.catch_up().await;
+        rig.stop().await;
+        rig.sql(after);
+
+        (rig.disks, rig.incarnation) = (Disks::holding(&backup), rig.incarnation + 1);
+        rig.at_every_checkpoint_held_or_not(|it| {
+            assert!(it.rows.values().all(|data| !data.contains("secret")))
+        });
+        rig.lead();
+        rig.deploy(&masked).await;
+        assert_serves(&rig, "id, name, nick, '***' AS ssn").await;
+        rig.has_problem("which the query masks, is now tax_id").await;
     }
 }
