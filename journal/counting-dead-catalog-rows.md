@@ -51,9 +51,26 @@ Listing which entries decide a table's filter turned up three more, none of them
 
 | Between two probes | What shows it |
 | --- | --- |
-| With `publish_via_partition_root`, a synced table is attached to another published root, written and detached. Its changes arrive as the root's, or not at all. | `ATTACH` and `DETACH` rewrite the rows of all its columns, so no earlier writer of one is left. |
+| With `publish_via_partition_root`, a synced table is attached to another published root, written and detached. Its changes arrive as the root's, or not at all. | `ATTACH` and `DETACH` rewrite the rows of all its columns, so no earlier writer of one is left, and leave a dead row in `pg_inherits`. With the first sign alone, `GRANT SELECT (id, crew, v)` held a million rows' readers for 3.4 s. |
 | A filtered, partitioned table visits a published schema. The sender does not declare it again. | The writer of its row type, which records its schema. |
 | The publication's options are changed and restored, and a vacuum has freed a slot, so that its row moves by just one. We took that for one change, and compared the tables only in the background. | `currtid2` follows a row's chain of versions from any slot, so it lists the versions that the page still has. |
+
+We then ran 34 other migrations against the program, each with the node up and down, and 19 that should cost a million-row table nothing. The machine
+was heavily loaded, so the times are only rough.
+
+| Migration | Found | Now |
+| --- | --- | --- |
+| Another publication lists a partition, and is dropped | Held 5.7 s, by this change | Dead entries are counted for our publication only |
+| `TRUNCATE` of an empty partition | Held 4.7 s for a copy of the whole table | It counts as a new partition |
+| A partition that is published by itself is renamed | Held 17 s, and every row removed and sent again | It keeps its rows, unless a query or an output's type has either name |
+| `REPLICA IDENTITY FULL` on a table with a key | Held 3.4 s for a copy | Unchanged |
+| An object that a `regclass` value names is renamed | The row keeps the former name until it is written or verified | Unchanged. Following it would take a version of every object in the database in the table's description, and a copy at any drop. |
+
+## Masks outlast the disks
+
+`*, '***' AS ssn` goes on hiding a column after it is renamed, because the state has its table's OID and its number. Nodes with emptied disks
+had lost that, and sent it. The list is now also a field of [the record](a-record-in-postgres.md), merged into the state at each connect before any
+table is reviewed. It is written whenever a review changes it, and nothing waits for that: it matters only after a rename and a loss of every disk.
 
 ## What cannot be seen
 

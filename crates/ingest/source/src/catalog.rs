@@ -78,7 +78,8 @@ pub struct Publication {
     pub writers: BTreeMap<u32, BTreeSet<ObjectId>>,
     /// The relations under whose OIDs changes arrive, in OID order.
     pub tables: Vec<Table>,
-    /// Whether [`Table::passing_entries`] could show a change. The source keeps the evidence only until the stream is
+    /// Whether the traces in [`Table::passing_entries`] or [`Table::has_left_a_parent`] could show a change.
+    /// The source keeps the evidence only until the stream is
     /// acknowledged past that change, so no position may be acknowledged before a later version of the catalog is read.
     pub needs_dead_rows: bool,
     /// By the OID of each of `tables`. From statistics, so it may be far off.
@@ -210,6 +211,9 @@ pub struct Table {
     /// `ATTACH` and `DETACH` replace them all. Empty unless a partition's changes are streamed as its root's.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub attachment_marks: BTreeSet<u32>,
+    /// Whether the catalog has a trace of that same table's leaving a parent. Other DDL can replace all the marks too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left_a_parent: bool,
     /// The transaction that gave it its name and schema, if it is partitioned and has a row filter. A published schema
     /// overrides the filter, and the stream does not show that such a table has been in one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -313,7 +317,7 @@ impl Table {
     /// Whether the table may have been a partition of another for a while, and been streamed as that one.
     pub fn was_attached_since(&self, earlier: &Self) -> bool {
         let (now, then) = (&self.attachment_marks, &earlier.attachment_marks);
-        !now.is_empty() && !then.is_empty() && now.is_disjoint(then)
+        self.has_left_a_parent && !then.is_empty() && now.is_disjoint(then)
     }
 
     /// Whether its rows are in partitions, whose changes arrive as its own.

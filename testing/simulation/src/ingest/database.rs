@@ -194,6 +194,7 @@ impl FakeTable {
             filtered_by: None,
             passing_entries: None,
             attachment_marks: Default::default(),
+            has_left_a_parent: false,
             named_by: None,
             heaps: vec![Heap {
                 oid,

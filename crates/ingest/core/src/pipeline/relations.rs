@@ -10,7 +10,7 @@ use crate::layout::Layout;
 use crate::prepare::Layouts;
 use crate::reconcile::Copies;
 use crate::rules::Rules;
-use crate::schema::shape;
+use crate::schema::{partition_names, shape};
 use crate::stop::Result;
 use crate::table::Urgency;
 use crate::writer::Writer;
@@ -169,7 +169,10 @@ impl Relations {
                 let position = writer.progress.position;
                 let fit = |described: &Table| {
                     // The sender does not declare a partitioned table again when it is renamed.
-                    let name = if described.is_partitioned() { &described.name } else { &relation.name };
+                    let is_alias = described.is_partitioned()
+                        || described.name != relation.name
+                            && partition_names::is_alias(&relation.name, described, &table.evolution, rules);
+                    let name = if is_alias { &described.name } else { &relation.name };
                     let relation = Relation { name: name.clone(), ..(*relation).clone() };
                     shape::fit(described, &table.evolution, &relation, position, rules)
                 };

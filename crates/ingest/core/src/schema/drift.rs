@@ -87,6 +87,14 @@ impl Comparison<'_> {
                     .extend(Some(now.oid).filter(|it| now.logged && !self.empty_heaps.contains(it)));
                 continue;
             };
+            let is_replaced = (now.filenode, &now.attachment) != (then.filenode, &then.attachment);
+            if is_replaced && evolution.empty_partitions.contains(&now.oid) {
+                // We hold none of its rows, so it is as good as a new partition.
+                evolution.attached_partitions.insert(now.oid, self.as_of);
+                upkeep.attached.extend(now.logged.then_some(now.oid));
+                upkeep.outdates_copy = true;
+                continue;
+            }
             require(now.attachment == then.attachment, "a partition was detached and attached again")?;
             upkeep.outdates_copy |= now.name != then.name;
             if now.filenode != then.filenode {

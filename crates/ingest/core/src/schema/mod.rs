@@ -16,6 +16,7 @@ mod columns;
 mod drift;
 mod masks;
 pub mod names;
+pub mod partition_names;
 mod renames;
 mod review;
 pub mod shape;

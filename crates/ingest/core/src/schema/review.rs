@@ -14,7 +14,7 @@ use super::drift::{self, Comparison, Upkeep};
 use super::names::{Subject, Unresolved, unresolved};
 use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
-use super::{masks, renames, transient};
+use super::{masks, partition_names, renames, transient};
 use crate::record::DefinitionId;
 use crate::rules::Rules;
 use crate::stop::Result;
@@ -69,6 +69,9 @@ impl Review<'_> {
         let wanted =
             self.publication.tables.iter().filter(|table| rules.readers(table.names()).next().is_some());
         let mut wanted: BTreeMap<_, _> = wanted.map(|table| (&table.name, table)).collect();
+        let renamed = partition_names::follow(tables, &wanted, rules);
+        outcome.changed.extend(&renamed);
+        outcome.outdated.extend(renamed);
         self.park_tables(state, tables, &wanted, &mut outcome);
         for (id, tracked) in tables.iter_mut() {
             self.advance(tracked);

@@ -192,3 +192,46 @@ async fn a_partition_misses_nothing_while_its_root_is_published_for_a_while() {
     rig.lead();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
+
+#[tokio::test]
+async fn truncating_or_reattaching_an_empty_partition_copies_only_that_partition() {
+    let detach = "ALTER TABLE items DETACH PARTITION high;";
+    let scripts = [
+        ("TRUNCATE high".to_owned(), Some(0)),
+        (format!("{detach} {ATTACH}"), Some(0)),
+        (format!("{detach} INSERT INTO high VALUES (150, 'a'); {ATTACH}"), Some(1)),
+        // The stream has the row, and not its removal.
+        ("INSERT INTO items VALUES (150, 'a'); TRUNCATE high".to_owned(), None),
+    ];
+    for (script, copied) in scripts {
+        println!("{script}");
+        let mut rig = start(&format!("{KEYED} {LOW} {HIGH}")).await;
+        rig.stop().await;
+        rig.sql(&script);
+        rig.lead();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        assert_eq!(rows_copied(&rig).await, copied.unwrap_or(20));
+    }
+}
+
+#[tokio::test]
+async fn a_partition_that_is_renamed_keeps_its_rows_unless_a_query_knows_either_name() {
+    let (delete, update) = ("DELETE FROM items WHERE id = 1", "UPDATE items SET body = 'new' WHERE id = 2");
+    let also = |query: &str| format!("{BY_LIST}  other:\n    data: [{query}]\n");
+    for (config, is_free) in [
+        (BY_LIST.to_owned(), true),
+        (also("SELECT id FROM items AS low"), false),
+        (also("SELECT id FROM items AS old"), false),
+        (also("SELECT id FROM \"ol%\""), false),
+    ] {
+        println!("{config}");
+        let mut rig = Rig::start(&format!("{KEYED} {LOW} {}", insert_items(1, 20)), &config).await;
+        rig.stop().await;
+        rig.sql(&format!("{delete}; ALTER TABLE low RENAME TO old; {update}"));
+        rig.lead();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        rig.sql("DELETE FROM items WHERE id = 3");
+        assert_eq!((rows_copied(&rig).await, rig.ops()) == (0, 23), is_free);
+        assert_eq!(rig.verify(false).await.differences, []);
+    }
+}

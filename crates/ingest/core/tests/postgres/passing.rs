@@ -292,3 +292,17 @@ async fn temporary_tables_and_indexes_hold_no_wildcard() {
     rig.sql(&format!("CREATE INDEX by_list ON items (list); DROP INDEX by_list; {}", insert_items(1, 1)));
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
+
+#[tokio::test]
+async fn ddl_that_only_resembles_a_passing_entry_or_parent_copies_nothing() {
+    let cases = [
+        (own_filter(), "CREATE PUBLICATION other FOR TABLE low WHERE (id > 5); DROP PUBLICATION other"),
+        (passing_root(), "CREATE ROLE reader; GRANT SELECT (id, list, body) ON items TO reader"),
+    ];
+    for (story, ddl) in cases {
+        let rig = story.start(Postgres::builder()).await;
+        rig.sql(ddl);
+        rig.catch_up().await;
+        assert_eq!(rig.handle().status().counters.rows_copied, 20);
+    }
+}

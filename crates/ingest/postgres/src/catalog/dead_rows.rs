@@ -4,10 +4,12 @@
 //! rows. Any role may run it. A replication slot keeps a deleted catalog row and its entries until the stream has been
 //! acknowledged past the deletion, so a row that came and went since the last acknowledgement is always counted.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use serde_json::Value;
 
-use crate::{Error, Result, Source};
+use crate::{Error, Oid, Result, Source};
 
 /// Some rows of a catalog. The condition must be on the leading columns of exactly one of its indexes.
 pub(super) struct IndexRange<'a> {
@@ -36,9 +38,34 @@ pub(super) async fn count<const N: usize>(source: &Source, ranges: [IndexRange<'
     counts.try_into().map_err(|_| Error::protocol("a query gave no plan"))
 }
 
+/// Those of the `keys` that have a dead row which a slot still keeps. `column` must lead an index. The keys are halved
+/// until each such one is alone, since there may be thousands.
+pub(super) async fn keys_among(
+    source: &Source,
+    catalog: &str,
+    column: &str,
+    keys: &BTreeSet<Oid>,
+) -> Result<BTreeSet<Oid>> {
+    let (keys, mut found) = (keys.iter().copied().collect_vec(), BTreeSet::new());
+    if keys.is_empty() {
+        return Ok(found);
+    }
+    let any_of = |oids: &[Oid]| format!("{column} = ANY ('{{{}}}'::oid[])", oids.iter().join(","));
+    forget_expired(source, IndexRange { catalog, condition: &any_of(&keys) }).await?;
+    let mut parts = vec![&keys[..]];
+    while let Some(part) = parts.pop() {
+        match (count(source, [IndexRange { catalog, condition: &any_of(part) }]).await?, part) {
+            ([0], _) => {}
+            (_, &[oid]) => _ = found.insert(oid),
+            _ => parts.extend(part.chunks(part.len().div_ceil(2))),
+        }
+    }
+    Ok(found)
+}
+
 /// Stops counting the dead rows that no slot or snapshot needs any more. A plain index scan marks their entries, which
 /// would otherwise stay until the catalog is vacuumed.
-pub(super) async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
+async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
     let sql = format!(
         "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off;
          SET LOCAL jit = off; {}",

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 
+use super::dead_rows;
 use super::passing_entries::{Counts, PassingEntries, Targets};
 use super::rows::{AttributeRows, Findings, PgCatalog, PublicationRow};
 use super::types::Types;
@@ -93,7 +94,9 @@ impl CatalogReader {
         )?;
         let targets = if has_filters { catalog.entry_targets(&selection) } else { Targets::default() };
         self.has_targets = !targets.is_empty();
-        let passed = self.passing_entries.among(&self.source, &targets).await?;
+        let passed = self.passing_entries.among(&self.source, rows.oid, &targets).await?;
+        let roots = catalog.routing_roots(&selection);
+        let detached = dead_rows::keys_among(&self.source, "pg_inherits", "inhrelid", &roots).await?;
         let passing_version = self.passing_entries.version();
         let salt = if passed.is_empty() { "" } else { &passing_version };
         let writers = Writers::load(&self.source, &types.composites(), salt).await?;
@@ -104,7 +107,8 @@ impl CatalogReader {
             empty_heaps,
             passed,
             passing_version,
-            has_targets: self.has_targets,
+            detached,
+            needs_dead_rows: self.has_targets || !roots.is_empty(),
             writers,
             as_of,
             server_version: self.source.version,

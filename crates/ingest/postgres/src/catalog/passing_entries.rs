@@ -51,9 +51,16 @@ struct DeadEntries {
 
 pub(super) struct Counts((DeadEntries, DeadEntries));
 
-/// Each catalog of entries, and its column that names an entry's target.
-const TABLES: (&str, &str) = ("pg_publication_rel", "prrelid");
-const SCHEMAS: (&str, &str) = ("pg_publication_namespace", "pnnspid");
+/// A catalog of entries, with its columns that name an entry's table or schema, and its publication.
+struct EntryCatalog {
+    name: &'static str,
+    target: &'static str,
+    owner: &'static str,
+}
+
+const TABLES: EntryCatalog = EntryCatalog { name: "pg_publication_rel", target: "prrelid", owner: "prpubid" };
+const SCHEMAS: EntryCatalog =
+    EntryCatalog { name: "pg_publication_namespace", target: "pnnspid", owner: "pnpubid" };
 
 impl PassingEntries {
     /// Opaque, and the same on every connection and in every release that reads the same.
@@ -65,7 +72,7 @@ impl PassingEntries {
     /// One round trip, unless the dead entries have changed.
     pub async fn count(&self, source: &Source) -> Result<Counts> {
         let (tables, schemas) =
-            (self.of_tables.read(source, TABLES.0), self.of_schemas.read(source, SCHEMAS.0));
+            (self.of_tables.read(source, TABLES.name), self.of_schemas.read(source, SCHEMAS.name));
         Ok(Counts(futures::future::try_join(tables, schemas).await?))
     }
 
@@ -84,11 +91,11 @@ impl PassingEntries {
         Ok(())
     }
 
-    /// Those of the `targets` that have a dead entry.
-    pub async fn among(&self, source: &Source, targets: &Targets) -> Result<Targets> {
+    /// Those of the `targets` that have a dead entry in this publication.
+    pub async fn among(&self, source: &Source, publication: Oid, targets: &Targets) -> Result<Targets> {
         Ok(Targets {
-            tables: self.of_tables.among(source, TABLES, &targets.tables).await?,
-            schemas: self.of_schemas.among(source, SCHEMAS, &targets.schemas).await?,
+            tables: self.of_tables.among(source, TABLES, publication, &targets.tables).await?,
+            schemas: self.of_schemas.among(source, SCHEMAS, publication, &targets.schemas).await?,
         })
     }
 }
@@ -114,26 +121,24 @@ impl DeadEntries {
         Ok(Self { count, newest: high })
     }
 
-    /// Halves the targets until each that has a dead entry is alone, since there may be thousands of partitions.
+    /// The `targets` that have a dead entry in this publication.
     async fn among(
         self,
         source: &Source,
-        (catalog, column): (&str, &str),
+        EntryCatalog { name: catalog, target, owner }: EntryCatalog,
+        publication: Oid,
         targets: &BTreeSet<Oid>,
     ) -> Result<BTreeSet<Oid>> {
-        let (targets, mut found) = (targets.iter().copied().collect_vec(), BTreeSet::new());
-        if self.count == 0 || targets.is_empty() {
+        let mut found = BTreeSet::new();
+        if self.count == 0 {
             return Ok(found);
         }
-        let any_of = |oids: &[Oid]| format!("{column} = ANY ('{{{}}}'::oid[])", oids.iter().join(","));
-        dead_rows::forget_expired(source, IndexRange { catalog, condition: &any_of(&targets) }).await?;
-        let mut parts = vec![&targets[..]];
-        while let Some(part) = parts.pop() {
-            match (dead_rows::count(source, [IndexRange { catalog, condition: &any_of(part) }]).await?, part)
-            {
-                ([0], _) => {}
-                (_, &[oid]) => _ = found.insert(oid),
-                _ => parts.extend(part.chunks(part.len().div_ceil(2))),
+        for oid in dead_rows::keys_among(source, catalog, target, targets).await? {
+            // Comparing rows leaves the planner no index but the one on both columns.
+            let (columns, key) = (format!("({target}, {owner})"), format!("('{oid}', '{publication}')"));
+            let condition = &format!("{columns} >= {key} AND {columns} <= {key}");
+            if dead_rows::count(source, [IndexRange { catalog, condition }]).await? != [0] {
+                found.insert(oid);
             }
         }
         Ok(found)

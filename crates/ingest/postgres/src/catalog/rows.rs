@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(Deserialize)]
 pub(super) struct PublicationRow {
-    oid: Oid,
+    pub oid: Oid,
     has_all_tables: bool,
     via_partition_root: bool,
     has_generated_columns: bool,
@@ -149,7 +149,9 @@ pub(super) struct Findings {
     /// The [targets](PgCatalog::entry_targets) that have a dead entry, and the version of all dead entries.
     pub passed: Targets,
     pub passing_version: String,
-    pub has_targets: bool,
+    /// The [roots](PgCatalog::routing_roots) that have a dead link to a parent.
+    pub detached: BTreeSet<Oid>,
+    pub needs_dead_rows: bool,
     pub writers: Writers,
     pub as_of: Lsn,
     pub server_version: u32,
@@ -268,6 +270,15 @@ impl<'c> PgCatalog<'c> {
         chain.filter(is_open).map(|it| it.oid).collect()
     }
 
+    /// The tables which, if they were attached to another, would have a selected table streamed as that one.
+    pub fn routing_roots(&self, selection: &Selection) -> BTreeSet<Oid> {
+        selection.tables.iter().filter_map(|oid| self.routing_root(self.relations[oid])).collect()
+    }
+
+    fn routing_root(&self, table: &RelationRow) -> Option<Oid> {
+        self.ancestry(table).last().filter(|_| self.publication.via_partition_root).map(|(root, _)| root.oid)
+    }
+
     /// As in [`Table::passing_entries`].
     fn passing_entries(&self, table: &RelationRow, passed: &Targets, version: &str) -> Option<String> {
         let is_filtered = table.filtered_by().is_some();
@@ -283,13 +294,17 @@ impl<'c> PgCatalog<'c> {
             empty_heaps,
             passed,
             passing_version,
-            has_targets,
+            detached,
+            needs_dead_rows,
             writers,
             as_of,
             server_version,
         } = findings;
-        let describe =
-            |table| self.table(table, &types, self.passing_entries(table, &passed, &passing_version));
+        let describe = |table| Table {
+            passing_entries: self.passing_entries(table, &passed, &passing_version),
+            has_left_a_parent: self.routing_root(table).is_some_and(|root| detached.contains(&root)),
+            ..self.table(table, &types)
+        };
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
         // Any table may become a parent's child, which shows only in the rows of its columns.
         let heirs = self.relations.values().filter(|it| !selection.parents.is_empty() && !it.is_partition);
@@ -313,7 +328,7 @@ impl<'c> PgCatalog<'c> {
             decoding_version: writers.decoding_version,
             writers: writers.by_transaction,
             tables: tables.clone().map(describe).collect(),
-            needs_dead_rows: has_targets,
+            needs_dead_rows,
             estimated_rows: tables.map(|table| (table.oid, rows(table))).collect(),
             empty_heaps,
             row_secured: self
@@ -445,7 +460,7 @@ impl<'c> PgCatalog<'c> {
         }
     }
 
-    fn table(&self, table: &RelationRow, types: &Types, passing_entries: Option<String>) -> Table {
+    fn table(&self, table: &RelationRow, types: &Types) -> Table {
         let leaves = self.leaves(table);
         let (columns, unstreamed) = self.streamed_columns(table, &leaves, types);
         let ancestors = self.ancestors(table);
@@ -462,7 +477,6 @@ impl<'c> PgCatalog<'c> {
         let heirs = std::iter::once(table).chain(ancestors.iter().copied()).filter(|it| !it.is_partition);
         let inheritance =
             heirs.filter_map(|it| self.parents.get(&it.oid)).flatten().map(|link| link.version.clone());
-        let root = self.ancestry(table).last().filter(|_| self.publication.via_partition_root);
         let is_listed_heap = table.entry.is_some() && table.kind == Kind::Plain;
         Table {
             oid: table.oid,
@@ -477,10 +491,12 @@ impl<'c> PgCatalog<'c> {
             unstreamed,
             last_column: table.last_column,
             filtered_by: table.filtered_by(),
-            passing_entries,
-            attachment_marks: root
+            passing_entries: None,
+            has_left_a_parent: false,
+            attachment_marks: self
+                .routing_root(table)
                 .into_iter()
-                .flat_map(|(it, _)| self.columns(it.oid))
+                .flat_map(|root| self.columns(root))
                 .map(|it| it.writer)
                 .collect(),
             named_by: table.marks[1]

@@ -179,6 +179,11 @@ impl BoundTable {
         &self.definitions
     }
 
+    /// The types that its outputs can have.
+    pub fn object_types(&self) -> impl Iterator<Item = &str> {
+        self.objects.iter().map(|object| object.object_type.as_str())
+    }
+
     /// For each column, whether a query reads it. A column that is not read may be given as NULL.
     pub fn reads(&self) -> &[bool] {
         &self.reads
