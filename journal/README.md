@@ -14,6 +14,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Copying without a slot](copying-without-a-slot.md) | Waiting for no open transaction replaced by [writes-that-are-open-during-ddl](writes-that-are-open-during-ddl.md) |
 | [One way to reconcile](one-way-to-reconcile.md) | Current |
 | [Ingest as events in and actions out](ingest-without-io.md) | Current |
+| [Ingest in parts that own their state](ingest-in-parts.md) | Current |
 | [Never undo a log entry](roll-forward-only.md) | Current |
 | [The row index](the-row-index.md) | Storage replaced by [an-index-made-for-the-job](an-index-made-for-the-job.md) |
 | [A row index made for the job](an-index-made-for-the-job.md) | Current |
