@@ -14,11 +14,12 @@ impl Definition {
                 && it.name == self.name
                 && it.fingerprint != self.fingerprint
         };
+        let queries = self.queries();
         let likeness = |it: &Self| {
             let is_shared = |table: &&TablePattern| {
                 self.tables.iter().any(|own| (&own.schema, &own.table) == (&table.schema, &table.table))
             };
-            (it.queries().intersection(&self.queries()).count(), it.tables.iter().filter(is_shared).count())
+            (it.queries().intersection(&queries).count(), it.tables.iter().filter(is_shared).count())
         };
         let namesakes = earlier.into_iter().filter(|(_, it)| is_namesake(it));
         let (found, most) =
