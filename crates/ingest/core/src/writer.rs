@@ -4,28 +4,27 @@
 //! at any entry and a new leader can carry on. An entry publishes only with [`Clearance::Publish`], and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
 
-use std::collections::VecDeque;
+mod rows;
+mod window;
+
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_model::{BatchBuilder, Change, Event, Holds, OpId, Replaced, Row};
+use bucketsync_model::{BatchBuilder, Event, Holds, OpId};
 use bucketsync_row_index::{Key, TableId, Value};
 use bucketsync_source::Position;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::rows::NewRow;
+use self::window::{InFlight, Waiter, Window};
 use crate::census::Watch;
 use crate::clock::Now;
 use crate::identity::SPARE_IDS;
 use crate::json;
-use crate::left_out::Omission;
-use crate::outputs::{Comparison, Output, compare};
 use crate::overlay::{EntryNumber, Overlay, Probe};
 use crate::progress::Progress;
-use crate::record::{DefinitionId, Live, RowRecord};
-use crate::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::{Clearance, Held, State, StateWriter};
 use crate::stop::Result;
@@ -33,27 +32,12 @@ use crate::table::{Tracked, Urgency};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
-const IN_FLIGHT_ENTRIES: usize = 16;
 /// An entry costs every node a round of packets and thread switches, whatever its size. One with this much in it shows
 /// that the stream is busy, and may take several checkpoint intervals to fill.
 const BUSY_ENTRY_BYTES: usize = 128 << 10;
 const BUSY_INTERVALS: u32 = 4;
 /// An entry that only moves the source position is in no hurry.
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
-
-type Waiter = Box<dyn FnOnce(OpId) + Send>;
-
-/// What a row is to become.
-pub struct NewRow<'a, I> {
-    pub outputs: I,
-    pub kept: &'a [u8],
-    pub inputs: &'a [u8],
-    pub copies: u32,
-    pub omission: Option<&'a Omission>,
-    /// Definitions that cannot be evaluated, and so are served to nobody. The row stays in them as it was, so that
-    /// tablets get only what differs once they can.
-    pub lapsed: &'a [DefinitionId],
-}
 
 pub struct Writer {
     /// Callers keep its source position; the rest is the writer's.
@@ -72,16 +56,13 @@ pub struct Writer {
     committed_id: OpId,
     sealed_at: Instant,
     checkpoint_interval: Duration,
-    in_flight_limit: usize,
     batch: BatchBuilder,
     overlay: Overlay,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
     sealed: Vec<(Bytes, Bytes)>,
-    /// The last entries sealed, which have not been applied.
-    in_flight: VecDeque<InFlight>,
-    in_flight_bytes: usize,
+    window: Window,
     /// The last entry that wrote a row or published.
     last_significant: EntryNumber,
     /// No row may be written until this entry is applied.
@@ -96,15 +77,6 @@ struct Summary {
     holds: Result<Holds, Clearance>,
     tables_in_need: Vec<(TableId, Urgency)>,
     incomplete_tables: Vec<TableId>,
-}
-
-/// What becomes true once an entry is committed.
-struct InFlight {
-    bytes: usize,
-    progress: Progress,
-    counters: Counters,
-    problems: Option<Vec<Problem>>,
-    waiters: Vec<Waiter>,
 }
 
 impl Writer {
@@ -132,14 +104,12 @@ impl Writer {
             committed_id: progress.last_id,
             sealed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
-            in_flight_limit: options.in_flight_bytes,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
             sealed: Vec::new(),
-            in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
+            window: Window::new(options.in_flight_bytes),
             last_significant: 0,
             draining_through: 0,
             status,
@@ -221,142 +191,6 @@ impl Writer {
         self.overlay.warm(keys);
     }
 
-    /// Appends the ops that take a row from its `stored` record to `new`, which may be none. Returns whether
-    /// any is in a bucket that is being served. Outputs of retired definitions are forgotten without an op.
-    pub fn write<'a>(
-        &mut self,
-        rules: &Rules,
-        table: &str,
-        key: Key,
-        stored: &RowRecord<'a>,
-        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
-    ) -> bool {
-        let kept = (!new.kept.is_empty()).then(|| xxh3_64(new.kept));
-        let mut record = RowRecord {
-            copies: new.copies,
-            kept,
-            inputs: new.inputs,
-            is_left_out: new.omission.is_some(),
-            ..RowRecord::default()
-        };
-        let (mut is_visible, ops_before) = (false, self.batch.op_count());
-        for comparison in compare(stored, new.outputs) {
-            let (old, output) = match comparison {
-                Comparison::Same(live) => {
-                    record.outputs.push(live);
-                    continue;
-                }
-                Comparison::Gone(live) if new.lapsed.contains(&live.place.definition) => {
-                    record.outputs.push(live);
-                    continue;
-                }
-                Comparison::Gone(live) => {
-                    if let Some(target) = rules.target(live.place.definition) {
-                        self.push_remove(&target.prefix, table, key, &live);
-                        is_visible |= target.is_active;
-                    }
-                    continue;
-                }
-                Comparison::Changed(live, output) => (Some(live), output),
-                Comparison::Added(output) => (None, output),
-            };
-            let Output { place, bucket, row, digest } = output;
-            let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
-            // The record's own names are the same, and need not be parsed again.
-            let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
-            old.inspect(|old| assert_precedes(old, id));
-            record.outputs.push(Live { place, put: Replaced { id, digest, size: row.size() }, born });
-            is_visible |= rules.target(place.definition).is_some_and(|target| target.is_active);
-        }
-        debug_assert!(
-            record.outputs.is_sorted_by(|a, b| a.place < b.place),
-            "a row has two outputs in one place"
-        );
-        self.progress.unpublished |= self.batch.op_count() != ops_before;
-        if kept.is_some() && kept != stored.kept {
-            self.overlay.put(key.kept(), new.kept);
-        }
-        self.store(key, stored, &record, new.omission);
-        is_visible
-    }
-
-    /// Records whether a row is left out, and changes nothing else about it.
-    pub fn note_omission(&mut self, key: Key, stored: &RowRecord, omission: Option<&Omission>) {
-        let record =
-            RowRecord { is_left_out: omission.is_some(), copies: stored.copies.max(1), ..stored.clone() };
-        self.store(key, stored, &record, omission);
-    }
-
-    /// [`Writer::write`] for a row that no longer exists.
-    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> bool {
-        self.write(
-            rules,
-            table,
-            key,
-            stored,
-            NewRow {
-                outputs: std::iter::empty(),
-                kept: &[],
-                inputs: &[],
-                copies: 0,
-                omission: None,
-                lapsed: &[],
-            },
-        )
-    }
-
-    /// Changes a row's kept values. Its record must then be given their hash.
-    pub fn replace_kept(&mut self, key: Key, kept: &[u8]) {
-        self.overlay.put(key.kept(), kept);
-    }
-
-    /// Changes a record, with no op.
-    pub fn replace<'a>(&mut self, key: Key, stored: &RowRecord<'a>, record: &RowRecord<'a>) {
-        self.store(key, stored, record, None);
-    }
-
-    fn store<'a>(
-        &mut self,
-        key: Key,
-        stored: &RowRecord<'a>,
-        record: &RowRecord<'a>,
-        omission: Option<&Omission>,
-    ) {
-        self.takeover_watch.note(key.table(), record);
-        if omission.is_some() || stored.is_left_out && !record.is_left_out {
-            self.counters.poison_rows += u64::from(omission.is_some());
-            self.state_changed |= self.state.left_out.update(key, stored.is_left_out, omission);
-        }
-        if stored.kept.is_some() && record.kept.is_none() {
-            self.overlay.put(key.kept(), &[]);
-        }
-        // Outputs nearly always differ, and are the cheapest to tell apart.
-        if (record.outputs != stored.outputs || record != stored) && !(record.is_empty() && stored.is_empty())
-        {
-            let bytes = &mut self.scratch.0;
-            bytes.clear();
-            record.encode(bytes);
-            self.overlay.put(key, bytes);
-        }
-    }
-
-    fn push_remove(&mut self, prefix: &str, table: &str, key: Key, live @ Live { place, put, born }: &Live) {
-        let (bytes, text) = &mut self.scratch;
-        text.clear();
-        text.extend([prefix, place.parameters.as_str()]);
-        let bucket_len = text.len();
-        key.write_subkey(place.discriminator, bytes, text);
-        let (bucket, subkey) = text.split_at(bucket_len);
-        let row = Row {
-            object_type: place.object_type.unwrap_or(table),
-            object_id: place.object_id.as_str(),
-            subkey,
-            data: "",
-        };
-        let id = self.batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
-        assert_precedes(live, id);
-    }
-
     pub fn event(&mut self, event: Event) {
         self.batch.event(event);
         self.progress.unpublished = true;
@@ -391,7 +225,7 @@ impl Writer {
 
     /// The last entry that is committed, and in the row index.
     pub fn applied(&self) -> EntryNumber {
-        self.overlay.last_sealed() - self.in_flight.len() as EntryNumber
+        self.overlay.last_sealed() - self.window.len() as EntryNumber
     }
 
     /// The last id that the log has committed, published or not.
@@ -403,9 +237,7 @@ impl Writer {
     pub fn note_applied(&mut self, entry: EntryNumber) -> Option<Position> {
         let mut position = None;
         for _ in self.applied()..entry {
-            let InFlight { bytes, progress, counters, problems, waiters } =
-                self.in_flight.pop_front().expect("only sealed entries are applied");
-            self.in_flight_bytes -= bytes;
+            let InFlight { progress, counters, problems, waiters, .. } = self.window.pop_oldest();
             if let Some(problems) = problems {
                 self.status.problems(problems);
             }
@@ -424,13 +256,9 @@ impl Writer {
     /// Whether more rows may be written now.
     pub fn has_room(&self) -> bool {
         let last_id = self.progress.last_id;
-        self.has_window()
+        self.window.has_room()
             && self.applied() >= self.draining_through
             && last_id.plus(SPARE_IDS / 2).era() == last_id.era()
-    }
-
-    fn has_window(&self) -> bool {
-        self.in_flight.len() < IN_FLIGHT_ENTRIES && self.in_flight_bytes < self.in_flight_limit
     }
 
     /// Seals the open entry if it is full, and returns [`Self::has_room`]. Call it between rows, in any loop that
@@ -453,7 +281,7 @@ impl Writer {
 
     /// When [`Self::seal_if_due`] will next have something to do.
     pub fn alarm(&self) -> Option<Instant> {
-        self.due().filter(|_| self.has_window())
+        self.due().filter(|_| self.window.has_room())
     }
 
     pub fn seal_if_due(&mut self) {
@@ -544,8 +372,7 @@ impl Writer {
         if is_cleared {
             waiters.append(&mut self.awaiting_checkpoint);
         }
-        self.in_flight_bytes += bytes;
-        self.in_flight.push_back(InFlight {
+        self.window.push(InFlight {
             bytes,
             progress: self.progress,
             counters: self.counters,
@@ -554,9 +381,4 @@ impl Writer {
         });
         self.sealed.push((shared, changes.finish().into()));
     }
-}
-
-/// An op that named a later one would have the nodes take a live row for garbage.
-fn assert_precedes(Live { put, born, .. }: &Live, id: OpId) {
-    assert!(*born <= put.id && put.id < id, "op {id} would replace {}, of a row born at {born}", put.id);
 }

@@ -1,0 +1,166 @@
+//! Turns the difference between a row's record and its outputs into ops, and into its next record.
+
+use bucketsync_model::{Change, OpId, Replaced, Row};
+use bucketsync_row_index::Key;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Writer;
+use crate::left_out::Omission;
+use crate::outputs::{Comparison, Output, compare};
+use crate::record::{DefinitionId, Live, RowRecord};
+use crate::rules::Rules;
+
+/// What a row is to become.
+pub struct NewRow<'a, I> {
+    pub outputs: I,
+    pub kept: &'a [u8],
+    pub inputs: &'a [u8],
+    pub copies: u32,
+    pub omission: Option<&'a Omission>,
+    /// Definitions that cannot be evaluated, and so are served to nobody. The row stays in them as it was, so that
+    /// tablets get only what differs once they can.
+    pub lapsed: &'a [DefinitionId],
+}
+
+impl Writer {
+    /// Appends the ops that take a row from its `stored` record to `new`, which may be none. Returns whether
+    /// any is in a bucket that is being served. Outputs of retired definitions are forgotten without an op.
+    pub fn write<'a>(
+        &mut self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord<'a>,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+    ) -> bool {
+        let kept = (!new.kept.is_empty()).then(|| xxh3_64(new.kept));
+        let mut record = RowRecord {
+            copies: new.copies,
+            kept,
+            inputs: new.inputs,
+            is_left_out: new.omission.is_some(),
+            ..RowRecord::default()
+        };
+        let (mut is_visible, ops_before) = (false, self.batch.op_count());
+        for comparison in compare(stored, new.outputs) {
+            let (old, output) = match comparison {
+                Comparison::Same(live) => {
+                    record.outputs.push(live);
+                    continue;
+                }
+                Comparison::Gone(live) if new.lapsed.contains(&live.place.definition) => {
+                    record.outputs.push(live);
+                    continue;
+                }
+                Comparison::Gone(live) => {
+                    if let Some(target) = rules.target(live.place.definition) {
+                        self.push_remove(&target.prefix, table, key, &live);
+                        is_visible |= target.is_active;
+                    }
+                    continue;
+                }
+                Comparison::Changed(live, output) => (Some(live), output),
+                Comparison::Added(output) => (None, output),
+            };
+            let Output { place, bucket, row, digest } = output;
+            let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
+            // The record's own names are the same, and need not be parsed again.
+            let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
+            old.inspect(|old| assert_precedes(old, id));
+            record.outputs.push(Live { place, put: Replaced { id, digest, size: row.size() }, born });
+            is_visible |= rules.target(place.definition).is_some_and(|target| target.is_active);
+        }
+        debug_assert!(
+            record.outputs.is_sorted_by(|a, b| a.place < b.place),
+            "a row has two outputs in one place"
+        );
+        self.progress.unpublished |= self.batch.op_count() != ops_before;
+        if kept.is_some() && kept != stored.kept {
+            self.overlay.put(key.kept(), new.kept);
+        }
+        self.store(key, stored, &record, new.omission);
+        is_visible
+    }
+
+    /// Records whether a row is left out, and changes nothing else about it.
+    pub fn note_omission(&mut self, key: Key, stored: &RowRecord, omission: Option<&Omission>) {
+        let record =
+            RowRecord { is_left_out: omission.is_some(), copies: stored.copies.max(1), ..stored.clone() };
+        self.store(key, stored, &record, omission);
+    }
+
+    /// [`Writer::write`] for a row that no longer exists.
+    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> bool {
+        self.write(
+            rules,
+            table,
+            key,
+            stored,
+            NewRow {
+                outputs: std::iter::empty(),
+                kept: &[],
+                inputs: &[],
+                copies: 0,
+                omission: None,
+                lapsed: &[],
+            },
+        )
+    }
+
+    /// Changes a row's kept values. Its record must then be given their hash.
+    pub fn replace_kept(&mut self, key: Key, kept: &[u8]) {
+        self.overlay.put(key.kept(), kept);
+    }
+
+    /// Changes a record, with no op.
+    pub fn replace<'a>(&mut self, key: Key, stored: &RowRecord<'a>, record: &RowRecord<'a>) {
+        self.store(key, stored, record, None);
+    }
+
+    fn store<'a>(
+        &mut self,
+        key: Key,
+        stored: &RowRecord<'a>,
+        record: &RowRecord<'a>,
+        omission: Option<&Omission>,
+    ) {
+        self.takeover_watch.note(key.table(), record);
+        if omission.is_some() || stored.is_left_out && !record.is_left_out {
+            self.counters.poison_rows += u64::from(omission.is_some());
+            self.state_changed |= self.state.left_out.update(key, stored.is_left_out, omission);
+        }
+        if stored.kept.is_some() && record.kept.is_none() {
+            self.overlay.put(key.kept(), &[]);
+        }
+        // Outputs nearly always differ, and are the cheapest to tell apart.
+        if (record.outputs != stored.outputs || record != stored) && !(record.is_empty() && stored.is_empty())
+        {
+            let bytes = &mut self.scratch.0;
+            bytes.clear();
+            record.encode(bytes);
+            self.overlay.put(key, bytes);
+        }
+    }
+
+    fn push_remove(&mut self, prefix: &str, table: &str, key: Key, live @ Live { place, put, born }: &Live) {
+        let (bytes, text) = &mut self.scratch;
+        text.clear();
+        text.extend([prefix, place.parameters.as_str()]);
+        let bucket_len = text.len();
+        key.write_subkey(place.discriminator, bytes, text);
+        let (bucket, subkey) = text.split_at(bucket_len);
+        let row = Row {
+            object_type: place.object_type.unwrap_or(table),
+            object_id: place.object_id.as_str(),
+            subkey,
+            data: "",
+        };
+        let id = self.batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
+        assert_precedes(live, id);
+    }
+}
+
+/// An op that named a later one would have the nodes take a live row for garbage.
+fn assert_precedes(Live { put, born, .. }: &Live, id: OpId) {
+    assert!(*born <= put.id && put.id < id, "op {id} would replace {}, of a row born at {born}", put.id);
+}
