@@ -22,7 +22,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [If `validate` passes, the node becomes ready](what-validate-promises.md) | Current |
 | [A copy across snapshots](a-copy-across-snapshots.md) | Current |
 | [The stream behind a copy](the-stream-behind-a-copy.md) | Current |
-| [A cheaper leader](a-cheaper-leader.md) | Current |
+| [A cheaper leader](a-cheaper-leader.md) | Continued in the next three |
+| [A leader's long tail](a-leaders-long-tail.md) | Current |
+| [The row index in memory](the-row-index-in-memory.md) | Current |
+| [Full packets at the rated load](full-packets-at-the-rated-load.md) | Current |
 
 ## Schema changes
 

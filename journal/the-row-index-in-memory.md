@@ -1,0 +1,82 @@
+# The row index in memory
+
+## The problem
+
+Flat out at full size, lookups were about 15% of a two-core leader's machine, and over half of that was the kernel: each `pread`
+from the page cache is a chain of cache misses that nothing can overlap.
+
+And a leader whose index has left the page cache must never be 5 s behind at 25,000 changes a second. A default cloud disk cannot
+give that. With `P` parts to fetch at 3,000 a second, and 19,000 lookups a second spread evenly, the leader is behind by
+`P(1 − e^(−n/P)) / 3000 − n / 19000` after `n` lookups. For 1.5 GB that peaks at 8.6 s with parts of 32 kB, and at 6.3 s with
+parts large enough for bandwidth to be the limit. The [earlier estimate](a-cheaper-leader.md#a-cold-index) was too low.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A smaller record | The index would have to be under 1 GB. Of a record's 60 to 75 bytes, 40 are two UUIDs and a digest, which a REMOVE needs when there is no row to take them from. Only the key's 11 bytes could go. Not built. |
+| No record for a row whose key says all | Fieldline has no such table: every bucket comes from another column. Not built. |
+| Cluster records by bucket, so that a transaction takes one read | A delete names only the key. Not built. |
+| `mmap` | It saves the kernel's share, but is evicted like any page cache, and turns a disk error into a signal. Not built. |
+| Blocks of 500 bytes | By the profile 1.7% of the machine, for twice the fences and a 3% larger index. Not built. |
+| **Keep the runs' bytes in the process** | Chosen. |
+
+[The first design](an-index-made-for-the-job.md#options) turned down a whole index in memory, since it would take 2 GB on each
+voter. This differs in three ways. It is a cache within the budget, and gets half of what that has over 2 GB. Only lookups fill it,
+so only the leader has it. And it starts at 8 million keys, below which the disk refills the page cache in 4 s. So a transaction
+of 5 million rows takes no more memory than it did.
+
+It needs no eviction. A run's chunks go when a merge replaces the run, and lookups fill the new one from the page cache, where the
+merge has just left it. If the budget is too small for all, whichever chunks are asked for first get the room, and those tend to
+be the busy ones.
+
+## Measured
+
+7.6 million rows with the threshold lowered, beside the same build with no cache, on a busy machine:
+
+| | Page cache | In memory |
+| --- | --- | --- |
+| Reads for each change | 0.60 | 0.01 |
+| Workers' CPU for a change, µs | 3.23 | 2.51 |
+
+After evicting the index's 540 MB, 6 s at 25,000 changes a second read 3 MB from the disk, against 397 MB for the build that this
+work began with. That disk was not throttled.
+
+A cached block is still checked at each lookup. That is where its cache misses now show, and checking a chunk once would save
+about 1% of the leader.
+
+## What is left
+
+A node that takes the lead with a cold page cache, as just after a reboot, starts with an empty cache. It reads 40 kB at a time,
+so by the formula it is about 6 s behind at worst, and up to 9 s just before the oldest run is merged. **That misses the target**,
+and has not been measured. Followers could fill their caches too, at 1.5 GB each and 12 s of the disk at every start.
+
+## The smaller changes
+
+| Change | Gain by itself |
+| --- | --- |
+| The buffer that was last written out still answers lookups | Reads for each change: 0.76 became 0.65 |
+| The buffer grows from 16 to 32 MB with the index | 0.65 became 0.56 to 0.60 |
+| Fences are searched by interpolation, and no run allocates | Filters and fences were 3.2% to 4.0% of the leader, and became 1.8% |
+| No merges while keys are new and seldom looked up | A first copy of 7.6 million rows wrote 506 bytes a row, against 577, with the log and the store. The index is merged once afterwards. |
+
+The last needed a better count of new keys. With a hundred runs, a third of the keys match some filter falsely, and would have
+passed for updates. So keys that cannot exist are probed beside the sample, and the count is scaled by theirs. A merge now picks
+its next key from a heap, since it may have 160 inputs.
+
+## One tree for the store and the index?
+
+Both are merge trees, so we asked whether they could share runs, a manifest and merges. They already share what is alike: the
+filter, the varints, and the disk crate's durable replacement and pinning. The rest differs where it counts.
+
+| | Row index | Store |
+| --- | --- | --- |
+| A merge | The newest value wins | Joins a bucket's stretches, strips and folds them, and proves the result |
+| A read | The newest run that has the key | Every run that has the bucket |
+| Order | By table, for scans | By a group that changes, in 16 lanes |
+| A block | 1 kB, searched for one record | 8 to 256 kB, read for a tablet's many buckets |
+| Who has it | Voters | Every node |
+
+We did not build a shared tree, but its cost can be bounded. Searching and checking blocks of 1 kB is 2.7% of the leader. The
+store's smallest block would make that about 20%. A tree that took block size, order and merge rule as parameters would share
+only a manifest of 70 lines and a merge loop of 50, and both formats on disk would need a migration. They stay apart.
