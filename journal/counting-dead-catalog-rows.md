@@ -45,6 +45,9 @@ a passing table has added. Checkpoints of those few milliseconds can lack that t
 
 Nothing is added to the probe unless a table is exposed, or a query has a wildcard or names a missing table. The extra statements share its round trip.
 
+In the ingest simulation, every fourth seed has passing filters, and their dead entries are vacuumed as early as Postgres could. With the entries hidden from ingest, 39
+of those 50 seeds fail. With idle positions acknowledged at once, none does, because the next probe always came first. That remedy rests on the argument alone.
+
 ## Siblings
 
 Listing which entries decide a table's filter turned up three more, none of them in the manual. The first failed its test before we had a fix.

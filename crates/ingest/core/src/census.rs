@@ -42,7 +42,7 @@ pub struct Question {
 
 pub struct Count {
     pub rules: Arc<Rules>,
-    /// Those that are worth it, each with the tables that differ.
+    /// The takeovers that are worth it, each with the tables that differ.
     pub approved: Vec<(Takeover, BTreeSet<TableId>)>,
 }
 
@@ -69,7 +69,7 @@ impl Watch {
 }
 
 impl Census {
-    /// It blocks.
+    /// Reads the row index and answers the questions. It blocks, so it must not run on the ordered stage.
     pub fn take(self, index: &RowIndex) -> Result<Count> {
         let mut approved = Vec::new();
         for question in &self.questions {

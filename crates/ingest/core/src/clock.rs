@@ -8,7 +8,7 @@ use tokio::time::Instant;
 #[derive(Clone, Copy)]
 pub struct Now {
     pub instant: Instant,
-    /// Since 1970. It may jump either way.
+    /// The time since 1970, which may jump either way.
     pub unix: Duration,
 }
 

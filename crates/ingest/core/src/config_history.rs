@@ -25,7 +25,7 @@ pub struct ConfigVersion {
 pub struct ConfigHistory {
     pub active: Option<u64>,
     pub pending: Option<u64>,
-    /// Newest first, with those two.
+    /// The versions that are kept, newest first. The active and the pending one are among them.
     pub versions: Vec<ConfigVersion>,
 }
 
@@ -66,7 +66,7 @@ impl ConfigVersion {
 }
 
 pub struct HistoryWriter {
-    /// Oldest first.
+    /// The keys of the stored versions, oldest first.
     stored: VecDeque<Key>,
 }
 

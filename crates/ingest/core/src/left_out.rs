@@ -29,7 +29,7 @@ pub struct LeftOut(BTreeMap<TableId, TableRows>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct TableRows {
     count: u64,
-    /// By the bits of the row's key.
+    /// A message for each of the first few rows, by the bits of the row's key.
     named: BTreeMap<u128, String>,
     /// Every definition that one of the rows may be missing from.
     definitions: BTreeSet<DefinitionId>,
@@ -68,7 +68,7 @@ impl LeftOut {
         self.0.values().any(|rows| rows.definitions.contains(&definition))
     }
 
-    /// For a table whose rows are all due to be evaluated again.
+    /// Forgets which definitions a table's rows are missing from. All its rows must be due to be evaluated again.
     pub fn forget_definitions(&mut self, table: TableId) {
         self.0.entry(table).and_modify(|rows| rows.definitions.clear());
     }

@@ -12,7 +12,7 @@ use crate::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::table::{Tracked, Urgency};
 
-/// It derefs to the tables that are followed. A table's id is never used again.
+/// The replicated state of all source tables. It derefs to those that are followed. A table's id is never used again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
     /// Stored one by one, since there may be thousands. The first release stored them here.
@@ -40,7 +40,7 @@ impl Deref for Tables {
 }
 
 impl Tables {
-    /// For a log that has never been written to.
+    /// The tables of a log that has never been written to.
     pub fn new() -> Self {
         Self { tidies_values: true, ..Self::default() }
     }

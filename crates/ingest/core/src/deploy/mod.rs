@@ -62,7 +62,7 @@ impl Proposal {
 pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
     rules: Arc<Rules>,
-    /// As last reviewed, while there is a session.
+    /// The description that the tables were last reviewed against, while there is a session.
     publication: Option<Arc<Publication>>,
     incarnation: u64,
     standby_time: Duration,
@@ -146,7 +146,7 @@ impl Deploys {
         self.broken_config.clone().map_or(Ok(()), |why| Err(Stop::Blocked(why)))
     }
 
-    /// Those that need a copy only if a takeover falls through.
+    /// The tables that need a copy only if a takeover falls through.
     pub fn postponed_tables(&self) -> &BTreeSet<TableId> {
         self.takeovers.postponed_tables()
     }
@@ -182,6 +182,7 @@ impl Deploys {
         recorder: &mut Recorder,
         failures: &[(TableId, &str)],
     ) -> stop::Result {
+        assert!(Arc::ptr_eq(&self.reviewed.0, &self.rules), "the tables were reviewed under other rules");
         self.finish_switch(writer);
         let (rules, rng) = (&self.rules, &mut self.rng);
         if standby::tend(writer, rules, rng, failures, self.standby_lost_a_name)
@@ -197,7 +198,7 @@ impl Deploys {
             return Ok(());
         }
         let publication = self.publication.as_ref().expect("the tables have been reviewed");
-        let is_activating = self.takeovers.tend(writer, rules, publication, self.obstacle.is_some());
+        let is_activating = self.takeovers.tend(writer, publication, self.obstacle.is_some());
         if recorder.record_configs(writer, is_activating)? && is_activating {
             self.activate(writer);
             return Ok(());

@@ -18,7 +18,7 @@ use crate::schema::names::unresolved;
 use crate::state::State;
 use crate::writer::Writer;
 
-/// Until when the active config may be on standby, if it is replaced now.
+/// The time until which the active config stays on standby if it is replaced now, or `None` if it would not.
 pub fn deadline(writer: &Writer, standby_time: Duration) -> Option<u64> {
     let state = writer.state();
     let (active, pending) = (state.configs.active.as_ref()?, state.configs.pending.as_ref()?);

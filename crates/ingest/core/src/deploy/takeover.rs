@@ -103,19 +103,12 @@ impl Takeovers {
     }
 
     /// Returns whether there is a pending config, and it is ready to become active.
-    pub fn tend(
-        &mut self,
-        writer: &mut Writer,
-        rules: &Arc<Rules>,
-        publication: &Publication,
-        has_obstacle: bool,
-    ) -> bool {
+    pub fn tend(&mut self, writer: &mut Writer, publication: &Publication, has_obstacle: bool) -> bool {
         // A migration may take any time to come, and `verify` waits for every table that is due to be copied.
         if has_obstacle || writer.state().configs.pending.is_none() {
             self.postponed.clear();
             return false;
         }
-        assert!(Arc::ptr_eq(&self.rules, rules), "the tables were reviewed under other rules");
         self.candidates.retain_mut(|candidate| {
             candidate.differing.extend(writer.takeover_watch.differing(candidate.takeover));
             candidate.is_possible(writer.state(), publication)
@@ -174,7 +167,8 @@ impl Takeovers {
         }
     }
 
-    /// Has the tables that differ repaired, and returns them after the takeovers. The caller must switch configs at once.
+    /// Marks for repair the tables that differ. Returns the takeovers and those tables. The caller must switch configs
+    /// in the same entry.
     pub fn carry_out(self, writer: &mut Writer) -> (Vec<Takeover>, Vec<TableId>) {
         let (state, mut repaired) = (writer.state_mut(), Vec::new());
         for (id, table) in state.tables.with_parked_mut() {

@@ -11,7 +11,7 @@ use crate::state::State;
 use crate::table::Urgency;
 use crate::writer::Writer;
 
-/// Also marks the holds that are this module's.
+/// Ends the reason of every hold that this module raises, which is also how it knows them again.
 const FIX: &str = "Fix: check the sync config with `bucketsync validate`, and deploy it again";
 
 pub fn tracked_tables(state: &State) -> Vec<SourceTable> {
@@ -63,7 +63,7 @@ pub fn definitions_with_other_columns(writer: &Writer, rules: &Rules, plan: &Pla
     (0..plan.definitions().len()).filter(is_affected).collect()
 }
 
-/// Has the rows compared that the pending config takes over, and may write otherwise than the active one did.
+/// Marks for a check the tables of each kept definition whose rows the pending config may write otherwise.
 pub fn check_kept_buckets(writer: &mut Writer, rules: &Rules) {
     let tables = tracked_tables(writer.state());
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return };

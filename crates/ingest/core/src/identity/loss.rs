@@ -17,13 +17,13 @@
 use bucketsync_model::OpId;
 use serde::{Deserialize, Serialize};
 
-/// Of cold starts in a row that were never confirmed. Older gaps are joined, which can only raise a false alarm.
+/// How many unconfirmed cold starts are told apart. Older gaps are joined, which can only raise a false alarm.
 const MAX_GAPS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Loss {
-    /// Until a cold start is confirmed: the last id that its log had, and the one that it went on from.
+    /// For each cold start that is not yet confirmed, the last id that its log had and the one that it went on from.
     gaps: Vec<(OpId, OpId)>,
     /// Every checkpoint that may have been lost is below this.
     before: Option<OpId>,

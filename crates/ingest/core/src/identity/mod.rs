@@ -32,7 +32,7 @@ use crate::stop::{Result, Stop};
 pub struct Identity {
     /// Names our replication slot.
     pub history: u64,
-    /// `None` until the slot exists, and from when it is found wanting until it has been replaced.
+    /// What our slot was made for. It is `None` until the slot exists, and while an unusable one is being replaced.
     pub slot: Option<SlotOrigin>,
     /// The last incarnation that has caught up with the source. Nodes serve only in that one.
     #[serde(rename = "vouched")] // Its stored name.
@@ -58,7 +58,7 @@ pub struct SlotOrigin {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Recorded {
-    /// As last written to the source, whose copy is therefore never older unless it was rolled back.
+    /// The watermarks that were last written to the source. Its copy is never older, unless it was rolled back.
     pub watermarks: Option<Watermarks>,
     /// The latest mark that the log accounts for. It is logged before it is written to the source, so a later mark
     /// there shows that the log has lost a deploy.
@@ -71,11 +71,12 @@ pub struct Recorded {
     /// ceiling with it.
     pub is_unproven: bool,
     pub loss: Loss,
-    /// Where we have read the source, latest last.
+    /// The addresses at which we have read the source, latest last.
     pub addresses: Vec<String>,
 }
 
-/// It counts only in its own incarnation. A later one may have been restored from before another deploy.
+/// A deploy that came before the source's mark was read. It counts only in its own incarnation, since a later one may
+/// have been restored from before another deploy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EarlyDeploy {
     pub incarnation: u64,

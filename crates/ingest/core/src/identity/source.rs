@@ -50,7 +50,7 @@ pub struct Found {
     pub publication: ObjectId,
     pub is_known_address: bool,
     pub has_our_slot: bool,
-    /// From its record, if that is of our history.
+    /// The origin that the server's record names, if that record is of our history.
     pub origin: Option<Origin>,
     /// Whether that record is as new as the log's copy.
     pub is_record_current: bool,

@@ -87,7 +87,7 @@ pub struct Successor<'a> {
     pub server_started_us: u64,
     pub logged: Option<&'a Watermarks>,
     pub configs: &'a Configs,
-    /// As in [`Identity`](super::Identity).
+    /// The config marks, as in [`Recorded`](super::Recorded).
     pub known_config: Option<ConfigMark>,
     pub required_config: Option<ConfigMark>,
     /// The hash of a config that an operator has deployed since the cold start.
@@ -106,7 +106,7 @@ pub struct Successor<'a> {
 /// What a leader has to do before it publishes.
 #[derive(Debug)]
 pub struct Succession {
-    /// To be written to the source, and then to the log.
+    /// The new watermarks. They must be written to the source, and only then to the log.
     pub watermarks: Watermarks,
     /// Ids go on from here, if that is ahead.
     pub next_id: OpId,
@@ -115,7 +115,7 @@ pub struct Succession {
     pub renames_buckets: bool,
     /// Whether the log had never read a source, so that no tablet has its bucket names.
     pub is_founding: bool,
-    /// To be in the log before the watermarks are written.
+    /// A config that the log has lost. The log must say so before the watermarks are written.
     pub required_config: Option<ConfigMark>,
 }
 

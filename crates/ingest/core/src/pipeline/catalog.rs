@@ -29,8 +29,8 @@ use crate::{ProblemKind, Refusal};
 /// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
 const SPACING: Duration = Duration::from_millis(2);
 const COSTS_APART: u32 = 4;
-/// Longer than an acknowledgement takes. It doubles while what was let in stays unseen, so that a slow standby
-/// catches up in the end, and a checkpoint can go.
+/// How long a commit may stay invisible before it is let in unseen, which is longer than an acknowledgement takes. It
+/// doubles while what was let in stays unseen, so that a slow standby catches up in the end and a checkpoint can go.
 const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 const ADMISSION: Duration = Duration::from_millis(20);
 /// A read that is this much later than it was due may have missed a table's whole life.
@@ -43,13 +43,13 @@ const QUEUED_PROPOSALS: usize = 64;
 
 pub struct CatalogWatch {
     rules: Arc<Rules>,
-    /// As last reviewed.
+    /// The description that the tables were last reviewed against.
     publication: Option<Arc<Publication>>,
-    /// Between reads, while nothing waits for one.
+    /// The time between reads, while nothing waits for one.
     interval: Duration,
     scope: Arc<CatalogScope>,
     last: Option<CatalogVersion>,
-    /// Of a version that was read before the catalog was last described.
+    /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
     reviewed: Option<i64>,
     /// Whether every read since the last description has been on time, and has found that no table passed.
     is_continuous: bool,
@@ -60,9 +60,9 @@ pub struct CatalogWatch {
     /// The writers of each table's changeover. When one set has ended, the catalog is described again.
     awaited: BTreeSet<BTreeSet<u32>>,
     answered_at: Instant,
-    /// There is only ever one on its way, so they are accepted in order.
+    /// The read that is on its way. There is never more than one, so reads are accepted in order.
     reading: Option<Reading>,
-    /// When the next may begin, and when it must.
+    /// When the next read may begin, and when it must.
     earliest: Instant,
     latest: Instant,
     /// Configs that wait for their tables to be described.

@@ -28,9 +28,10 @@ pub enum Event {
     Connected,
     /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes).
     Changes(Changes),
-    /// From a reconciliation's reader, if the pipeline [wants rows](super::Pipeline::wants_rows).
+    /// The next step of a reconciliation's reader. It comes only if the pipeline [wants
+    /// rows](super::Pipeline::wants_rows).
     Reconciliation(ReconciliationId, Step),
-    /// Likewise, keys that a [`Scan`] has found, and then `None`.
+    /// Keys that a [`Scan`] has found, or `None` at its end. They too come only if the pipeline wants rows.
     Scanned(Option<Vec<Key>>),
     /// Answers [`Action::TakeCensus`].
     Counted(Count),
@@ -46,7 +47,7 @@ pub enum Event {
 
 /// An action that fails ends the session. Without a session, only entries are still appended.
 pub enum Action {
-    /// In this order.
+    /// Append an entry to the log. Entries must be appended in the order of their actions.
     Append {
         shared: Bytes,
         voters_only: Bytes,
@@ -69,15 +70,15 @@ pub enum Action {
     },
     SendMarker(Vec<u8>),
     WriteWatermarks(Box<WatermarkWrite>),
-    /// To at least this.
+    /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
-    /// In place of those in the source's record.
+    /// Replace the masked columns in the source's record.
     WriteMasks(Vec<MaskedColumn>),
     StartReconciliation(Start),
-    /// In place of any other.
+    /// End any scan of the row index that is under way, and start this one.
     Scan(Option<Scan>),
     TakeCensus(Census),
-    /// For a transaction that the source cannot finish sending.
+    /// Find which tables the rest of a transaction changed, since the source cannot finish sending it.
     FindChangedTables {
         commit: Position,
         xid: u32,
@@ -85,7 +86,7 @@ pub enum Action {
     },
 }
 
-/// Those that the rules read, or a config that is about to be judged.
+/// The tables to describe: those that the rules read, or that a config reads which is about to be judged.
 pub struct WantedTables {
     pub rules: Arc<Rules>,
     pub proposed: Vec<Arc<ReaderIndex>>,

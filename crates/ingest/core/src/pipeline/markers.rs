@@ -31,7 +31,7 @@ enum Waiter {
 struct Content {
     nonce: u64,
     number: u64,
-    /// Since the term began.
+    /// When the marker was sent, counted from the start of its term.
     sent: Duration,
     /// A history, and the last op id that its log had committed.
     committed: Option<(u64, OpId)>,
@@ -54,18 +54,18 @@ impl Content {
 pub struct Markers {
     heartbeat_interval: Duration,
     status: Arc<SharedStatus>,
-    /// Tells ours from those of other terms and other clusters.
+    /// A random number that tells our markers from those of other terms and other clusters.
     nonce: u64,
     started: Instant,
     /// This term's markers are numbered from 1.
     last: u64,
-    /// When the last was asked for, unless that was in an earlier session.
+    /// When the last marker was asked for, unless that was in an earlier session.
     sent_at: Option<Instant>,
     is_sending: bool,
     is_wanted: bool,
-    /// The op id that the last names.
+    /// The op id that the last marker names.
     named: OpId,
-    /// Each with the first marker that will do, in rising order.
+    /// The waiters, each with the number of the first marker that will do, in rising order.
     waiting: VecDeque<(u64, Waiter)>,
 }
 

@@ -28,6 +28,7 @@ mod connect;
 mod event;
 mod markers;
 mod relations;
+mod requests;
 mod row;
 mod stream;
 mod waits;
@@ -48,7 +49,7 @@ use self::markers::Markers;
 use self::stream::StreamReader;
 use self::waits::Waits;
 use crate::clock::Now;
-use crate::deploy::{Deploys, Proposal};
+use crate::deploy::Deploys;
 use crate::overlay::EntryNumber;
 use crate::reconcile::Copies;
 use crate::recorder::{RecordedMasks, Recorder};
@@ -59,7 +60,7 @@ use crate::stop::{Result, Stop};
 use crate::tidy::Tidy;
 use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
-use crate::{Options, Phase, Refusal, Request, RowIndex};
+use crate::{Options, Phase, RowIndex};
 
 /// The slot is replaced once this many streams in a row could not be decoded at one position.
 const DECODING_ATTEMPTS: u32 = 3;
@@ -126,7 +127,8 @@ impl Pipeline {
         })
     }
 
-    /// After an error, the caller must [end the session](Self::end_session). Actions are to be taken either way.
+    /// Takes one event, and does all that it calls for. After an error the caller must [end the
+    /// session](Self::end_session). It must take the actions either way.
     pub fn handle(&mut self, now: Now, event: Event) -> Result {
         self.writer.now = now;
         self.accept(event)?;
@@ -169,7 +171,8 @@ impl Pipeline {
         Ok(has_config)
     }
 
-    /// Also for an attempt that never got as far as a session. Returns whoever asked for a teardown, if that is why.
+    /// Ends the session, or an attempt that never got as far as one. Returns whoever asked for a teardown, if that is
+    /// why.
     pub fn end_session(&mut self, stop: &Stop) -> Option<Responder> {
         let (is_torn_down, reason, writer) = (self.is_torn_down(), stop.to_string(), &mut self.writer);
         writer.is_reviewed = false;
@@ -267,58 +270,6 @@ impl Pipeline {
             (Event::MasksWritten, _) => self.masks.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
                 return Err(session.stream.skip_transaction(writer, copies, tables));
-            }
-        }
-        Ok(())
-    }
-
-    /// Carries a request out, or queues it.
-    fn serve(&mut self, request: Request, responder: Responder) -> Result {
-        let writer = &mut self.writer;
-        match (request, &self.outage) {
-            (
-                Request::Status
-                | Request::ExplainRow { .. }
-                | Request::Configs
-                | Request::Preview(_)
-                | Request::ExplainDenial(_)
-                | Request::ClientSchema,
-                _,
-            ) => {
-                unreachable!("the handle answers these")
-            }
-            (
-                request @ (Request::Deploy { .. }
-                | Request::DeployBeforeMigration { .. }
-                | Request::OfferConfig { .. }),
-                _,
-            ) => {
-                let proposal = Proposal { request, responder };
-                match &mut self.session {
-                    // It is judged by the catalog as it is now, since a migration may have run just before.
-                    Some(session) => session.catalog.describe_for(proposal),
-                    None => self.deploys.propose(writer, proposal),
-                }
-            }
-            (Request::Adopt, _) => self.recorder.adopt_source(responder),
-            (Request::Teardown, _) => {
-                writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
-                self.abandon_slot("replication was torn down");
-                self.teardown = Some(responder);
-                return Err(Stop::TornDown);
-            }
-            (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(outage.clone()))),
-            (Request::WriteCheckpoint { .. }, _) if self.markers.is_crowded(writer) => {
-                _ = responder.send(Err(Refusal::busy()))
-            }
-            (Request::WriteCheckpoint { user_id, client_id, request }, _) => {
-                let admitted =
-                    self.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
-                admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
-            }
-            (Request::OpenEra, _) => self.recorder.request_era(responder),
-            (Request::Verify { repair }, _) => {
-                self.copies.request_verification(repair, responder, writer.now.instant)
             }
         }
         Ok(())

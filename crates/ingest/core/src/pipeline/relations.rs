@@ -29,9 +29,9 @@ pub struct Relations {
     rules: Arc<Rules>,
     /// What the tables were last reviewed against, under those rules.
     publication: Option<Arc<Publication>>,
-    /// Each with the commit in which it was last declared.
+    /// The relations that this stream has declared, each with the commit in which it last did.
     declared: HashMap<ObjectId, (Arc<Relation>, Position)>,
-    /// Worked out at each table's first change.
+    /// How to read each relation, worked out at its first change.
     readings: HashMap<ObjectId, Reading>,
     /// The state's layout version when the readings were worked out.
     layout_version: u64,
@@ -48,7 +48,7 @@ impl Relations {
         (self.rules, self.publication) = (rules, Some(publication));
     }
 
-    /// For a new stream, which declares every relation again.
+    /// Forgets all that the last stream declared, since a new one declares every relation again.
     pub fn restart(&mut self) {
         *self = Self { rules: self.rules.clone(), publication: self.publication.take(), ..Self::default() };
     }
@@ -214,12 +214,13 @@ impl Relations {
     }
 }
 
-/// Of the transaction that is being read. A new stream declares the relations of the last one before any has begun.
+/// Where the transaction that is being read commits. A new stream declares the relations of the last one before any has
+/// begun.
 fn commit_of(writer: &Writer) -> Position {
     writer.progress.transaction.map_or(writer.progress.position, |it| it.commit_lsn)
 }
 
-/// After the first transaction that commits at or above this position, and before this table is copied.
+/// Starts the stream again after the first commit at or above `at`, and before this table is copied.
 fn restart_stream(writer: &mut Writer, copies: &mut Copies, id: TableId, at: Position) {
     writer.state_mut().schema.require_restart(at);
     copies.abandon_reconciliation_with(writer, id);

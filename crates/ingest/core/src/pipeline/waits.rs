@@ -22,14 +22,14 @@ const DEFINITIONS_NAMED: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    /// It is held, for one reason after another if need be.
+    /// A definition is held, perhaps for one reason after another.
     Definition(DefinitionId),
     /// Nothing is published, though the source is in reach.
     Checkpoint,
 }
 
 pub struct Waits {
-    /// When each will have lasted too long.
+    /// When each wait will have lasted too long.
     deadlines: BTreeMap<Subject, Instant>,
     /// Whether an earlier leader has reported those that this one starts with.
     are_inherited: bool,
@@ -118,7 +118,7 @@ impl Waits {
     }
 }
 
-/// For the causes that are not shown at once, and that a healthy stream does not have.
+/// Says why nothing is published, if the cause is not shown at once and a healthy stream does not have it.
 fn describe_stall(clearance: Clearance) -> Option<&'static str> {
     match clearance {
         Clearance::AwaitRebuild => Some("every bucket is built again under a new name"),

@@ -83,7 +83,7 @@ pub(super) struct Backoff {
 
 pub(super) struct Wait {
     pub since: Instant,
-    /// Set once it has lasted long enough to be worth showing.
+    /// Why the copy waits, once that has lasted long enough to be worth showing.
     pub why: Option<String>,
 }
 

@@ -25,13 +25,13 @@ pub struct IncompleteRow {
 /// How a row stands to the snapshot of the reconciliation that is fetching its table's incomplete rows.
 #[derive(Default)]
 pub enum SinceSnapshot {
-    /// Or there is no such snapshot yet.
+    /// The row has not changed since the snapshot, or there is no snapshot yet.
     #[default]
     Unchanged,
     Changed {
         /// The key and identity that it has in the snapshot.
         origin: (Key, Vec<String>),
-        /// Each a tuple of one field.
+        /// What the stream has written since, by column. Each value is a tuple of one field.
         values: HashMap<String, Tuple>,
     },
     /// It became incomplete afterwards, so it waits for the next snapshot.
@@ -83,7 +83,7 @@ impl Incomplete {
         self.0.get_mut(&key.table())?.remove(&key)
     }
 
-    /// Those that have had an incomplete row since they were last [forgotten](Self::forget).
+    /// The tables that have had an incomplete row since they were last [forgotten](Self::forget).
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.0.keys().copied()
     }
@@ -96,7 +96,7 @@ impl Incomplete {
         self.0.remove(&table);
     }
 
-    /// That of the table's most urgent row.
+    /// The urgency of the table's most urgent incomplete row.
     pub fn urgency(&self, table: TableId) -> Option<Urgency> {
         self.0.get(&table)?.values().map(|row| row.urgency).max()
     }

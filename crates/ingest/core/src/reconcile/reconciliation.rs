@@ -40,7 +40,7 @@ pub enum Stage {
 pub struct Reconciliation {
     pub purpose: Purpose,
     pub stage: Stage,
-    /// Those that are not done yet. They are read in this order.
+    /// The tables that are not done yet. They are read in this order.
     pub tables: BTreeMap<TableId, ReconciliationTable>,
     /// The end of a later snapshot, whose rows wait until the stream has passed it.
     pub renewal: Option<(Position, oneshot::Sender<()>)>,
@@ -54,15 +54,16 @@ pub struct Reconciliation {
 /// Dropping it makes the task go on to the next table.
 pub struct ReconciliationTable {
     pub name: TableName,
-    /// `None` for a table that has left the source.
+    /// What to read of the table, or `None` if it has left the source.
     pub readable: Option<Readable>,
     pub touched: Touched,
     pub touched_bytes: usize,
     /// Incomplete rows that have been read, and not yet written.
     pub fetched: Vec<Tuple>,
-    /// Once its last row has been read, the next read of the catalog. It is done if that shows no change.
+    /// The number of the first read of the catalog after the table's last row. The table is done if that shows no
+    /// change.
     pub read_before: Option<u64>,
-    /// Once it has written its last op, an id that is no earlier.
+    /// An id no earlier than the table's last op, once that has been written.
     pub written_through: Option<OpId>,
     pub withdrawn: CancellationToken,
 }

@@ -21,7 +21,7 @@ use crate::stop::Result;
 use crate::table::{Need, Urgency};
 use crate::writer::Writer;
 
-/// Of one table, at about 200 bytes each. Past it, the whole table is copied.
+/// How many incomplete rows one table may have, at about 200 bytes each. Past it, the whole table is copied.
 const MAX_INCOMPLETE_ROWS: usize = 100_000;
 /// Rows are written as late as memory allows, since one that is too large to keep is incomplete again at its next update.
 const MAX_FETCHED_BYTES: usize = 64 << 20;
@@ -215,7 +215,7 @@ impl Copies {
         Ok(())
     }
 
-    /// As many as the log has room for.
+    /// Writes as many of the fetched rows as the log has room for.
     fn write_fetched(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> Result {
         let fetched = std::mem::take(&mut self.reconciliation_table(id, table).fetched);
         let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {

@@ -22,7 +22,7 @@ use crate::stop::{Result, Stop};
 use crate::table::{Changeover, Need, Tracked, Urgency};
 use crate::writer::Writer;
 
-/// Not counting the one that fetches incomplete rows. Each takes at least two connections.
+/// How many copies run at once, besides the one that fetches incomplete rows. Each takes at least two connections.
 const MAX_RECONCILIATIONS: usize = 3;
 /// A wait for open transactions is shown once it has lasted this long.
 const LONG_WAIT: Duration = Duration::from_secs(2);
@@ -174,6 +174,11 @@ impl Copies {
     pub(super) fn start_reconciliation(&mut self, writer: &mut Writer, purpose: Purpose, ids: Vec<TableId>) {
         let when_awaited = self.when_awaited(&purpose, &ids);
         let (state, is_copy) = (writer.state(), matches!(purpose, Purpose::Copy));
+        let is_refetch = matches!(purpose, Purpose::Refetch);
+        let is_taken = |&id: &TableId| {
+            if is_refetch { self.refetch_of(id).is_some() } else { self.copy_of(id).is_some() }
+        };
+        assert!(!ids.iter().any(is_taken), "one of {ids:?} would be read twice at once");
         let reconciliation_table = |id: TableId| {
             let table = &state.tables[&id];
             let readable = table.description.clone().map(|description| Readable {
@@ -210,7 +215,7 @@ impl Copies {
         self.reconciliations.insert(self.last_reconciliation, reconciliation);
     }
 
-    /// Whatever it had left to do is still on record, and a later reconciliation takes it up.
+    /// Ends a reconciliation. What it had left to do is still in the state, and a later one takes it up.
     pub(super) fn end_reconciliation(&mut self, id: ReconciliationId) {
         let Some(reconciliation) = self.reconciliations.remove(&id) else { return };
         match reconciliation.purpose {

@@ -20,11 +20,11 @@ pub struct Start {
     pub when_awaited: WhenAwaited,
 }
 
-/// In this order. The reader ends if a sender in a step is dropped.
+/// What a reader sends, in this order. The reader ends if a sender in a step is dropped.
 pub enum Step {
-    /// To be answered once the stream waits.
+    /// The reader is ready to take its snapshot. Answer once the stream waits.
     Connected(oneshot::Sender<()>),
-    /// To be answered once the row index holds every commit below `end`.
+    /// The snapshot is taken. Answer once the row index holds every commit below `end`.
     Snapshot {
         visibility: Visibility,
         end: Position,
@@ -48,7 +48,7 @@ pub enum TableStep {
     Fetched(Vec<Tuple>),
     /// Keys of which the snapshot has another number of rows than the record says, and that number.
     Recounts(Vec<(Key, u32)>),
-    /// To be answered with the keys whose counts the stream has changed meanwhile, in order.
+    /// All recounts are sent. Answer with the keys whose counts the stream has changed meanwhile, in order.
     Recounted(oneshot::Sender<Vec<Key>>),
     /// How many rows the snapshot has of each of those.
     Counts(Vec<(Key, u32)>),

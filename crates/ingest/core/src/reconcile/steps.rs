@@ -386,7 +386,7 @@ impl Copies {
         }
     }
 
-    /// Answers, if no table is left.
+    /// Answers the verification, if it has no table left.
     fn finish_verification(&mut self, writer: &mut Writer, id: ReconciliationId) {
         if !self.reconciliation(id).tables.is_empty() {
             return;

@@ -37,7 +37,7 @@ pub struct Verification {
 #[derive(Default)]
 struct Pass {
     report: VerifyReport,
-    /// Of each definition that is compared.
+    /// The snapshot's totals for each definition that is compared.
     totals: BTreeMap<DefinitionId, DefinitionTotal>,
     differing: BTreeSet<TableId>,
     /// The rows seen of tables with no key, where identical rows share their ops.
@@ -154,7 +154,7 @@ impl Verification {
         }
     }
 
-    /// Answers, or else returns the tables to repair before the second pass.
+    /// Answers the request, or else returns the tables to repair before the second pass.
     pub(super) fn finish(mut self, problems: Vec<Problem>) -> Option<(Self, BTreeSet<TableId>)> {
         let Pass { mut report, totals, differing, .. } = std::mem::take(&mut self.pass);
         (report.totals, report.problems) = (totals.into_values().collect(), problems);

@@ -42,7 +42,7 @@ pub(super) struct Eras {
 struct EraOpening {
     start: OpId,
     opened_ms: u64,
-    /// If it was asked for, when requests will have been paid for.
+    /// When requests for eras will have been paid for, if this era was requested.
     paid_ms: Option<u64>,
 }
 

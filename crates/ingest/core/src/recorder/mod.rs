@@ -24,7 +24,7 @@ pub struct SourceFacts {
     pub server: Server,
     pub publication: ObjectId,
     pub has_our_slot: bool,
-    /// Of whichever history.
+    /// The watermarks in the source's record, which may be of another history than ours.
     pub watermarks: Option<Watermarks>,
     pub era_mark: Option<Era>,
 }
@@ -54,7 +54,7 @@ pub struct Recorder {
     recorded_config: Option<(u64, bool)>,
     /// Watermarks with a new config's mark, and the entry that must be committed before they are written.
     next_config: Option<(Watermarks, EntryNumber)>,
-    /// Each write is based on the last, so there is one at a time.
+    /// Whether a write of the watermarks is under way. Each is based on the last, so there is one at a time.
     is_writing: bool,
     unsent: Option<Box<WatermarkWrite>>,
     eras: Eras,

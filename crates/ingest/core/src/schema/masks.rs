@@ -12,12 +12,12 @@ use crate::tables::Tables;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MaskedColumn {
-    /// As [`Tracked::root`].
+    /// The [root](Tracked::root) of the tables that have the column.
     root: TableName,
     masked_as: String,
-    /// As last seen.
+    /// The column's name at the last review.
     name: String,
-    /// Its number in one table under that root.
+    /// One table under that root, and the column's number in it.
     place: (ObjectId, i16),
 }
 

@@ -41,9 +41,9 @@ pub struct Review<'a> {
 pub struct Outcome {
     /// Tables whose description has changed at all.
     changed: Vec<TableId>,
-    /// Those of them whose copy, if one is under way, must start again.
+    /// The changed tables whose copy, if one is under way, must start again.
     pub outdated: Vec<TableId>,
-    /// Those of them that have a new partition.
+    /// The changed tables that have a new partition.
     pub grown: Vec<TableId>,
     /// One message for each table that the active config reads and that is missing or not wholly published, and for
     /// each column that it passes through and that has gone or been renamed.

@@ -28,7 +28,7 @@ pub struct SchemaState {
     pub(super) unresolved: BTreeMap<DefinitionId, UnresolvedDefinition>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) transient_hold: Option<TransientHold>,
-    /// As of the last review.
+    /// The table renames that the last review saw.
     #[serde(default)]
     pub(super) seen_renames: Option<SeenRenames>,
 }
@@ -62,8 +62,8 @@ impl SchemaState {
         self.unseen.clear();
     }
 
-    /// Set while the stream may have [stale routes](bucketsync_source::StaleRoutes). It is started again after the first
-    /// commit at or above this position, and no copy starts until then.
+    /// The stream starts again after the first commit at or above this position, because it may have [stale
+    /// routes](bucketsync_source::StaleRoutes). No copy starts until then.
     pub fn restart_stream_at(&self) -> Option<Position> {
         self.restart_stream_at
     }

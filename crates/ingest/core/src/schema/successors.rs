@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct SeenRenames {
     /// Every transaction before this one had ended.
     oldest_open: u32,
-    /// The others whose renames it showed.
+    /// The later transactions whose renames the description showed.
     recent: BTreeSet<u32>,
 }
 

@@ -61,7 +61,7 @@ fn has_moved_a_table(tables: &Tables, earlier: &Publication, now: &Publication) 
     dropped.chain(moved.map(|(oid, _)| oid)).any(|oid| !now.empty_heaps.contains(oid) && !was_empty(oid))
 }
 
-/// Those to which another table could have been joined: they have a wildcard, or name a table that is partitioned, or
+/// The definitions that another table could have joined. They have a wildcard, or name a table that is partitioned or
 /// missing, or whose row in the catalog has been written.
 fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
     let version = |table: &Table| (table.oid, table.version);

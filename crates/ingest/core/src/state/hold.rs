@@ -29,7 +29,7 @@ pub enum Hold {
 pub type Held = BTreeMap<Hold, BTreeSet<DefinitionId>>;
 
 impl Hold {
-    /// The others end by themselves.
+    /// Whether the hold lasts until an operator acts. The others end by themselves.
     pub fn needs_operator(&self) -> bool {
         matches!(self, Self::Suspended { .. } | Self::Unresolved { .. })
     }
@@ -77,7 +77,7 @@ impl State {
         self.suspended.contains_key(&id) || self.schema.is_unresolved(id)
     }
 
-    /// One for each definition that is held until an operator acts.
+    /// One problem for each definition that is held until an operator acts.
     pub fn hold_problems(&self) -> Vec<Problem> {
         let mut problems = Vec::new();
         for (hold, definitions) in self.held().into_iter().filter(|(hold, _)| hold.needs_operator()) {

@@ -68,7 +68,8 @@ impl State {
         self.tables.abandon();
     }
 
-    /// Those that were [reported](crate::writer::Writer::report), and those that follow from the rest of the state.
+    /// The problems that were [reported](crate::writer::Writer::report), and those that follow from the rest of the
+    /// state.
     pub fn problems(&self) -> Vec<Problem> {
         let mut problems = self.reported.clone();
         problems.extend(self.left_out.problems(&self.tables));

@@ -41,7 +41,7 @@ impl OlderWriters {
 }
 
 impl Changeover {
-    /// For a table that has not been followed until now, so that anything may have happened to it.
+    /// The changeover of a table that has not been followed until now, and to which anything may have happened.
     pub fn of_new_table(
         table: &Table,
         older: &OlderWriters,
@@ -58,7 +58,8 @@ impl Changeover {
         }
     }
 
-    /// `None` if the table is streamed as it was. DDL on the table itself has waited for its writers.
+    /// The changeover between two descriptions, or `None` if the table is streamed as it was. DDL on the table itself
+    /// needs none, since it has waited for the table's writers.
     pub fn between(then: &Table, table: &Table, older: &OlderWriters, now: &Publication) -> Option<Self> {
         let types = |column: &Column| column.type_versions.clone();
         let options = |table: &Table| table.options.as_ref().map(|it| it.writer);

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;
 
-/// Each position in it is one at which the catalog was read. A transaction that commits below it may be older than
-/// some of the DDL that was seen there.
+/// What a table's past DDL still means for reading it. Each position in it is one at which the catalog was read: a
+/// transaction that commits below it may be older than some of the DDL that was seen there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Evolution {
@@ -39,7 +39,7 @@ pub struct Evolution {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rename {
     pub from: String,
-    /// Its name now. The stream gives no column numbers, and each partition has its own.
+    /// The column's name now. The stream gives no column numbers, and each partition has its own.
     pub to: String,
     /// Whether no other column has had the former name since.
     pub is_followed: bool,
@@ -49,7 +49,7 @@ pub struct Rename {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewLabels {
     pub before: Position,
-    /// Those that may have swapped names, so that even a known name proves nothing.
+    /// The labels that may have swapped names, so that even a known name proves nothing.
     pub ambiguous: BTreeSet<ObjectId>,
     /// New columns of types that we had not seen, any value of which may have been printed otherwise since.
     pub columns: BTreeSet<String>,

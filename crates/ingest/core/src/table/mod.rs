@@ -16,7 +16,7 @@ use crate::record::DefinitionId;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tracked {
     pub name: TableName,
-    /// As last seen in the source's catalog. `None` if it has left, and its rows have yet to be removed.
+    /// The table as last seen in the catalog. It is `None` if the table has left, and its rows have yet to be removed.
     pub description: Option<Table>,
     pub need: Option<Need>,
     /// Set while some of its rows lack a value. Only the leader that met them knows which, so another copies it whole.
@@ -84,7 +84,7 @@ impl Tracked {
         self.most_urgent().map(|need| need.urgency)
     }
 
-    /// Whatever its incomplete rows.
+    /// How urgently the table needs a copy, not counting its incomplete rows.
     pub fn need_urgency(&self) -> Option<Urgency> {
         self.need.as_ref().map(|need| need.urgency)
     }

@@ -37,7 +37,8 @@ pub struct WriteCeiling {
 }
 
 impl WriteCeiling {
-    /// At each connect, since the record may have been rolled back. Returns the ceiling that it must have again, if so.
+    /// Takes the ceiling that a new connection has found, which may have been rolled back. If it was, returns the
+    /// ceiling that the record must have again.
     pub fn take_up(&mut self, found: u64, floor: WriteFloor, is_serving: bool, now: Now) -> Option<u64> {
         (self.ceiling, self.clock_limit) = (found, found.midpoint(floor.number()).min(found));
         (self.wanted, self.raising_since, self.unsent) = (None, None, None);

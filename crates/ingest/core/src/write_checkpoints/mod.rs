@@ -64,7 +64,7 @@ pub struct WriteCheckpoints {
     clients_per_user: u32,
     quotas: Quotas,
     ceiling: WriteCeiling,
-    /// Those of no config. They have the one definition that every record belongs to.
+    /// The rules of no config. They have the one definition that every record belongs to.
     rules: Rules,
 }
 

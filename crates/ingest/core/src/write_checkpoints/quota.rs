@@ -21,10 +21,10 @@ const MAX_WAITING: usize = BURST as usize;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cost {
-    /// From a client that has a record.
+    /// A request from a client that has a record.
     Request,
     NewClient,
-    /// For a new client that has not asked.
+    /// A record for a new client that has not asked for a write checkpoint.
     Enrollment,
 }
 

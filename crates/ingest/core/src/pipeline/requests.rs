@@ -1,0 +1,61 @@
+//! Hands each request to the part that answers it.
+
+use super::Pipeline;
+use crate::deploy::Proposal;
+use crate::request::Responder;
+use crate::stop::{Result, Stop};
+use crate::{Refusal, Request};
+
+impl Pipeline {
+    /// Carries a request out, or queues it.
+    pub(super) fn serve(&mut self, request: Request, responder: Responder) -> Result {
+        let writer = &mut self.writer;
+        match (request, &self.outage) {
+            (
+                Request::Status
+                | Request::ExplainRow { .. }
+                | Request::Configs
+                | Request::Preview(_)
+                | Request::ExplainDenial(_)
+                | Request::ClientSchema,
+                _,
+            ) => {
+                unreachable!("the handle answers these")
+            }
+            (
+                request @ (Request::Deploy { .. }
+                | Request::DeployBeforeMigration { .. }
+                | Request::OfferConfig { .. }),
+                _,
+            ) => {
+                let proposal = Proposal { request, responder };
+                match &mut self.session {
+                    // It is judged by the catalog as it is now, since a migration may have run just before.
+                    Some(session) => session.catalog.describe_for(proposal),
+                    None => self.deploys.propose(writer, proposal),
+                }
+            }
+            (Request::Adopt, _) => self.recorder.adopt_source(responder),
+            (Request::Teardown, _) => {
+                writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
+                self.abandon_slot("replication was torn down");
+                self.teardown = Some(responder);
+                return Err(Stop::TornDown);
+            }
+            (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(outage.clone()))),
+            (Request::WriteCheckpoint { .. }, _) if self.markers.is_crowded(writer) => {
+                _ = responder.send(Err(Refusal::busy()))
+            }
+            (Request::WriteCheckpoint { user_id, client_id, request }, _) => {
+                let admitted =
+                    self.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
+                admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
+            }
+            (Request::OpenEra, _) => self.recorder.request_era(responder),
+            (Request::Verify { repair }, _) => {
+                self.copies.request_verification(repair, responder, writer.now.instant)
+            }
+        }
+        Ok(())
+    }
+}
