@@ -39,6 +39,11 @@ without their naming it. Likewise the recorder says that buckets must be renamed
 so the JSON object is still flat. `serde(flatten)` writes that, but cannot read it: it buffers the fields, and then fails on a map whose keys are numbers. So each part parses
 the whole object for itself, once in a term. The keys come in another order, which no reader depends on. A test has a literal with every field.
 
+## Two crates
+
+`ingest/source` promised any database, but its types are xids, LSNs and file nodes. It is now `postgres-api`. `config` needs Postgres's parser of connection strings, so that a bad `uri` gets
+a line number. Splitting that parser out would have left Postgres in `base/` under another name, and only the program uses `config`, so the crate moved above the layers.
+
 ## How we checked it
 
 We had hoped for the simulation's digest of all entries to stay the same over 200 seeds. It did not, and we did not trace the difference. One cause is known: deploys used to be told of a review even

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_postgres_api::{Publication, Severity, TableName};
 use bucketsync_rules::Plan;
-use bucketsync_source::{Publication, Severity, TableName};
 use itertools::Itertools;
 
 use crate::Refusal;

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bucketsync_model::Value;
-use bucketsync_rules::Scratch;
-use bucketsync_source::{
+use bucketsync_postgres_api::{
     Column, Error, Field, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
 };
+use bucketsync_rules::Scratch;
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

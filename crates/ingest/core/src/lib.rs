@@ -12,7 +12,7 @@
 //!   are appended. That one mechanism, in `reconcile`, is also the first copy, a deploy and `verify`.
 //!
 //! The ordered stage is the `pipeline`, which takes events and leaves actions, and does no I/O. The `driver` does all of
-//! that, through the traits [`Source`](bucketsync_source::Source), [`Log`] and [`Host`], so a simulation can run both.
+//! that, through the traits [`Source`](bucketsync_postgres_api::Source), [`Log`] and [`Host`], so a simulation can run both.
 //!
 //! No module uses itself through another. From the top:
 //!

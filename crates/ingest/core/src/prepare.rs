@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::{Message, ObjectId, OldTuple, Tuple};
 use bucketsync_rules::Scratch;
-use bucketsync_source::{Message, ObjectId, OldTuple, Tuple};
 use foldhash::HashMap;
 use tokio::sync::watch;
 
@@ -119,7 +119,7 @@ impl Preparer {
         tuples: Vec<Tuple>,
         layout: &Layout,
         are_new: bool,
-    ) -> bucketsync_source::Result<Rows> {
+    ) -> bucketsync_postgres_api::Result<Rows> {
         let (mut outputs, mut scratch) = (room_for(tuples.iter()), Scratch::default());
         let mut rows = Vec::with_capacity(tuples.len());
         for tuple in &tuples {

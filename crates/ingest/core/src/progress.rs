@@ -1,8 +1,8 @@
 //! The log's place in the source, and in the op ids.
 
 use bucketsync_model::{Era, OpId};
+use bucketsync_postgres_api::{CommitId, Position};
 use bucketsync_row_index::Key;
-use bucketsync_source::{CommitId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::json::load;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_postgres_api::{Column, Precision, Table, TableName, ValueOptions};
 use bucketsync_rules::{BoundTable, Definition, Plan, Remedy, Star, TablePattern};
-use bucketsync_source::{Column, Precision, Table, TableName, ValueOptions};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 

@@ -1,6 +1,6 @@
 //! What [`Status`] shows, as the pipeline and the driver's tasks keep it up.
 
-use bucketsync_source::SlotStatus;
+use bucketsync_postgres_api::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

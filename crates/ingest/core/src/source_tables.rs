@@ -1,7 +1,7 @@
 //! Describes the source's tables to the review of a sync config.
 
+use bucketsync_postgres_api::{Column, Table, Type};
 use bucketsync_rules::{ColumnType, SourceColumn, SourceTable};
-use bucketsync_source::{Column, Table, Type};
 
 /// One for each name that queries may read a table under.
 pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<SourceTable> {

@@ -8,7 +8,7 @@ use crate::{Deposed, IndexError};
 pub enum Stop {
     /// Connect again.
     #[error(transparent)]
-    Source(bucketsync_source::Error),
+    Source(bucketsync_postgres_api::Error),
     /// Changes have been missed. Replace the slot, and compare every table with a snapshot.
     #[error("{0}")]
     Gap(String),
@@ -28,10 +28,10 @@ pub enum Stop {
 
 pub type Result<T = (), E = Stop> = std::result::Result<T, E>;
 
-impl From<bucketsync_source::Error> for Stop {
-    fn from(error: bucketsync_source::Error) -> Self {
+impl From<bucketsync_postgres_api::Error> for Stop {
+    fn from(error: bucketsync_postgres_api::Error) -> Self {
         match error {
-            bucketsync_source::Error::Gap(why) => Self::Gap(why),
+            bucketsync_postgres_api::Error::Gap(why) => Self::Gap(why),
             _ => Self::Source(error),
         }
     }

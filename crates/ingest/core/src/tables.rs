@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
+use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;

@@ -1,7 +1,7 @@
 //! Checks a sync config against the tables that the source publishes.
 
+use bucketsync_postgres_api::{Publication, Severity, Source, TableName};
 use bucketsync_rules::{Plan, TablePattern};
-use bucketsync_source::{Publication, Severity, Source, TableName};
 use itertools::Itertools;
 
 use crate::finding::Finding;
@@ -10,7 +10,10 @@ use crate::schema::names::unresolved;
 use crate::source_tables::source_tables;
 
 /// Checks the source, and the tables and columns that `plan` reads from it. Errors come first.
-pub async fn validate(source: &dyn Source, plan: Option<&Plan>) -> bucketsync_source::Result<Vec<Finding>> {
+pub async fn validate(
+    source: &dyn Source,
+    plan: Option<&Plan>,
+) -> bucketsync_postgres_api::Result<Vec<Finding>> {
     let readers = plan.map(|plan| (plan.definitions(), ReaderIndex::new(plan)));
     let reader = |name: &TableName| {
         let (definitions, index) = readers.as_ref()?;
@@ -18,7 +21,7 @@ pub async fn validate(source: &dyn Source, plan: Option<&Plan>) -> bucketsync_so
         first.tables.iter().find(|pattern| pattern.matches(&name.schema, &name.name))
     };
     let (found, publication) = source.check(&|name| reader(name).is_some()).await?;
-    let place = |bucketsync_source::Finding { severity, table, problem, fix }| {
+    let place = |bucketsync_postgres_api::Finding { severity, table, problem, fix }| {
         let place = table.as_ref().and_then(reader).map(|pattern| pattern.place.clone());
         Finding { severity, place, problem, fix, is_missing_table: false }
     };

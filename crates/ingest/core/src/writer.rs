@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketsync_model::{BatchBuilder, Event, Holds, OpId};
+use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Key, TableId, Value};
-use bucketsync_source::Position;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use tokio::time::Instant;

@@ -1,10 +1,10 @@
-//! Postgres behind the traits of `bucketsync-source`.
+//! Postgres behind the traits of `bucketsync-postgres-api`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bucketsync_source::{self as source, Error::Lasting, Result};
+use bucketsync_postgres_api::{self as source, Error::Lasting, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde_json::Value;

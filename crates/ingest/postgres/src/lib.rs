@@ -2,7 +2,7 @@
 //!
 //! | To | Use |
 //! | --- | --- |
-//! | ingest from a database | [`Database`], which puts all of the below behind the traits of `bucketsync-source` |
+//! | ingest from a database | [`Database`], which puts all of the below behind the traits of `bucketsync-postgres-api` |
 //! | read the catalog, validate, claim the source, look after slots and the record, write markers | [`Source`], an ordinary SQL connection |
 //! | prove continuity, create a slot, start streaming | [`Replication`], a replication connection |
 //! | copy tables | [`Copier`], and its [`Snapshot`] |
@@ -33,7 +33,7 @@ mod unprintable;
 mod validate;
 
 pub use adapter::Database;
-pub use bucketsync_source::{
+pub use bucketsync_postgres_api::{
     Acknowledger, CatalogScope, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field,
     Fields, Finding, Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication,
     Relation, RelationColumn, ReplicaIdentity, RowScope, RowVersion, Selection, Server, Severity, SlotStatus,

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use bucketsync_source::Record as Contents;
+use bucketsync_postgres_api::Record as Contents;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};

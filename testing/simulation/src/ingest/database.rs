@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bucketsync_source::{
+use bucketsync_postgres_api::{
     Column, Field, Heap, Message, ObjectId, OldTuple, Position, Relation, RelationColumn, ReplicaIdentity,
     RowVersion, Table, TableName, Tuple, Type,
 };

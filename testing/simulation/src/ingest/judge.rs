@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{Batch, Catalog, Change, Event, Holds, OpId, Replaced, Row, bucket_prefix};
-use bucketsync_source::ObjectId;
+use bucketsync_postgres_api::ObjectId;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bucketsync_source::{
+use bucketsync_postgres_api::{
     Column, Copier, Error, Field, Position, Result, RowScope, Selection, Snapshot, Table, Tuple, Visibility,
     WhenAwaited,
 };

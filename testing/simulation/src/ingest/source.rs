@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
-use bucketsync_source::{
+use bucketsync_postgres_api::{
     Acknowledger, CatalogScope, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error,
     Exclusion, Finding, Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server,
     SlotStatus, Source, StaleRoutes, Stream, Subscription, Unpublished, Visibility, WalId, Wanted,

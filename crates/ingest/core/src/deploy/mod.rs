@@ -20,9 +20,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::Event;
+use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
-use bucketsync_source::Publication;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 

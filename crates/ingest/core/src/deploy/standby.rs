@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::{Definition, Plan, Revision};
-use bucketsync_source::Publication;
 use rand::rngs::StdRng;
 
 use super::{rebuild, upgrade};

@@ -12,9 +12,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
-use bucketsync_source::Publication;
 use itertools::Itertools;
 
 use crate::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};

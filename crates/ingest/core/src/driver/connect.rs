@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::Era;
-use bucketsync_source::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
+use bucketsync_postgres_api::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
 
 use super::{Driver, record};
 use crate::identity::SlotOrigin;

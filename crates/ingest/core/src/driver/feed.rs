@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bucketsync_source::{Message, Stream, Tuple};
+use bucketsync_postgres_api::{Message, Stream, Tuple};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -62,7 +62,7 @@ struct Chunks {
 impl Chunks {
     /// A chunk ends between transactions, where a checkpoint can go, or else has no commit in it at all. The
     /// rest of an unfinished transaction is sure to follow, so waiting for one more batch delays nothing.
-    async fn next(&mut self) -> bucketsync_source::Result<Vec<Message>> {
+    async fn next(&mut self) -> bucketsync_postgres_api::Result<Vec<Message>> {
         if self.arrived.len() < CHUNK_MESSAGES && !self.arrived.iter().any(Message::ends_transaction) {
             self.arrived.extend(self.stream.next().await?);
         }

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bucketsync_postgres_api::{Acknowledger, Connection, Copier, Error, Resumed, Source, Stream};
 use bucketsync_row_index::Key;
-use bucketsync_source::{Acknowledger, Connection, Copier, Error, Resumed, Source, Stream};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};

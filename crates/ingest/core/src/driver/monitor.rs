@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_source::{Connection, Error, Position, Source};
+use bucketsync_postgres_api::{Connection, Error, Position, Source};
 use tokio::sync::{Notify, watch};
 
 use super::record;

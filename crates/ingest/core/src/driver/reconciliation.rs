@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::{
+    Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited,
+};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
@@ -124,7 +126,7 @@ impl Task {
     async fn compare(
         &self,
         reading: &mut Reading<'_>,
-        copy: BoxStream<'static, bucketsync_source::Result<Vec<Tuple>>>,
+        copy: BoxStream<'static, bucketsync_postgres_api::Result<Vec<Tuple>>>,
         layout: &Arc<Layout>,
         are_new: bool,
         seen: &mut Option<Seen>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bucketsync_source::{Connection, Error, Record};
+use bucketsync_postgres_api::{Connection, Error, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Watermarks;

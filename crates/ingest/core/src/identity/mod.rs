@@ -18,7 +18,7 @@ mod loss;
 mod source;
 mod watermarks;
 
-use bucketsync_source::{ObjectId, Publication, WalId};
+use bucketsync_postgres_api::{ObjectId, Publication, WalId};
 use serde::{Deserialize, Serialize};
 
 pub use self::limits::{SPARE_IDS, afford};

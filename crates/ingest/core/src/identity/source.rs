@@ -11,7 +11,7 @@
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
 
-use bucketsync_source::{ObjectId, Position, Server, WalId};
+use bucketsync_postgres_api::{ObjectId, Position, Server, WalId};
 use serde::{Deserialize, Serialize};
 
 /// One database, on one branch of one server's history.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bucketsync_postgres_api::Table;
 use bucketsync_rules::{ClientType, Plan};
-use bucketsync_source::Table;
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, active_plan};

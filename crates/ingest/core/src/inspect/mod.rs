@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{Catalog, Value};
+use bucketsync_postgres_api::{Field, Source, Table, Tuple, ValueOptions};
 use bucketsync_rules::{BoundTable, Plan, Star};
-use bucketsync_source::{Field, Source, Table, Tuple, ValueOptions};
 use itertools::Itertools;
 use tokio::sync::Mutex;
 

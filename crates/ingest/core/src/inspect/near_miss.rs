@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::bucket_prefix;
+use bucketsync_postgres_api::{Field, RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
 use bucketsync_rules::{Asker, BoundTable, Explanation, Limits, LookupRow, Plan, Scratch};
-use bucketsync_source::{Field, RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
+use bucketsync_postgres_api::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
 use bucketsync_rules::{Asker, Limits, Output, Plan, Scratch};
-use bucketsync_source::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;

@@ -1,9 +1,9 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
 use bucketsync_model::OpId;
+use bucketsync_postgres_api::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
-use bucketsync_source::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

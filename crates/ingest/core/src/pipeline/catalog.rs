@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_postgres_api::{CatalogScope, CatalogVersion, ObjectId, Position, Publication};
 use bucketsync_rules::Plan;
-use bucketsync_source::{CatalogScope, CatalogVersion, ObjectId, Position, Publication};
 use tokio::time::Instant;
 
 use super::event::{Action, WantedTables};

@@ -1,6 +1,6 @@
 //! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
 
-use bucketsync_source::{Position, Publication, WalId};
+use bucketsync_postgres_api::{Position, Publication, WalId};
 
 use super::Pipeline;
 use crate::clock::Now;

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::{
+    CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName,
+};
 use bucketsync_row_index::Key;
-use bucketsync_source::{CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName};
 use bytes::Bytes;
 
 use crate::Request;

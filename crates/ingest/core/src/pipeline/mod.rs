@@ -36,7 +36,7 @@ mod waits;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_source::{Error, Position};
+use bucketsync_postgres_api::{Error, Position};
 use itertools::Itertools;
 use rand::Rng;
 use rand::rngs::StdRng;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, Table};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Error, ObjectId, Position, Publication, Relation, Table};
 use foldhash::HashMap;
 
 use crate::layout::Layout;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::Position;
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
-use bucketsync_source::Position;
 
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_source::{CommitId, Error, Message, ObjectId, Position, Publication};
+use bucketsync_postgres_api::{CommitId, Error, Message, ObjectId, Position, Publication};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;

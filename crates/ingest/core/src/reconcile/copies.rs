@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
+use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
-use bucketsync_source::Position;
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
@@ -256,7 +256,7 @@ impl Copies {
             tracing::warn!(failure, "a copy has failed, and will be tried again");
         }
         // A lock is likely to go soon, and trying costs little.
-        let is_locked = matches!(stop, Stop::Source(bucketsync_source::Error::Busy(_)));
+        let is_locked = matches!(stop, Stop::Source(bucketsync_postgres_api::Error::Busy(_)));
         let pause = LAST_PAUSE.min(FIRST_PAUSE * 2u32.pow(failures.min(if is_locked { 3 } else { 16 })));
         self.backoffs.insert(
             id,

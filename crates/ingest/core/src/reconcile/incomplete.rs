@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use bucketsync_postgres_api::{Field, Tuple};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Field, Tuple};
 use foldhash::HashMap;
 
 use crate::table::Urgency;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bucketsync_model::OpId;
+use bucketsync_postgres_api::{Position, TableName, Tuple, Visibility};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Position, TableName, Tuple, Visibility};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use bucketsync_postgres_api::{Field, RowScope, Tuple};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Field, RowScope, Tuple};
 use foldhash::HashMap;
 use itertools::Itertools;
 

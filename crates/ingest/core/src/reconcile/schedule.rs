@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_postgres_api::{Error, RowScope};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Error, RowScope};
 use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use bucketsync_postgres_api::{Position, RowScope, Table, Tuple, Visibility, WhenAwaited};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Position, RowScope, Table, Tuple, Visibility, WhenAwaited};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 

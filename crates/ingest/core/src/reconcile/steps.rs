@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use bucketsync_postgres_api::{Error, Position, RowScope};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source::{Error, Position, RowScope};
 use itertools::Itertools;
 
 use super::Copies;

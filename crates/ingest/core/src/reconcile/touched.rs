@@ -1,7 +1,7 @@
 //! The rows of one table that the stream has written since a reconciliation's snapshot.
 
+use bucketsync_postgres_api::Tuple;
 use bucketsync_row_index::Key;
-use bucketsync_source::Tuple;
 use foldhash::{HashMap, HashSet};
 
 /// A key and its share of the hash table.
@@ -102,8 +102,8 @@ impl Touched {
 
 #[cfg(test)]
 mod tests {
+    use bucketsync_postgres_api::Field;
     use bucketsync_row_index::TableId;
-    use bucketsync_source::Field;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bucketsync_model::OpId;
-use bucketsync_source::TableName;
+use bucketsync_postgres_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 

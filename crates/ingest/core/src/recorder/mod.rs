@@ -4,7 +4,7 @@ mod eras;
 mod masks;
 
 use bucketsync_model::{Era, Event, OpId};
-use bucketsync_source::{ObjectId, Server};
+use bucketsync_postgres_api::{ObjectId, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::masks::RecordedMasks;

@@ -9,8 +9,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_postgres_api::{Column, Table};
 use bucketsync_rules::Remedy;
-use bucketsync_source::{Column, Table};
 use itertools::Itertools;
 
 use super::drift::{Comparison, Drift, Upkeep, require};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_source::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
+use bucketsync_postgres_api::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
 use crate::rules::Rules;

@@ -3,7 +3,7 @@
 //! A rollback can bring back a query that masks a column under a name which it lost long ago, perhaps while no config
 //! read its table. `*` would then send it as it is.
 
-use bucketsync_source::{ObjectId, TableName};
+use bucketsync_postgres_api::{ObjectId, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::Rules;

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_postgres_api::{Exclusion, Publication, Severity, Table, TableName, Unpublished, Unstreamed};
 use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
-use bucketsync_source::{Exclusion, Publication, Severity, Table, TableName, Unpublished, Unstreamed};
 use itertools::Itertools;
 
 use crate::finding::Finding;

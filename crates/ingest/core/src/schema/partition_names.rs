@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{Table, TableName};
 
 use crate::rules::Rules;
 use crate::table::Evolution;

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_postgres_api::TableName;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Remedy;
-use bucketsync_source::TableName;
 use itertools::Itertools;
 
 use super::masks::MaskedColumn;

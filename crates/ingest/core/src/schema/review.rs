@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_postgres_api::{ObjectId, Position, Publication, Table, TableName};
 use bucketsync_row_index::TableId;
-use bucketsync_source::{ObjectId, Position, Publication, Table, TableName};
 use itertools::Itertools;
 
 use super::drift::{self, Comparison, Upkeep};

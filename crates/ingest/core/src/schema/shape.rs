@@ -1,6 +1,8 @@
 //! Whether tuples in the shape that the stream announces can be read as rows of the table that the catalog describes.
 
-use bucketsync_source::{Column, ObjectId, Position, Relation, RelationColumn, ReplicaIdentity, Table, Type};
+use bucketsync_postgres_api::{
+    Column, ObjectId, Position, Relation, RelationColumn, ReplicaIdentity, Table, Type,
+};
 use itertools::Itertools;
 
 use crate::rules::Rules;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_source::{Position, TableName, Visibility};
+use bucketsync_postgres_api::{Position, TableName, Visibility};
 use serde::{Deserialize, Serialize};
 
 use super::masks::MaskedColumn;
@@ -63,7 +63,7 @@ impl SchemaState {
     }
 
     /// The stream starts again after the first commit at or above this position, because it may have [stale
-    /// routes](bucketsync_source::StaleRoutes). No copy starts until then.
+    /// routes](bucketsync_postgres_api::StaleRoutes). No copy starts until then.
     pub fn restart_stream_at(&self) -> Option<Position> {
         self.restart_stream_at
     }

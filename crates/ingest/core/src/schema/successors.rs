@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_source::{ObjectId, Publication};
+use bucketsync_postgres_api::{ObjectId, Publication};
 use serde::{Deserialize, Serialize};
 
 /// Enough of a description to tell which renames came later, without a list of every table.

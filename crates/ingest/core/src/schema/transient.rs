@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_postgres_api::{Position, Publication, Table, TableName};
 use bucketsync_rules::TablePattern;
-use bucketsync_source::{Position, Publication, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;

@@ -74,7 +74,7 @@ fn load_tables(index: &RowIndex) -> Result<BTreeMap<TableId, Tracked>, IndexErro
 
 #[cfg(test)]
 mod tests {
-    use bucketsync_source::Position;
+    use bucketsync_postgres_api::Position;
     use serde_json::{Value, json};
 
     use super::*;

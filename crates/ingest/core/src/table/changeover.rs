@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_source::{Column, Publication, StaleRoutes, Table};
+use bucketsync_postgres_api::{Column, Publication, StaleRoutes, Table};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_postgres_api::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
 use bucketsync_rules::Renamed;
-use bucketsync_source::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;

@@ -5,7 +5,7 @@ mod evolution;
 
 use std::collections::BTreeSet;
 
-use bucketsync_source::{ObjectId, RowScope, Table, TableName};
+use bucketsync_postgres_api::{ObjectId, RowScope, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 pub use self::changeover::{Changeover, OlderWriters};

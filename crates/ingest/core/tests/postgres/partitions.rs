@@ -1,7 +1,7 @@
 //! Partitions whose past the catalog cannot vouch for, and partitions whose identity is not their root's.
 
 use bucketsync_ingest::Request;
-use bucketsync_source::Severity;
+use bucketsync_postgres_api::Severity;
 use bucketsync_testkit::{Postgres, PostgresBuilder};
 use itertools::Itertools;
 

@@ -81,7 +81,7 @@ impl Snapshot {
         self.end
     }
 
-    /// See [`bucketsync_source::Snapshot::renewed_end`].
+    /// See [`bucketsync_postgres_api::Snapshot::renewed_end`].
     pub fn renewed_end(&self) -> Option<Lsn> {
         self.copier.pool.renewed_end()
     }

@@ -1,5 +1,8 @@
-//! What ingest needs from a source database. It talks to none: `bucketsync-postgres` implements these traits, and so
-//! does the simulation's fake.
+//! The seam between ingest and Postgres. It does no I/O: `bucketsync-postgres` implements these traits, and so does the
+//! simulation's fake.
+//!
+//! Its terms are Postgres's own, such as transaction ids, WAL positions, file nodes and publications. It would not serve
+//! another kind of database. The *source* is the one database that a cluster syncs from.
 //!
 //! | To | Use |
 //! | --- | --- |
