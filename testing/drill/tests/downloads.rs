@@ -411,3 +411,20 @@ fn fresh_tablets_share_long_lines_and_a_write_costs_only_the_line_that_held_its_
         assert_eq!(made_and_found(&source).0, 0);
     }
 }
+
+#[test]
+fn a_small_buckets_shared_lines_are_freed_once_no_tablet_wants_them() {
+    let (source, replica, _) = world(200, Options::default());
+    let readers: Vec<_> = (0..6).map(|_| Reader::new(0, Mode::Full)).collect();
+    let made = |mut reader: Reader| {
+        let before = replica.hub.stats().cache_misses;
+        reader.sync(&replica.hub, &source).unwrap();
+        replica.hub.sweep_lines();
+        (replica.hub.stats().cache_misses - before, reader)
+    };
+    let (made, _connected): (Vec<_>, Vec<_>) = readers.into_iter().map(made).unzip();
+    assert!(made.iter().sum::<u64>() > 0 && made[4..] == [0, 0], "{made:?}");
+    assert!(replica.hub.stats().cache_bytes > 0);
+    replica.hub.sweep_lines();
+    assert_eq!(replica.hub.stats().cache_bytes, 0);
+}

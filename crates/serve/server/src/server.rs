@@ -35,6 +35,9 @@ const REAUTHENTICATION: Duration = Duration::from_secs(20);
 /// How often the process is measured, and the heaviest user loses streams while memory is nearly full.
 const SHED_PERIOD: Duration = Duration::from_millis(250);
 
+/// A small bucket's shared line is freed after one or two of these in which no tablet wanted it.
+const SWEEP_PERIOD: Duration = Duration::from_secs(5);
+
 /// Cloning gives another handle to the same server.
 #[derive(Clone)]
 pub struct Server(Arc<Shared>);
@@ -123,6 +126,7 @@ impl Server {
                 shared.availability.dismiss_when_unready(&shared.registry),
                 overload::control(&shared),
                 shed(&shared.budget, &shared.registry),
+                sweep_lines(&shared.hub),
                 shared.credentials.keep_keys_fresh(&shared.timeouts)
             );
         });
@@ -216,6 +220,15 @@ impl Shared {
         if refusal.reason.is_about_token() {
             self.credentials.log_refusal(refusal);
         }
+    }
+}
+
+async fn sweep_lines(hub: &Arc<Hub>) {
+    loop {
+        sleep(SWEEP_PERIOD).await;
+        let hub = hub.clone();
+        // A full cache takes milliseconds.
+        let _ = tokio::task::spawn_blocking(move || hub.sweep_lines()).await;
     }
 }
 

@@ -66,6 +66,11 @@ impl Hub {
         &self.store
     }
 
+    /// Frees the shared lines of small buckets that no tablet has been sent since the last call.
+    pub fn sweep_lines(&self) {
+        self.cache.sweep();
+    }
+
     pub fn stats(&self) -> Stats {
         self.counters.stats(self.cache.bytes())
     }

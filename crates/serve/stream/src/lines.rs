@@ -10,6 +10,7 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::{Checksum, OpId, WireOp};
@@ -50,19 +51,27 @@ enum Subject {
 
 type Key = (Subject, Format, Encoding);
 
-#[derive(Clone)]
 pub(crate) struct Encoded {
     block: EncodedLines,
     op_count: usize,
     /// Its [`DataLine::suits`].
     suits: Range<OpId>,
     /// What it was made for: a long line's [`LongLine::parts`], or a [`TabletPosition::journey`].
-    parts: Option<Arc<[u128]>>,
+    parts: Box<[u128]>,
+    /// Whether it is dear enough to make that only a full cache drops it.
+    is_dear: bool,
+    /// Whether it has been made or sent since the last [sweep](LineCache::sweep).
+    is_wanted: AtomicBool,
 }
 
 impl Encoded {
+    fn append_to(&self, body: &mut Body) {
+        self.is_wanted.store(true, Relaxed);
+        body.block(&self.block);
+    }
+
     pub fn parts(&self) -> &[u128] {
-        self.parts.as_deref().unwrap_or_default()
+        &self.parts
     }
 }
 
@@ -73,19 +82,20 @@ pub(crate) struct Vacancy<'a> {
     guard: Option<Guard<'a>>,
 }
 
-type Guard<'a> = PlaceholderGuard<'a, Key, Encoded, Bytes, RandomState, DefaultLifecycle<Key, Encoded>>;
+type Guard<'a> =
+    PlaceholderGuard<'a, Key, Arc<Encoded>, Bytes, RandomState, DefaultLifecycle<Key, Arc<Encoded>>>;
 
 #[derive(Clone)]
 struct Bytes;
 
-impl Weighter<Key, Encoded> for Bytes {
-    fn weight(&self, _: &Key, encoded: &Encoded) -> u64 {
+impl Weighter<Key, Arc<Encoded>> for Bytes {
+    fn weight(&self, _: &Key, encoded: &Arc<Encoded>) -> u64 {
         encoded.block.len() as u64 + size_of_val(encoded.parts()) as u64 + ENTRY_BYTES
     }
 }
 
 pub(crate) struct LineCache {
-    lines: Cache<Key, Encoded, Bytes, RandomState>,
+    lines: Cache<Key, Arc<Encoded>, Bytes, RandomState>,
     names: RandomState,
 }
 
@@ -108,6 +118,12 @@ impl LineCache {
 
     pub fn bytes(&self) -> u64 {
         self.lines.weight()
+    }
+
+    /// Drops the lines of small buckets that nobody has wanted since the last call. A write to a bucket leaves its lines
+    /// behind, and they would otherwise fill the cache.
+    pub fn sweep(&self) {
+        self.lines.retain(|_, line| line.is_wanted.swap(false, Relaxed) || line.is_dear);
     }
 }
 
@@ -136,7 +152,7 @@ impl<'a> Sender<'a> {
 
     /// The line that is kept for this slot, which may hold other ops than this tablet's. And, if this tablet may make one,
     /// the place for it.
-    pub fn find_long(&self, bucket: &BucketKey, slot: Slot) -> (Option<Encoded>, Option<Vacancy<'a>>) {
+    pub fn find_long(&self, bucket: &BucketKey, slot: Slot) -> (Option<Arc<Encoded>>, Option<Vacancy<'a>>) {
         let cache = &self.following.hub.cache;
         let key = self.key(Subject::Long(cache.names.hash_one(bucket.name()), slot));
         if !self.may_make_long_line {
@@ -153,7 +169,7 @@ impl<'a> Sender<'a> {
     /// Returns its number of ops, unless there is no memory for it.
     pub fn send_kept(&mut self, line: &Encoded) -> Option<usize> {
         self.has_room_for(line.block.len()).then(|| {
-            self.body.block(&line.block);
+            line.append_to(self.body);
             let counters = &self.following.hub.counters;
             counters.ops_sent.fetch_add(line.op_count as u64, Relaxed);
             counters.shared_lines.fetch_add(1, Relaxed);
@@ -175,8 +191,15 @@ impl<'a> Sender<'a> {
         counters.cache_misses.fetch_add(1, Relaxed);
         let block = EncodedLines::encode(&line, self.body.format(), self.body.encoding(), self.body.effort);
         self.body.block(&block);
-        let parts = Some(long.parts[..].into());
-        let encoded = Encoded { block, op_count: ops.len(), suits: Range::default(), parts };
+        let (parts, is_wanted) = (long.parts[..].into(), true.into());
+        let encoded = Arc::new(Encoded {
+            block,
+            op_count: ops.len(),
+            suits: Range::default(),
+            parts,
+            is_dear: true,
+            is_wanted,
+        });
         match guard {
             Some(guard) => drop(guard.insert(encoded)),
             None => cache.lines.insert(key, encoded),
@@ -211,27 +234,35 @@ impl<'a> Sender<'a> {
         }
 
         counters.shared_lines.fetch_add(1, Relaxed);
-        let encode = || {
+        let encode = |parts: &[u128]| {
             counters.cache_misses.fetch_add(1, Relaxed);
             let encoding = if stands_alone { encoding } else { Encoding::Identity };
             let block = on_the_wire(store, name, line, is_terse, |line| {
                 EncodedLines::encode(line, format, encoding, effort)
             })?;
-            Ok::<_, Error>(Encoded { block, op_count, suits: line.suits.clone(), parts: None })
+            let (suits, is_dear) = (line.suits.clone(), bucket.head.live_bytes >= LARGE_BUCKET_BYTES);
+            Ok::<_, Error>(Arc::new(Encoded {
+                block,
+                op_count,
+                suits,
+                parts: parts.into(),
+                is_dear,
+                is_wanted: true.into(),
+            }))
         };
         if let Some((journey, _)) = self.journey(key, bucket, from).filter(|_| is_whole_journey) {
-            let encoded = Encoded { parts: Some([journey].into()), ..encode()? };
+            let encoded = encode(&[journey])?;
             self.body.block(&encoded.block);
             hub.cache.lines.insert(self.journey_key(key, from), encoded);
             return Ok(());
         }
         let key = self.key(Subject::Ops(line.fingerprint(), is_terse));
-        let mut found = hub.cache.lines.get_or_insert_with(&key, encode)?;
+        let mut found = hub.cache.lines.get_or_insert_with(&key, || encode(&[]))?;
         if !found.block.is_as_small_as(effort) {
-            found = encode()?;
+            found = encode(&[])?;
             hub.cache.lines.insert(key, found.clone());
         }
-        self.body.block(&found.block);
+        found.append_to(self.body);
         Ok(())
     }
 
