@@ -120,7 +120,7 @@ pub async fn serve(
     };
     match takeover {
         Some(Handoff::Stream { mut asked, version }) => {
-            asked.origin.is_far = socket::round_trip(&socket) >= FAR;
+            asked.origin.is_far = socket::round_trip(&mut socket) >= FAR;
             let opened = tokio::select! {
                 biased;
                 opened = Box::pin(opening::open(shared, asked)) => opened,
@@ -144,7 +144,7 @@ pub async fn serve(
             None
         }
         Some(Handoff::WebSocket { upgrade, mut origin }) => {
-            origin.is_far = socket::round_trip(&socket) >= FAR;
+            origin.is_far = socket::round_trip(&mut socket) >= FAR;
             let link = Link::websocket(socket, &upgrade, &early);
             Box::pin(opening::over_rsocket(shared, link, origin)).await
         }

@@ -43,6 +43,7 @@ mod snapshot;
 mod socket;
 mod tls;
 mod waiting;
+mod write_batch;
 
 pub use auth::{KeyHealth, bearer_token, development_token, supabase_jwks_uri};
 pub use backend::{Backend, Unavailable, WriteRefusal};

@@ -19,6 +19,7 @@ use crate::refusal::Reason;
 use crate::server::Shared;
 use crate::socket::{self, Socket};
 use crate::tls::TlsStream;
+use crate::write_batch::BatchedTcp;
 
 /// A client that has closed its side after waiting this long has left. Before, it may merely have said all that it has to.
 const LONG_HANDSHAKE_WAIT: Duration = Duration::from_secs(1);
@@ -126,6 +127,7 @@ async fn until_stream(
 
 /// Gives a connection the port's TLS, if it has any. None if the handshake fails.
 pub async fn secure(shared: &Shared, tcp: TcpStream) -> Option<Socket> {
+    let tcp = BatchedTcp::new(tcp);
     let Some(tls) = shared.credentials.tls() else { return Some(Socket::Left(tcp)) };
     let handshake = timeout(shared.timeouts.request, Box::pin(TlsStream::accept(tls, tcp)));
     Some(Socket::Right(handshake.await.ok()?.ok()?))

@@ -96,6 +96,7 @@ impl Server {
                 overload: overload.clone(),
                 downloads: downloads.clone(),
                 backend: backend.clone(),
+                write_batch: Arc::default(),
             },
             port,
             catch_ups,

@@ -9,9 +9,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 
 use crate::tls::TlsStream;
+use crate::write_batch::BatchedTcp;
 
 /// TLS state is about a kilobyte, which plain connections should not pay for.
-pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Socket = Either<BatchedTcp, Box<TlsStream<BatchedTcp>>>;
 
 /// How long a connection that is being closed gets, to take our last bytes and to hang up.
 pub const LINGER: Duration = Duration::from_secs(2);
@@ -78,12 +79,16 @@ fn ignore_new_connections(listener: &TcpListener) -> io::Result<()> {
 }
 
 /// What the kernel has measured, up to the nearest proxy. Zero if that is not known.
-pub fn round_trip(socket: &Socket) -> Duration {
-    let tcp = match socket {
+pub fn round_trip(socket: &mut Socket) -> Duration {
+    Duration::from_micros(tcp(socket).inspect(round_trip_micros).into())
+}
+
+/// The connection under any TLS.
+pub fn tcp(socket: &mut Socket) -> &mut BatchedTcp {
+    match socket {
         Either::Left(tcp) => tcp,
         Either::Right(tls) => tls.socket(),
-    };
-    Duration::from_micros(round_trip_micros(tcp).into())
+    }
 }
 
 #[cfg(target_os = "linux")]

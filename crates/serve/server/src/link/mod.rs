@@ -10,7 +10,9 @@ use std::future::poll_fn;
 use std::io::Write;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::http::Version;
 use bucketsync_wire::Encoding;
@@ -25,6 +27,7 @@ use crate::refusal::Refusal;
 use crate::registry::End;
 use crate::socket::{self, Socket};
 use crate::tls;
+use crate::write_batch::WriteBatch;
 
 /// Once its stream is open, a client sends only credits and keepalives.
 const MAX_MESSAGE_IN_STREAM: usize = 1024;
@@ -106,6 +109,11 @@ impl Link {
             Framing::UntilClose => chunks.into_iter().for_each(|chunk| self.outbox.push(chunk)),
             Framing::RSocket(rsocket) => rsocket.queue(chunks),
         }
+    }
+
+    /// As [`BatchedTcp::batch_next_write`](crate::write_batch::BatchedTcp::batch_next_write).
+    pub fn batch_next_write(&mut self, batch: &Arc<WriteBatch>, delay: Duration) {
+        socket::tcp(&mut self.socket).batch_next_write(batch, delay);
     }
 
     /// Bytes that wait for room in the socket, or for credit.

@@ -23,6 +23,8 @@ pub const PERIOD: Duration = Duration::from_millis(100);
 pub const LEAST_GAP: Duration = Duration::from_millis(20);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
+/// The least and the most that a busy node parks an update. They take a half and two thirds off what its packets cost.
+const WRITE_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(100));
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
 const MOST_CROWD_DELAY: Duration = Duration::from_millis(1200);
@@ -103,6 +105,8 @@ pub struct Decisions {
     pub live_gap: Duration,
     /// How long a change that wakes many tablets is held back, so that later changes share its writes.
     pub crowd_delay: Duration,
+    /// A live update that is made waits up to this long, to be [written with others](crate::write_batch).
+    pub write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
     pub lacks_cpu: bool,
@@ -223,6 +227,7 @@ impl Controller {
         };
         let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
+        let crowd_delay = if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO };
         Decisions {
             load: self.load,
             referred_share: referrals.share,
@@ -237,7 +242,12 @@ impl Controller {
                 0
             },
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
-            crowd_delay: if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO },
+            crowd_delay,
+            write_delay: if is_busy {
+                crowd_delay.clamp(WRITE_DELAYS.0, WRITE_DELAYS.1)
+            } else {
+                Duration::ZERO
+            },
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
             lacks_cpu,

@@ -28,6 +28,7 @@ use crate::opening::StreamPermit;
 use crate::overload::{Overload, Pass, Stage, Ticket};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
+use crate::write_batch::WriteBatch;
 use crate::{Backend, Timeouts, goodbye};
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
@@ -40,6 +41,7 @@ pub struct Streaming {
     pub overload: Arc<Overload>,
     pub downloads: Arc<Downloads>,
     pub backend: Arc<dyn Backend>,
+    pub write_batch: Arc<WriteBatch>,
 }
 
 /// A session that has taken its first step.
@@ -242,6 +244,10 @@ impl Pump {
         timer: Pin<&mut Sleep>,
     ) -> Result<(), End> {
         let chunks = self.output().body.take();
+        let delay = node.overload.decisions().write_delay;
+        if !(delay.is_zero() || chunks.is_empty()) && self.update_bytes.is_some() {
+            self.stream.link.batch_next_write(&node.write_batch, delay);
+        }
         self.stream.link.queue(chunks);
         self.stream.write_now().await?;
         self.pass = None;

@@ -101,8 +101,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
         Ok(stream)
     }
 
-    pub fn socket(&self) -> &S {
-        &self.socket
+    pub fn socket(&mut self) -> &mut S {
+        &mut self.socket
     }
 
     /// Ready once there is something to read, or the client has closed its side.
