@@ -8,6 +8,13 @@ use crate::error::{at, synced};
 use crate::os::Os;
 use crate::{Disk, File, Mode, Pinned, Result};
 
+const DRAFT_SUFFIX: &str = ".draft";
+
+/// The file that this one is, or that [`Dir::replace`] was about to make of it.
+pub fn final_name(name: &str) -> &str {
+    name.strip_suffix(DRAFT_SUFFIX).unwrap_or(name)
+}
+
 /// A directory, by its path: after a rename, it is whichever directory has that path. Cheap to clone.
 #[derive(Clone)]
 pub struct Dir {
@@ -129,7 +136,7 @@ impl Dir {
     /// error that is not [a failed sync](crate::Error::is_sync) leaves the old contents. A crash may leave
     /// `name.draft` behind.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
-        let draft_name = format!("{name}.draft");
+        let draft_name = format!("{name}{DRAFT_SUFFIX}");
         let draft = self.open(&draft_name, Mode::Write)?;
         draft.truncate(0)?;
         draft.write_at(0, contents)?;

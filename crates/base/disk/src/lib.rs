@@ -14,7 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-pub use dir::Dir;
+pub use dir::{Dir, final_name};
 pub use error::{Error, Result};
 pub use file::{Appender, File, Pinned, Reader};
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, final_name};
 
 const LAYOUT: &str = "bucketsync data directory, layout 1\n";
 /// A node that was just killed holds the lock until the kernel has freed its memory.
@@ -65,7 +65,7 @@ impl Part {
 
     /// The part that one of [`DataDir::files`] belongs to, and its path within that.
     pub fn of(path: &str) -> Option<(Self, &str)> {
-        let (name, within) = path.split_once('/').unwrap_or((path.trim_end_matches(".draft"), ""));
+        let (name, within) = path.split_once('/').unwrap_or((final_name(path), ""));
         Self::ALL.into_iter().find(|part| part.name() == name).map(|part| (part, within))
     }
 }

@@ -139,8 +139,8 @@ fn suspects<'a>(before: &BTreeSet<String>, after: &'a BTreeSet<String>) -> Vec<&
 fn may_outlast_erasure(part: Part, path: &str) -> bool {
     match part {
         Part::Store => bucketsync_store::may_outlast_erasure(path),
-        Part::Index => matches!(path.trim_end_matches(".draft"), "manifest" | "suspect"),
-        Part::Log => matches!(path.trim_end_matches(".draft"), "lock" | "manifest" | "identity"),
+        Part::Index => bucketsync_row_index::may_outlast_erasure(path),
+        Part::Log => bucketsync_cluster::may_outlast_erasure(path),
         Part::Snapshots | Part::Quarantine => false,
         Part::Lock | Part::OfferedConfig | Part::Damaged => path.is_empty(),
     }
@@ -153,7 +153,15 @@ mod tests {
     #[test]
     fn an_old_file_that_no_part_vouches_for_is_suspect_and_so_is_any_file_of_no_part() {
         let set = |paths: &[&[&str]]| paths.concat().into_iter().map(String::from).collect();
-        let harmless = ["lock", "log/manifest", "store/current/root", "store/current/placement-3"];
+        let harmless = [
+            "lock",
+            "index/manifest",
+            "log/identity.draft",
+            "log/lock",
+            "log/manifest",
+            "store/current/root",
+            "store/current/placement-3",
+        ];
         let old = ["index/run-1", "quarantine/store/current/root", "store/current/novelty-1", "store/root"];
         let new = ["core.123", "index/run-2", "store/current/run-9"];
         let (before, after) = (set(&[&harmless, &old, &["log/1.log"]]), set(&[&harmless, &old, &new]));

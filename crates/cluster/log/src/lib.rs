@@ -18,6 +18,6 @@ pub mod types;
 mod workers;
 
 pub use log::{Fault, FileSpan, Log, Progress, Sizes};
-pub use manifest::{Contents, Manifest};
+pub use manifest::{Contents, Manifest, may_outlast_erasure};
 pub use packed::{Entry, MAX_ENTRY_BYTES};
 pub use workers::{Threads, Workers};

@@ -12,6 +12,11 @@ use crate::format::{self, Unreadable};
 use crate::types::Position;
 
 const NAME: &str = "manifest";
+
+/// Whether the log's file of this name holds no entries.
+pub fn may_outlast_erasure(name: &str) -> bool {
+    bucketsync_disk::final_name(name) == NAME
+}
 const VERSION: u32 = 2;
 
 /// What the log and the machine hold of each entry.

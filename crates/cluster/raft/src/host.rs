@@ -6,11 +6,15 @@ use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, final_name};
 pub(crate) use bucketsync_log::Threads;
 pub use bucketsync_log::Workers;
 pub(crate) use bucketsync_transport::Tcp;
 pub use bucketsync_transport::{Network, Socket};
+
+use crate::identity;
+
+const LOCK_FILE: &str = "lock";
 
 /// A node's surroundings.
 #[derive(Clone)]
@@ -29,10 +33,16 @@ pub struct Host {
 /// Only orders cold starts that know nothing of each other, so it may be wrong.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
+/// Whether the file of this name in the log's directory holds no entries. Any other goes with
+/// [`Cluster::discard_before`](crate::Cluster::discard_before).
+pub fn may_outlast_erasure(name: &str) -> bool {
+    [LOCK_FILE, identity::FILE].contains(&final_name(name)) || bucketsync_log::may_outlast_erasure(name)
+}
+
 /// Creates the directory if need be. No other node can open it until the returned file is dropped.
 pub(crate) fn lock_dir(path: &Path) -> io::Result<(Dir, fs::File)> {
     let dir = Dir::create(path)?;
-    let lock = fs::File::create(dir.join("lock"))?;
+    let lock = fs::File::create(dir.join(LOCK_FILE))?;
     lock.try_lock().map_err(|error| match error {
         fs::TryLockError::WouldBlock => io::Error::other("another node is using it"),
         fs::TryLockError::Error(error) => error,

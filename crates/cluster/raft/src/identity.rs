@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::stored::FILE;
 use self::stored::Stored;
 use crate::host::Workers;
 

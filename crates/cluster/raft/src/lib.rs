@@ -71,6 +71,7 @@ pub use bucketsync_transfer::Export;
 pub use cluster::Cluster;
 pub use error::{Error, Failure};
 pub use gossip::{Load, MAX_LOAD_BYTES};
+pub use host::may_outlast_erasure;
 pub use leader::Leader;
 pub use machine::{Entry, MAX_ENTRY_BYTES, Machine};
 pub use options::{Options, Peering, Tuning};

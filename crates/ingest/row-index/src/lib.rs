@@ -37,6 +37,7 @@ use self::cache::Allowance;
 pub use self::key::{Key, TableId};
 use self::layers::{blocks_of, keys_in};
 use self::manifest::Manifest;
+pub use self::manifest::may_outlast_erasure;
 use self::merge::Merged;
 use self::run::{KeySearch, OnMiss, Run};
 use self::tree::{SUSPECT, Tree};

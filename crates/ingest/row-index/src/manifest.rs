@@ -2,16 +2,22 @@
 
 use std::io;
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, final_name};
 use bucketsync_model::codec::{Malformed, Reader};
 use serde::{Deserialize, Serialize};
 
 use super::IndexError;
 use super::block::{FORMAT, unframe, write_framed};
 use super::run::Listing;
+use super::tree::SUSPECT;
 
 pub const NAME: &str = "manifest";
 const RUN_PREFIX: &str = "run-";
+
+/// Whether the file of this name in the index's directory holds no rows. Any other is replaced by a purge.
+pub fn may_outlast_erasure(name: &str) -> bool {
+    [NAME, SUSPECT].contains(&final_name(name))
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {

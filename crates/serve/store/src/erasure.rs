@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 
+use bucketsync_disk::final_name;
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Era, Row};
 
@@ -53,9 +54,7 @@ impl Erasure {
 /// Whether the file at this path in the store's folder may outlast an erasure. Any other is replaced by it.
 pub fn may_outlast_erasure(path: &str) -> bool {
     // The dictionary is pruned if it has a fragment that no remaining row uses.
+    let path = final_name(path);
     let kind = path.split_once('-').map_or(path, |(kind, _)| kind);
-    matches!(
-        kind,
-        "reserve" | "current/root" | "current/root.draft" | "current/placement" | "current/dictionary"
-    )
+    matches!(kind, "reserve" | "current/root" | "current/placement" | "current/dictionary")
 }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bucketsync_disk::{Dir, frame};
 
-const FILE: &str = "identity";
+pub const FILE: &str = "identity";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stored {
