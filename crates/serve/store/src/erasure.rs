@@ -53,8 +53,8 @@ impl Erasure {
 
 /// Whether the file at this path in the store's folder may outlast an erasure. Any other is replaced by it.
 pub fn may_outlast_erasure(path: &str) -> bool {
-    // The dictionary is pruned if it has a fragment that no remaining row uses.
     let path = final_name(path);
+    // The dictionary is pruned if it has a fragment that no remaining row uses.
     let kind = path.split_once('-').map_or(path, |(kind, _)| kind);
     matches!(kind, "reserve" | "current/root" | "current/placement" | "current/dictionary")
 }

@@ -19,7 +19,6 @@ mod erasure;
 mod error;
 mod flush;
 mod follow;
-mod followed_name;
 mod head;
 mod key;
 mod maintenance;

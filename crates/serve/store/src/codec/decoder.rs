@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use bucketsync_model::codec::{Malformed, Reader};
+use bucketsync_model::codec::{Malformed, Reader, UUID_LEN};
 
 use super::symbols::Symbols;
 use super::value::{
     BucketContext, DECIMAL, ESCAPE, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID,
-    SYMBOLS, TEXT, UUID, UUID_LEN, VERBATIM, ZSTD,
+    SYMBOLS, TEXT, UUID, VERBATIM, ZSTD,
 };
 
 /// The room that a [`Decoder`] needs beyond its text, since it copies symbols at a fixed size.

@@ -1,12 +1,12 @@
 //! Writes one [value](super::value) of a row.
 
-use bucketsync_model::codec::{put_bytes, put_varint};
+use bucketsync_model::codec::{parse_uuid, put_bytes, put_varint};
 
 use super::compressor::{Compressor, Scratch};
 use super::symbols::Sample;
 use super::value::{
     BucketContext, DECIMAL, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID, SYMBOLS,
-    TEXT, UUID, VERBATIM, ZSTD, ZSTD_FROM, parse_uuid,
+    TEXT, UUID, VERBATIM, ZSTD, ZSTD_FROM,
 };
 
 const MAX_DIGITS: usize = 19;

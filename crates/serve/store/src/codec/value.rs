@@ -3,8 +3,7 @@
 //! UUIDs and numbers are stored in binary, which no general compressor manages on a few hundred bytes. Short text goes
 //! through a table of [symbols](super::symbols), and long text through zstd.
 
-use bucketsync_model::codec::Malformed;
-use uuid::Uuid;
+use bucketsync_model::codec::{Malformed, UUID_LEN, Uuid, parse_uuid};
 
 use crate::key::split_name;
 
@@ -29,7 +28,6 @@ pub const LONG: u8 = 87;
 
 /// From here on zstd finds repeats within the value, and its cost for each call no longer matters.
 pub const ZSTD_FROM: usize = 2 << 10;
-pub const UUID_LEN: usize = 36;
 pub const ESCAPE: u8 = fsst::ESCAPE_CODE;
 
 /// What all rows of one bucket can refer to.
@@ -70,11 +68,4 @@ pub fn unpack_parameters(packed: &[u8], out: &mut String) -> Result<(), Malforme
         _ => out.push_str(str::from_utf8(packed).map_err(|_| bad)?),
     }
     Ok(())
-}
-
-/// Only the spelling that decoding writes.
-pub(super) fn parse_uuid(text: &[u8]) -> Option<Uuid> {
-    let text: &[u8; UUID_LEN] = text.try_into().ok()?;
-    let has_capital = text.iter().fold(false, |found, byte| found | byte.is_ascii_uppercase());
-    Uuid::try_parse_ascii(text).ok().filter(|_| !has_capital)
 }

@@ -1,160 +1,31 @@
 //! Who follows which bucket. Only followed buckets have a head in memory. A checkpoint wakes the followers of the
 //! buckets that it changed, and compaction asks the same followers what it must keep.
 
+mod follower;
+mod name;
+
 use std::borrow::Cow;
-use std::future::poll_fn;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, LazyLock};
-use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Op, OpId};
-use futures::task::AtomicWaker;
 use hashbrown::HashTable;
 use parking_lot::Mutex;
 use slab::Slab;
 
-use crate::followed_name::{FollowedName, SharedPrefixes};
+pub use self::follower::{ChangeBit, ChangedBuckets, Follower};
+use self::name::{FollowedName, SharedPrefixes};
+use crate::BucketKey;
 use crate::head::{Head, Heads};
 use crate::key::hash_name;
-use crate::{BucketKey, CheckpointGuard};
 
 const SHARDS: usize = 256;
 /// Followers of different buckets of one definition that change together count as a crowd of one in this many. So an
 /// ordinary checkpoint's few dozen are none.
 const SCATTERED_CROWD: usize = 8;
-
-/// What [`Follower::changed_at`] is counted from, so that it fits in an atomic.
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
-
-/// Which of a follower's buckets may have changed: one bit for each 64th of all names. It never grows,
-/// however long a tablet stalls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ChangedBuckets(u64);
-
-/// A bucket's place in [`ChangedBuckets`].
-#[derive(Clone, Copy, Debug)]
-pub struct ChangeBit(u8);
-
-impl ChangedBuckets {
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn may_include(self, followed: &Followed) -> bool {
-        self.has(followed.bit)
-    }
-
-    pub fn has(self, bit: ChangeBit) -> bool {
-        self.0 >> bit.0 & 1 != 0
-    }
-
-    fn bit(hash: u64) -> u64 {
-        1 << (hash >> 58)
-    }
-}
-
-/// One reader of many buckets.
-#[derive(Debug)]
-pub struct Follower {
-    changes: AtomicU64,
-    changed_at_micros: AtomicU64,
-    waker: AtomicWaker,
-    crowd: AtomicUsize,
-    /// Keep the rows of its buckets that are live at this checkpoint.
-    target: AtomicU64,
-    /// Fold none of its buckets past this id.
-    floor: AtomicU64,
-}
-
-impl Follower {
-    pub fn new() -> Arc<Self> {
-        let unpinned = || AtomicU64::new(OpId::MAX.0);
-        Arc::new(Self {
-            changes: 0.into(),
-            changed_at_micros: 0.into(),
-            waker: AtomicWaker::new(),
-            crowd: 1.into(),
-            target: unpinned(),
-            floor: unpinned(),
-        })
-    }
-
-    /// Resolves while there are changes that [`Follower::aim`] has not taken.
-    pub async fn changed(&self) {
-        poll_fn(|context| {
-            self.waker.register(context.waker());
-            if self.changes().is_empty() { Poll::Pending } else { Poll::Ready(()) }
-        })
-        .await;
-    }
-
-    pub fn changes(&self) -> ChangedBuckets {
-        ChangedBuckets(self.changes.load(SeqCst))
-    }
-
-    /// When the oldest of its [changes](Follower::changes) was published.
-    pub fn changed_at(&self) -> Instant {
-        *EPOCH + Duration::from_micros(self.changed_at_micros.load(Relaxed))
-    }
-
-    /// How many followed the bucket whose change last woke it, or a part of all who were woken for its definition.
-    pub fn crowd(&self) -> usize {
-        self.crowd.load(Relaxed)
-    }
-
-    /// For its own task: counts the bucket as changed.
-    pub fn recheck(&self, key: &BucketKey) {
-        self.mark(ChangedBuckets::bit(key.hash), EPOCH.elapsed());
-    }
-
-    /// Counts the bucket as changed, and wakes the follower.
-    pub fn notify(&self, key: &BucketKey) {
-        if self.mark(ChangedBuckets::bit(key.hash), EPOCH.elapsed()) {
-            self.wake();
-        }
-    }
-
-    /// Keeps what the snapshot's checkpoint needs, and takes all changes up to it.
-    pub fn aim(&self, snapshot: &CheckpointGuard) -> ChangedBuckets {
-        self.target.store(snapshot.checkpoint().0, SeqCst);
-        ChangedBuckets(self.changes.swap(0, SeqCst))
-    }
-
-    /// Keeps again what an earlier checkpoint needs, unless compaction has passed it meanwhile.
-    pub fn pin(&self, checkpoint: OpId) {
-        self.target.store(checkpoint.0, SeqCst);
-    }
-
-    /// Keeps the REMOVEs after this id.
-    pub fn keep_history_after(&self, floor: OpId) {
-        self.floor.store(floor.0, SeqCst);
-    }
-
-    /// Lets compaction pass. Pins give progress only: a reader that has none notices when it is overtaken.
-    pub fn release(&self) {
-        self.target.store(OpId::MAX.0, SeqCst);
-        self.floor.store(OpId::MAX.0, SeqCst);
-    }
-
-    pub(crate) fn target(&self) -> OpId {
-        OpId(self.target.load(SeqCst))
-    }
-
-    pub(crate) fn wake(&self) {
-        self.waker.wake();
-    }
-
-    /// Returns whether it needs waking.
-    fn mark(&self, bits: u64, now: Duration) -> bool {
-        if self.changes().is_empty() {
-            self.changed_at_micros.store(now.as_micros() as u64, Relaxed);
-        }
-        self.changes.fetch_or(bits, SeqCst) == 0
-    }
-}
 
 /// One follower's hold on one bucket. Give it back to [`Store::unfollow`](crate::Store::unfollow).
 #[derive(Debug)]
@@ -290,7 +161,7 @@ impl TopicState {
     fn mark(&self, bits: u64, now: Duration, least_crowd: usize, woken: &mut Vec<Arc<Follower>>) {
         let crowd = self.follower_count().max(least_crowd);
         for follower in self.followers().filter(|each| each.mark(bits, now)) {
-            follower.crowd.store(crowd, Relaxed);
+            follower.set_crowd(crowd);
             woken.push(follower.clone());
         }
     }
@@ -302,7 +173,7 @@ impl Topic {
         let slot = state.insert(follower.clone());
         all.count_with(state.follower_count()).inspect(|count| _ = count.fetch_add(1, Relaxed));
         let share = ((self.bytes() / state.follower_count() + 32) / 64).try_into().unwrap_or(u16::MAX);
-        Followed { topic: self.clone(), slot, share, bit: ChangeBit(ChangedBuckets::bit(hash).ilog2() as u8) }
+        Followed { topic: self.clone(), slot, share, bit: ChangeBit::of(hash) }
     }
 
     fn hash(&self) -> u64 {
@@ -387,7 +258,7 @@ impl Followers {
     }
 
     pub fn is_any_pinned_before(&self, id: OpId) -> bool {
-        let is_behind = |it: &Arc<Follower>| it.target().min(OpId(it.floor.load(SeqCst))) < id;
+        let is_behind = |it: &Arc<Follower>| it.target().min(it.floor()) < id;
         self.all().any(|topic| topic.state.lock().followers().any(is_behind))
     }
 
@@ -462,7 +333,7 @@ impl Followers {
     /// Marks the followers of what a checkpoint has changed. Returns those to wake once the state lock is released.
     pub fn announce(&self) -> Vec<Arc<Follower>> {
         let (changed, mut woken) = (std::mem::take(&mut *self.unannounced.lock()), Vec::new());
-        let now = EPOCH.elapsed();
+        let now = follower::now();
         let mut by_definition = hashbrown::HashMap::<&str, usize>::new();
         for (topic, _) in &changed {
             *by_definition.entry(topic.name.definition()).or_default() += topic.state.lock().follower_count();
@@ -478,7 +349,7 @@ impl Followers {
 
     /// As [`Followers::announce`], for something that concerns every follower.
     pub fn mark_all(&self) -> Vec<Arc<Follower>> {
-        let (mut woken, now) = (Vec::new(), EPOCH.elapsed());
+        let (mut woken, now) = (Vec::new(), follower::now());
         self.all().for_each(|topic| topic.state.lock().mark(u64::MAX, now, 0, &mut woken));
         woken
     }
@@ -505,7 +376,7 @@ impl Followers {
         let mut newest = OpId::ZERO;
         self.with(key.hash, key.name(), |topic| {
             for follower in topic.state.lock().followers() {
-                pins.floor = pins.floor.min(OpId(follower.floor.load(SeqCst)));
+                pins.floor = pins.floor.min(follower.floor());
                 let target = follower.target();
                 if target < horizon {
                     pins.targets.push(target);
@@ -541,17 +412,6 @@ mod tests {
             assert_eq!(follow(&newcomer).followers(), followers.mark_all().len());
             assert!(all.iter().enumerate().all(|(at, each)| each.changes().is_empty() == leaves(at)));
         }
-    }
-
-    #[test]
-    fn a_follower_knows_when_its_oldest_untaken_change_came() {
-        let follower = Follower::new();
-        follower.mark(1, Duration::from_secs(1));
-        follower.mark(2, Duration::from_secs(2));
-        assert_eq!(follower.changed_at() - *EPOCH, Duration::from_secs(1));
-        follower.changes.store(0, SeqCst);
-        follower.mark(1, Duration::from_secs(3));
-        assert_eq!(follower.changed_at() - *EPOCH, Duration::from_secs(3));
     }
 
     #[test]
