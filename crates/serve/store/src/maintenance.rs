@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::Store;
 use crate::error::{Error, Result};
+use crate::{Options, Store};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -26,10 +26,11 @@ impl Bell {
         self.condvar.notify_one();
     }
 
-    fn wait(&self, timeout: Duration) {
+    /// Returns whether it rang.
+    fn wait(&self, timeout: Duration) -> bool {
         let mut rung = self.rung.lock();
         self.condvar.wait_while_for(&mut rung, |rung| !*rung, timeout);
-        *rung = false;
+        std::mem::take(&mut *rung)
     }
 }
 
@@ -44,7 +45,11 @@ impl Maintenance {
     pub fn spawn(store: Arc<Store>) -> Self {
         let mut maintenance = Self { store, stopping: Arc::default(), threads: Vec::new() };
         maintenance.repeat("flush", |store| {
-            store.flush_wanted.wait(store.options.flush_interval);
+            let Options { flush_bytes, flush_interval, .. } = store.options;
+            let early = flush_interval * 2 / 5;
+            if !store.flush_wanted.wait(early) && store.tree.unflushed_bytes() < flush_bytes / 2 {
+                store.flush_wanted.wait(flush_interval - early);
+            }
             store.flush_if_needed()
         });
         maintenance.repeat("compact", |store| {

@@ -4,10 +4,11 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// A flush starts once this much is unflushed, and applying waits at twice as much. The last memtable flushed stays
-    /// in memory too. At 25,000 changes of 400 bytes a second, 48 MB is three seconds.
+    /// A flush starts once this much is unflushed, and applying waits at twice as much. Part of the last memtable flushed
+    /// stays in memory too. At 25,000 changes of 400 bytes a second, 48 MB is three seconds.
     pub flush_bytes: usize,
-    /// The longest that anything stays unflushed, and so about the most log that a restart replays.
+    /// The longest that anything stays unflushed, and so about the most log that a restart replays. A memtable that is half
+    /// full waits only two fifths of this, so that it takes all of `flush_bytes` only under a load where that saves much work.
     pub flush_interval: Duration,
     /// Row bytes in a full page.
     pub page_bytes: usize,
