@@ -80,6 +80,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Every node applies every write](every-node-applies-every-write.md) | Current |
 | [Raft decides what is committed, and nothing else](raft-only-commits.md) | Current |
 | [Formats of our own, on disk and between nodes](formats-of-our-own.md) | Current |
+| [Writing a first copy less often](writing-a-first-copy-less-often.md) | Current |
 | [Feeding replicas in batches](feeding-in-batches.md) | Current |
 | [A log sized by the data, and cheap on a replica](a-cheap-log.md) | Current |
 | [A restarted voter must be admitted](admitting-a-restarted-voter.md) | The cold start replaced by [a-majority-and-a-witness](a-majority-and-a-witness.md) |
@@ -105,6 +106,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [One memory budget, and fair shares](one-budget.md) | Current |
 | [Lookups that change op by op](shared-lookups.md) | Current |
 | [Huge pages are off](memory-and-huge-pages.md) | The allocator replaced by [a-tablets-memory](a-tablets-memory.md) |
+| [The store's share of a replica's memory](the-stores-memory.md) | Current |
 | [A tablet's memory](a-tablets-memory.md) | Current |
 | [Taking the socket from the HTTP library](taking-the-socket-over.md) | Current |
 | [What a served row costs](what-a-row-costs.md) | Current |

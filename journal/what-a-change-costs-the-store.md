@@ -2,7 +2,7 @@
 
 ## The problem
 
-A change costs a replica 8 to 14 µs, and the aim is 4. **The aim is missed, and nothing here lowered the figure.** This entry
+A change costs a replica 8 to 14 µs, and the aim is 4. **The aim is missed.** This entry
 says where the time goes, what each lever is worth, and what would reach it.
 
 ## Measuring
@@ -59,6 +59,23 @@ the runs.
 What the fleet needed was not a cheaper merge but a later one. A replica opened half as many sessions while a large merge ran.
 Those now [wait while tablets queue](../docs/storage.md#merges). Small ones go on, since a wave of 90 s would otherwise add 25
 runs to each lane, and about six reads to each tablet. That has not been measured on the fleet.
+
+## Two later gains in the flush
+
+One build had a switch for each. The drill's runs differ by 0.05 µs, so a profile of two real replicas in the same wave decided, with
+the unchanged decoder as the yardstick.
+
+| Change | The drill: µs to flush, from 1.89 | Samples on a replica | Gain, µs |
+| --- | --- | --- | --- |
+| FSST works on four parts of a text in turns, not two | 1.75 | 266 to 189 | 0.12 |
+| The flush prefetches each row a few ops ahead, where it read 32 buckets' rows and waited | 1.86 | 120 to 67 | 0.08 |
+
+Cutting every text in four cost about 5 bytes of a 45-byte one, which a test caught. A part is now at least 16 bytes.
+
+With these and [a feed in batches](feeding-in-batches.md), a replica with no tablets took 6.6 to 7.7 µs where it had taken 7.6 to 8.1, on a machine
+several times as busy as it has cores. Receiving is 1.3 to 1.8, applying 1.0, flushing 1.9 to 2.1, merging 1.8 to 2.7 and timers 0.3. **The aim of 4
+is still missed.** Two fifths of the merges' time is the kernel's, most of it the first touch of pages that the virtual machine has given back to its
+host. What is left to gain is still the packing, which only the leader could take over.
 
 ## The store's earlier optimisations
 
