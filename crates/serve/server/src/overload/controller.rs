@@ -26,8 +26,8 @@ const BUSY_GAP: Duration = Duration::from_millis(120);
 /// The least and the most that a busy node parks an update. They take a half and two thirds off what its packets cost.
 const WRITE_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(100));
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
-const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
-const MOST_CROWD_DELAY: Duration = Duration::from_millis(1200);
+pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
+const MOST_CROWD_DELAY: Duration = Duration::from_millis(1400);
 /// A log that is this late has lost that bound anyway.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// While live updates wait this long for their turn, downloads give up half of their threads.

@@ -5,6 +5,8 @@
 //! only when its turn has come. A turn must not be held while the task waits for anything.
 
 use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
@@ -12,6 +14,7 @@ use std::time::{Duration, Instant};
 use bucketsync_store::Follower;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::controller::SHORT_CROWD_DELAY;
 use super::fair_queue::{FairQueue, Receipt};
 
 const HANDSHAKES: usize = 0;
@@ -23,6 +26,8 @@ const CLASSES: usize = UPDATE_BOUNDS.len() + 2;
 const WRITE_AS_BYTES: usize = 4 << 10;
 /// A handshake's turn covers only its first flight. The rest, the token and the opening follow it, and take the same cores.
 const HANDSHAKE_WEIGHT: u32 = 4;
+/// A tablet counts as one of a crowd until it has had this many small updates in a row.
+const CROWD_MEMORY: u8 = 4;
 
 pub struct Gate(Mutex<Waiting>);
 
@@ -66,6 +71,8 @@ pub struct Ticket {
     /// Absent for a handshake.
     follower: Option<Weak<Follower>>,
     state: Mutex<State>,
+    /// For how many more small updates it counts as one of a crowd.
+    crowd_memory: AtomicU8,
 }
 
 enum State {
@@ -116,7 +123,12 @@ impl Gate {
     }
 
     fn new_ticket(self: &Arc<Self>, follower: Option<Weak<Follower>>) -> Arc<Ticket> {
-        Arc::new(Ticket { gate: self.clone(), follower, state: Mutex::new(State::Unused) })
+        Arc::new(Ticket {
+            gate: self.clone(),
+            follower,
+            state: Mutex::new(State::Unused),
+            crowd_memory: 0.into(),
+        })
     }
 
     /// Changes the queue, and then gives out the turns that are free and wanted.
@@ -153,6 +165,14 @@ impl Ticket {
             .is_none_or(|follower| pin!(follower.changed()).poll(&mut Context::from_waker(&waker)).is_ready())
     }
 
+    /// Notes the class of a new turn, and returns whether the tablet has lately been one of a crowd.
+    fn remember(&self, class: usize) -> bool {
+        let before = self.crowd_memory.load(Relaxed);
+        self.crowd_memory
+            .store(if class > SMALL_UPDATES { CROWD_MEMORY } else { before.saturating_sub(1) }, Relaxed);
+        before > 0
+    }
+
     fn class(&self, last_bytes: usize) -> usize {
         self.follower().map_or(HANDSHAKES, |follower| {
             let work = (WRITE_AS_BYTES + last_bytes).saturating_mul(follower.crowd());
@@ -173,7 +193,11 @@ impl Wake for Ticket {
                 *state = State::Queued(task);
                 drop(state);
                 let (class, changed_at) = (self.class(last_bytes), self.follower().map(|it| it.changed_at()));
+                let is_of_crowd = self.remember(class);
                 self.gate.update(|waiting, now| {
+                    // Past capacity, its own changes wait for the crowd's too. Those of a tablet in no crowd never do.
+                    let joins_crowd = is_of_crowd && waiting.crowd_delay > SHORT_CROWD_DELAY;
+                    let class = if joins_crowd { class.max(SMALL_UPDATES + 1) } else { class };
                     // A change that came while the task was busy has had that much of its delay already.
                     let waited = changed_at.map_or(Duration::ZERO, |at| (now - at).min(waiting.delay(class)));
                     waiting.tickets.push(class, now - waited, self.clone());
@@ -278,6 +302,20 @@ mod tests {
         assert!(has_turn(&mut small) && !has_turn(&mut large));
         gate.delay_crowds(Duration::ZERO);
         assert!(has_turn(&mut large));
+    }
+
+    #[test]
+    fn past_capacity_a_crowds_tablet_has_its_next_few_small_updates_held_back_too() {
+        let (gate, follower) = (Gate::new(1), Follower::new());
+        follower.notify(&BucketKey::new("a[]"));
+        let ticket = gate.ticket(&follower);
+        let has_turn = |bytes| {
+            let mut update = Box::pin(ticket.update(bytes));
+            (0..2).any(|_| (&mut update).now_or_never().is_some())
+        };
+        assert!(has_turn(200_000));
+        gate.delay_crowds(Duration::from_secs(3600));
+        assert_eq!([300; 5].map(has_turn), [false, false, false, false, true]);
     }
 
     #[test]
