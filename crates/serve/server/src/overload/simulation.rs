@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::controller::{Controller, Decisions, Measurements, PERIOD, Resource};
+use super::controller::{Controller, Decisions, Measurements, PERIOD, Resource, SHORT_CROWD_DELAY};
 use super::load::{Counts, Load};
 use super::thread_times::Demand;
 
@@ -159,8 +159,9 @@ impl Node {
         let speed = self.speed * (1.0 + jitter * self.random.random_range(-1.0..1.0));
         let all_cpu = (CORES as f64 * (1.0 - self.ingest) * speed - log).max(0.0) * TICK;
         // Changes that come while an update is held back share it.
-        let updates =
-            (CROWD_CHANGES + OWN_CHANGES) / (1.0 + CROWD_CHANGES * decisions.crowd_delay.as_secs_f64());
+        let changes = CROWD_CHANGES + OWN_CHANGES;
+        let held = if decisions.crowd_delay > SHORT_CROWD_DELAY { changes } else { CROWD_CHANGES };
+        let updates = changes / (1.0 + held * decisions.crowd_delay.as_secs_f64());
         let for_updates = (self.streams * updates * update * TICK).min(all_cpu * 0.9);
         let (cpu, applicants) = (all_cpu - for_updates, self.applicants.count());
 
