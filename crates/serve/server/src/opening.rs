@@ -20,7 +20,6 @@ use crate::link::{Content, Event, Link};
 use crate::metrics::Share;
 use crate::notices::Notices;
 use crate::open_stream::OpenStream;
-use crate::overload::Stage;
 use crate::pump::{Begun, Pump, SessionOutput};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
@@ -189,7 +188,7 @@ impl Applicant {
         let (hub, Self { identity, request, charge }) = (shared.hub.clone(), self);
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
-        let stage = Stage::opening(&request);
+        let stage = shared.overload.stage_of_opening(&request);
         let open = move || {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             // Its stream may have ended just now.

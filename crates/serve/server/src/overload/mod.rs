@@ -27,7 +27,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use parking_lot::RwLock;
+use bucketsync_wire::StreamRequest;
+use parking_lot::{Mutex, RwLock};
 
 use self::controller::{Controller, Decisions, Measurements, PERIOD};
 pub use self::controller::{RESERVE_THREADS, Resource};
@@ -35,6 +36,7 @@ use self::fair_queue::FairQueue;
 pub use self::gate::{Gate, Pass, Ticket};
 use self::load::Counts;
 pub use self::load::Load;
+use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
 use self::thread_times::{Demand, ThreadTimes};
 use crate::catch_up;
@@ -47,11 +49,20 @@ const TURNS_PER_CORE: usize = 4;
 pub struct Overload {
     pub gate: Arc<Gate>,
     decisions: RwLock<Decisions>,
+    openings: Mutex<Openings>,
 }
 
 impl Overload {
     pub fn new(cores: usize) -> Self {
-        Self { gate: Gate::new(TURNS_PER_CORE * cores), decisions: Decisions::idle(cores).into() }
+        Self {
+            gate: Gate::new(TURNS_PER_CORE * cores),
+            decisions: Decisions::idle(cores).into(),
+            openings: Mutex::default(),
+        }
+    }
+
+    pub fn stage_of_opening(&self, request: &StreamRequest) -> Stage {
+        self.openings.lock().stage(request)
     }
 
     pub fn decisions(&self) -> Decisions {

@@ -3,6 +3,7 @@
 //! A returning tablet's later steps stay in the class of its opening, where they go ahead of those who came after it. So a node
 //! that is behind lets whole tablets wait, and no checkpoint grows old half sent.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
 use bucketsync_wire::StreamRequest;
@@ -25,6 +26,9 @@ const MAX_SHIFT: Duration = Duration::from_secs(1);
 /// The oldest fresh tablets get this many times the time of the newest.
 const FRESH_FRONT_WEIGHT: u32 = 7;
 
+/// The streams that fresh tablets ask for most can change after this many requests.
+const MOST_VOTES: u8 = 64;
+
 /// How far the work that a step belongs to has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -32,6 +36,8 @@ pub enum Stage {
     Update,
     /// For a tablet that names no bucket. Nothing shows what it will cost.
     FreshOpening,
+    /// The same, but it asks for other streams than most fresh tablets lately have.
+    UnusualOpening,
     SmallOpening,
     Opening,
     LargeOpening,
@@ -39,26 +45,50 @@ pub enum Stage {
     Sent(u64),
 }
 
-pub type StageQueue<T> = FairQueue<Instant, T, 7>;
+pub type StageQueue<T> = FairQueue<Instant, T, 8>;
+
+/// Knows which streams most fresh tablets ask for, by Boyer and Moore's majority vote.
+#[derive(Default)]
+pub struct Openings {
+    usual_streams: u64,
+    votes: u8,
+}
+
+impl Openings {
+    pub fn stage(&mut self, request: &StreamRequest) -> Stage {
+        match request.buckets.len().max(request.streams.subscriptions.len()) {
+            ..=FEW_BUCKETS if !request.buckets.is_empty() => Stage::SmallOpening,
+            ..=FEW_BUCKETS if self.is_usual(request) => Stage::FreshOpening,
+            ..=FEW_BUCKETS => Stage::UnusualOpening,
+            count if count <= MANY_BUCKETS => Stage::Opening,
+            _ => Stage::LargeOpening,
+        }
+    }
+
+    fn is_usual(&mut self, StreamRequest { streams, .. }: &StreamRequest) -> bool {
+        let mut hasher = DefaultHasher::new();
+        streams.include_defaults.hash(&mut hasher);
+        streams.subscriptions.iter().for_each(|subscription| subscription.stream.hash(&mut hasher));
+        if self.votes == 0 {
+            self.usual_streams = hasher.finish();
+        }
+        let is_usual = self.usual_streams == hasher.finish();
+        self.votes = if is_usual { MOST_VOTES.min(self.votes + 1) } else { self.votes - 1 };
+        is_usual
+    }
+}
 
 impl Stage {
     /// A small fresh tablet cannot be told from a crowd of costly ones, but one that comes after them need not wait for them.
     pub fn queue<T>() -> StageQueue<T> {
-        FairQueue::default().with_both_ends(Self::FreshOpening.class(), FRESH_FRONT_WEIGHT)
-    }
-
-    pub fn opening(request: &StreamRequest) -> Self {
-        match request.buckets.len().max(request.streams.subscriptions.len()) {
-            ..=FEW_BUCKETS if request.buckets.is_empty() => Self::FreshOpening,
-            ..=FEW_BUCKETS => Self::SmallOpening,
-            count if count <= MANY_BUCKETS => Self::Opening,
-            _ => Self::LargeOpening,
-        }
+        FairQueue::default()
+            .with_both_ends(Self::FreshOpening.class(), FRESH_FRONT_WEIGHT)
+            .with_both_ends(Self::UnusualOpening.class(), FRESH_FRONT_WEIGHT)
     }
 
     /// Whether its first step should be short, since others in its class have little to fetch.
     pub fn starts_short(self) -> bool {
-        matches!(self, Self::FreshOpening | Self::SmallOpening)
+        matches!(self, Self::FreshOpening | Self::UnusualOpening | Self::SmallOpening)
     }
 
     /// The stage of work that began in this one, and has since sent this many bytes.
@@ -74,11 +104,12 @@ impl Stage {
         match self {
             Self::Update => 0,
             Self::FreshOpening => 1,
-            Self::SmallOpening => 2,
-            Self::Opening => 3,
-            Self::LargeOpening => 4,
-            Self::Sent(..LARGE_BYTES) => 5,
-            Self::Sent(_) => 6,
+            Self::UnusualOpening => 2,
+            Self::SmallOpening => 3,
+            Self::Opening => 4,
+            Self::LargeOpening => 5,
+            Self::Sent(..LARGE_BYTES) => 6,
+            Self::Sent(_) => 7,
         }
     }
 
@@ -102,12 +133,28 @@ mod tests {
         let stage = |(buckets, subscriptions): (usize, usize)| {
             let buckets = Vec::from_iter((0..buckets).map(|n| json!({"name": n.to_string(), "after": "1"})));
             let streams = json!({"subscriptions": vec![json!({"stream": "s"}); subscriptions]});
-            Stage::opening(&serde_json::from_value(json!({"buckets": buckets, "streams": streams})).unwrap())
+            Openings::default()
+                .stage(&serde_json::from_value(json!({"buckets": buckets, "streams": streams})).unwrap())
         };
         use Stage::*;
         assert_eq!(
             [(0, 1), (3, 1), (40, 1), (0, 40), (900, 0), (0, 900)].map(stage),
             [FreshOpening, SmallOpening, Opening, Opening, LargeOpening, LargeOpening]
+        );
+    }
+
+    #[test]
+    fn a_fresh_tablet_is_kept_apart_from_a_crowd_that_asks_for_other_streams() {
+        let mut openings = Openings::default();
+        let mut last_of = |(count, stream): (usize, &str)| {
+            let request = json!({"streams": {"subscriptions": [{"stream": stream}]}});
+            let request = serde_json::from_value(request).unwrap();
+            Vec::from_iter((0..count).map(|_| openings.stage(&request)))[count - 1]
+        };
+        use Stage::*;
+        assert_eq!(
+            [(1000, "prices"), (5, "notes"), (1, "prices"), (100, "notes"), (1, "prices")].map(&mut last_of),
+            [FreshOpening, UnusualOpening, FreshOpening, FreshOpening, UnusualOpening]
         );
     }
 
