@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use super::bandwidth::Bandwidth;
 use super::load::{Counts, Load};
+use super::meters::{LatenessMeter, TabletQueue, UsageMeter, WaitMeter};
 use super::referrals::{MANY_PEERS, NoRoom, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
 use super::thread_times::Demand;
 
@@ -32,12 +33,7 @@ const MOST_CROWD_DELAY: Duration = Duration::from_millis(1400);
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// While live updates wait this long for their turn, downloads give up half of their threads.
 const LATE_UPDATE: Duration = Duration::from_millis(150);
-/// A node learns how old its data is about once a second, so it goes by the least age in this many periods.
-const STALENESS_PERIODS: usize = 12;
-const USUAL_STALENESS: Duration = Duration::from_millis(400);
 
-/// Peers' loads are up to this many periods old.
-const REPORT_PERIODS: usize = 5;
 /// A leader whose other work asks for this share of its cores leaves tablets to its peers.
 const LEADER_SHARE: f64 = 0.5;
 /// Of its open streams, a late leader refers this share each second.
@@ -109,6 +105,7 @@ pub struct Decisions {
     pub write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
+    /// Whether its threads run, or wait to, for nearly all of its cores' time.
     pub lacks_cpu: bool,
     /// Whether the node could spend several times the usual CPU on a download.
     pub has_headroom: bool,
@@ -126,66 +123,23 @@ impl Decisions {
     }
 }
 
-/// A sum that forgets the past, with a time constant of a second.
-#[derive(Clone, Copy, Default)]
-struct Recent(f64);
-
-impl Recent {
-    fn add(&mut self, amount: f64, elapsed: Duration) -> f64 {
-        self.0 = self.0 * (-elapsed.as_secs_f64()).exp() + amount;
-        self.0
-    }
-}
-
-/// A figure's values in the last periods.
-struct Window<T, const PERIODS: usize>([T; PERIODS]);
-
-impl<T: Copy + Default, const PERIODS: usize> Default for Window<T, PERIODS> {
-    fn default() -> Self {
-        Self([T::default(); PERIODS])
-    }
-}
-
-impl<T: Copy + Ord, const PERIODS: usize> Window<T, PERIODS> {
-    fn least_with(&mut self, newest: T) -> T {
-        self.0.rotate_left(1);
-        self.0[PERIODS - 1] = newest;
-        self.0.into_iter().fold(newest, T::min)
-    }
-}
-
 #[derive(Default)]
 pub struct Controller {
     bandwidth: Bandwidth,
-    time: Recent,
-    serving_demand: Recent,
-    other_demand: Recent,
-    download_time: (Recent, Recent),
-    /// Both only of periods throughout which tablets were waiting.
-    busy_time: Recent,
-    opened: Recent,
-    was_busy: bool,
-    waits: Window<Duration, REPORT_PERIODS>,
-    staleness: Window<Duration, STALENESS_PERIODS>,
-    handshakes: Window<usize, REPORT_PERIODS>,
+    usage: UsageMeter,
+    waits: WaitMeter,
+    lateness: LatenessMeter,
+    /// For how long many steps of downloads have been waiting.
     backlog_age: Duration,
     load: Load,
     referrals: Referrals,
 }
 
-/// Where the last second's time went.
-struct Usage {
-    /// Shares of the node's cores.
-    serving: f64,
-    other: f64,
-    /// The share of downloads' time that was spent waiting for the disk.
-    blocked: f64,
-}
-
 impl Controller {
     pub fn decide(&mut self, now: &Measurements) -> Decisions {
-        let usage = self.usage(now);
-        let (wait, lasting_wait) = self.waits(now);
+        let usage = self.usage.read(now);
+        let queue = self.waits.read(now, self.referrals.are_on());
+        let TabletQueue { wait, lasting_wait, .. } = queue;
         self.backlog_age =
             if now.steps_waiting > 4 * now.cores { self.backlog_age + now.elapsed } else { Duration::ZERO };
         let download_bytes_per_second =
@@ -193,7 +147,7 @@ impl Controller {
         let fills_link = self.bandwidth.binds();
         let lacks_cpu = usage.serving + usage.other > 0.85;
         let is_busy = lacks_cpu || fills_link;
-        let lateness = self.staleness.least_with(now.staleness).saturating_sub(USUAL_STALENESS);
+        let lateness = self.lateness.read(now);
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
         self.load.wait = wait;
@@ -209,14 +163,6 @@ impl Controller {
             peers: &now.peers,
         });
         self.load.is_closed = referrals.is_closed;
-        // A surge of handshakes has probably reached the peers too, since they made their reports. Those that have waited for
-        // longer are part of the queue: a node that went on opening sessions beside them would be too slow even to refer.
-        let lasting_handshakes = self.handshakes.least_with(now.handshakes_waiting);
-        let surge = now.handshakes_waiting - lasting_handshakes;
-        let queue_for = |wait: Duration| {
-            let fair_length = now.cores + surge + (wait.as_secs_f64() / self.seconds_per_opening()) as usize;
-            fair_length.saturating_sub(lasting_handshakes)
-        };
         let sheds = referrals.no_room == Some(NoRoom::Leading) && is_falling_behind;
 
         let is_overloaded = lasting_wait.max(self.backlog_age).max(now.update_wait) > OVERLOADED_WAIT;
@@ -231,7 +177,11 @@ impl Controller {
         Decisions {
             load: self.load,
             referred_share: referrals.share,
-            most_applicants: if referrals.is_closed { Some(0) } else { referrals.fair_wait.map(queue_for) },
+            most_applicants: if referrals.is_closed {
+                Some(0)
+            } else {
+                referrals.fair_wait.map(|wait| queue.most_applicants(wait))
+            },
             share_to_move: referrals.share_to_move,
             no_room: referrals.no_room,
             drops_handshakes: sheds && is_large,
@@ -256,38 +206,6 @@ impl Controller {
             puts_off_merges: wait > REFERRAL_COST || now.is_leader && is_falling_behind,
             short_of: now.nearly_out_of.or(bottleneck.filter(|_| is_overloaded)),
         }
-    }
-
-    fn usage(&mut self, now: &Measurements) -> Usage {
-        let add = |sum: &mut Recent, time: Duration| sum.add(time.as_secs_f64(), now.elapsed);
-        let core_time = add(&mut self.time, now.elapsed) * now.cores as f64;
-        let in_steps = add(&mut self.download_time.0, now.time_in_steps);
-        let runnable = add(&mut self.download_time.1, now.demand.downloads);
-        Usage {
-            serving: add(&mut self.serving_demand, now.demand.runtime + now.demand.downloads) / core_time,
-            other: add(&mut self.other_demand, now.demand.other) / core_time,
-            // A few slow reads on a quiet node say nothing.
-            blocked: (in_steps - runnable).max(0.0) / in_steps.max(core_time / 4.0),
-        }
-    }
-
-    fn seconds_per_opening(&self) -> f64 {
-        self.busy_time.0 / self.opened.0.max(1.0)
-    }
-
-    /// How long a new tablet would wait, by Little's law, and the least that this has been of late.
-    fn waits(&mut self, now: &Measurements) -> (Duration, Duration) {
-        let waiting = now.applicants + now.handshakes_waiting;
-        // A node that refers tablets may have handshakes waiting and nothing to open, which says nothing of its speed.
-        let is_busy = if self.referrals.are_on() { now.applicants > 0 } else { waiting > 0 };
-        if std::mem::replace(&mut self.was_busy, is_busy) && is_busy {
-            self.busy_time.add(now.elapsed.as_secs_f64(), now.elapsed);
-            self.opened.add(now.tablets.sessions as f64, now.elapsed);
-        }
-        // Those that have a thread are not waiting for one.
-        let queued = waiting.saturating_sub(now.cores);
-        let wait = Duration::from_secs_f64(queued as f64 * self.seconds_per_opening());
-        (wait, self.waits.least_with(wait))
     }
 }
 

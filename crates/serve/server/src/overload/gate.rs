@@ -34,6 +34,7 @@ pub struct Gate(Mutex<Waiting>);
 struct Waiting {
     /// By when their work arose.
     tickets: FairQueue<Instant, Arc<Ticket>, CLASSES>,
+    turns: usize,
     free_turns: usize,
     crowd_delay: Duration,
 }
@@ -94,7 +95,7 @@ impl Gate {
     pub fn new(turns: usize) -> Arc<Self> {
         // Before its handshake, a probe or an upload cannot be told from the herd ahead of it.
         let tickets = FairQueue::default().with_both_ends(HANDSHAKES, 1);
-        Arc::new(Self(Mutex::new(Waiting { tickets, free_turns: turns, crowd_delay: Duration::ZERO })))
+        Arc::new(Self(Mutex::new(Waiting { tickets, turns, free_turns: turns, crowd_delay: Duration::ZERO })))
     }
 
     pub fn handshakes_waiting(&self) -> usize {
@@ -144,6 +145,7 @@ impl Gate {
         self.update(|waiting, _| {
             waiting.tickets.settle(receipt, took);
             waiting.free_turns += 1;
+            assert!(waiting.free_turns <= waiting.turns, "a turn was given back twice");
         });
     }
 }

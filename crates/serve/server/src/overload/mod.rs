@@ -15,6 +15,7 @@ mod controller;
 mod fair_queue;
 mod gate;
 mod load;
+mod meters;
 mod referrals;
 #[cfg(test)]
 mod simulation;

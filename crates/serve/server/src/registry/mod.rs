@@ -1,0 +1,116 @@
+//! The open streams, so that they can be told to end, and the latest ended ones, so that an operator can ask why.
+
+mod end;
+mod stream_info;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slab::Slab;
+
+pub use self::end::End;
+use self::stream_info::Outcome;
+pub use self::stream_info::{Origin, STREAM_LOG, StreamInfo};
+use crate::Connection;
+use crate::refusal::Refusal;
+
+#[derive(Default)]
+struct Records {
+    open: Slab<Arc<StreamInfo>>,
+    /// Oldest first.
+    ended: VecDeque<(Arc<StreamInfo>, Outcome)>,
+}
+
+pub struct Registry {
+    records: Mutex<Records>,
+    remembered: usize,
+}
+
+/// A stream's place among the open ones. Dropping it moves the record to the ended ones.
+pub struct Registration {
+    pub record: Arc<StreamInfo>,
+    registry: Arc<Registry>,
+    key: usize,
+    reason: &'static str,
+    detail: Option<String>,
+}
+
+impl Registry {
+    pub fn new(remembered: usize) -> Arc<Self> {
+        Arc::new(Self { records: Mutex::default(), remembered })
+    }
+
+    pub fn register(self: &Arc<Self>, origin: Origin, user_id: &str, client_id: &str) -> Registration {
+        let record = Arc::new(StreamInfo::new(origin, user_id, client_id));
+        let key = self.records.lock().open.insert(record.clone());
+        // A connection that hangs up while it is being opened is simply dropped.
+        Registration { record, registry: self.clone(), key, reason: End::ClientLeft.name(), detail: None }
+    }
+
+    pub fn open(&self) -> Vec<Arc<StreamInfo>> {
+        self.records.lock().open.iter().map(|(_, record)| record.clone()).collect()
+    }
+
+    /// Dismisses up to `count` more of the open streams.
+    pub fn dismiss_some(&self, count: usize, why: End) {
+        let records = self.records.lock();
+        let staying = records.open.iter().filter(|(_, record)| record.dismissal().is_none());
+        staying.take(count).for_each(|(_, record)| record.dismiss(why));
+    }
+
+    /// Ends a quarter of a user's streams, the newest.
+    pub fn shed(&self, user_id: &str) {
+        let mut records = self.open();
+        records.retain(|record| record.client().0 == user_id);
+        records.sort_by_key(|record| std::cmp::Reverse(record.origin.arrived));
+        records.iter().take(records.len().div_ceil(4)).for_each(|record| record.dismiss(End::OverQuota));
+    }
+
+    /// As [`Server::tablets`](crate::Server::tablets).
+    pub fn tablets(&self, count: usize) -> BTreeMap<u64, Arc<str>> {
+        let ended: Vec<_> = self.records.lock().ended.iter().map(|(record, _)| record.clone()).collect();
+        let mut lowest = BTreeMap::new();
+        for record in ended.into_iter().chain(self.open()) {
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(record.client());
+            lowest.extend(record.asker().map(|asker| (hash, asker)));
+            if lowest.len() > count {
+                lowest.pop_last();
+            }
+        }
+        lowest
+    }
+
+    pub fn connections(&self, user_id: &str) -> Vec<Connection> {
+        let records = self.records.lock();
+        let open = records.open.iter().map(|(_, record)| (record, None));
+        let all = open.chain(records.ended.iter().map(|(record, outcome)| (record, Some(outcome))));
+        let mut found: Vec<_> = all.filter(|(record, _)| record.client().0 == user_id).collect();
+        found.sort_by_key(|(record, _)| std::cmp::Reverse(record.origin.arrived));
+        found.into_iter().map(|(record, outcome)| record.report(outcome)).collect()
+    }
+}
+
+impl Registration {
+    /// Notes why it ends, for when it is dropped.
+    pub fn end(&mut self, reason: &'static str, detail: Option<String>) {
+        (self.reason, self.detail) = (reason, detail);
+    }
+
+    pub fn refuse(&mut self, refusal: &Refusal) {
+        self.end(refusal.reason.name(), Some(refusal.description.to_string()));
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let outcome = self.record.finish(self.reason, self.detail.take());
+        let mut records = self.registry.records.lock();
+        let record = records.open.remove(self.key);
+        if records.ended.len() >= self.registry.remembered.max(1) {
+            records.ended.pop_front();
+        }
+        records.ended.push_back((record, outcome));
+    }
+}

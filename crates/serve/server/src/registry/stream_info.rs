@@ -1,0 +1,165 @@
+//! One stream as other tasks see it: who it is for, how far it has got, and whether it has been told to end.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use bucketsync_model::OpId;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+
+use super::End;
+use crate::Connection;
+use crate::auth::unix_now;
+
+/// An ended stream's request is forgotten if it is larger, so 32,768 of them take at most 128 MiB. Most are 300 bytes.
+const REMEMBERED_ASKER_BYTES: usize = 4 << 10;
+
+/// The `tracing` target of the line for each stream that ends.
+pub const STREAM_LOG: &str = "streams";
+
+/// Where a request came from.
+pub struct Origin {
+    pub address: SocketAddr,
+    pub transport: &'static str,
+    pub user_agent: Box<str>,
+    pub arrived: Instant,
+    /// Whether its round trips are as long as a slow mobile link's.
+    pub is_far: bool,
+}
+
+/// What is known of one stream.
+pub struct StreamInfo {
+    pub origin: Origin,
+    pub bytes_sent: AtomicU64,
+    user_id: Box<str>,
+    client_id: Box<str>,
+    /// Zero before the first.
+    last_checkpoint: AtomicU64,
+    last_config: AtomicU64,
+    /// Shared with the session.
+    asker: Mutex<Option<Arc<str>>>,
+    dismissal: OnceLock<End>,
+    has_ended: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl StreamInfo {
+    pub(super) fn new(origin: Origin, user_id: &str, client_id: &str) -> Self {
+        let (bytes_sent, last_checkpoint, dismissal, has_ended, waker) = Default::default();
+        let (user_id, client_id) = (user_id.into(), client_id.into());
+        Self {
+            origin,
+            bytes_sent,
+            user_id,
+            client_id,
+            last_checkpoint,
+            last_config: AtomicU64::default(),
+            asker: Mutex::default(),
+            dismissal,
+            has_ended,
+            waker,
+        }
+    }
+
+    /// Asks the stream to end. The first reason given stands.
+    pub fn dismiss(&self, why: End) {
+        let _ = self.dismissal.set(why);
+        self.waker.wake();
+    }
+
+    pub fn dismissal(&self) -> Option<End> {
+        self.dismissal.get().copied()
+    }
+
+    /// Its user id and client id.
+    pub fn client(&self) -> (&str, &str) {
+        (&self.user_id, &self.client_id)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
+    }
+
+    pub fn poll_dismissal(&self, cx: &Context<'_>) -> Poll<End> {
+        self.waker.register(cx.waker());
+        self.dismissal().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub fn note_asker(&self, asker: Arc<str>) {
+        *self.asker.lock() = Some(asker);
+    }
+
+    /// Returns the checkpoint that was completed before.
+    pub fn complete(&self, checkpoint: OpId, config_version: u64) -> Option<OpId> {
+        self.last_config.store(config_version, Relaxed);
+        Some(OpId(self.last_checkpoint.swap(checkpoint.0, Relaxed))).filter(|&id| id != OpId::ZERO)
+    }
+
+    pub(super) fn asker(&self) -> Option<Arc<str>> {
+        self.asker.lock().clone()
+    }
+
+    /// Logs the stream's end, and frees what need not be remembered.
+    pub(super) fn finish(&self, reason: &'static str, detail: Option<String>) -> Outcome {
+        // A waker would keep the task's memory for as long as the record is remembered.
+        self.waker.take();
+        self.has_ended.store(true, Relaxed);
+        self.asker.lock().take_if(|asker| asker.len() > REMEMBERED_ASKER_BYTES);
+        let outcome = Outcome { at: Instant::now(), reason, detail };
+        self.log(&outcome);
+        outcome
+    }
+
+    fn log(&self, outcome: &Outcome) {
+        let Origin { address, transport, user_agent, arrived, .. } = &self.origin;
+        tracing::info!(
+            target: STREAM_LOG,
+            user = &*self.user_id,
+            client = &*self.client_id,
+            checkpoint = self.last_checkpoint().map(tracing::field::display),
+            bytes = self.bytes_sent.load(Relaxed),
+            duration_ms = (outcome.at - *arrived).as_millis() as u64,
+            reason = outcome.reason,
+            detail = outcome.detail,
+            %address,
+            transport,
+            user_agent = &**user_agent,
+            "a stream ended"
+        );
+    }
+
+    fn last_checkpoint(&self) -> Option<OpId> {
+        Some(OpId(self.last_checkpoint.load(Relaxed))).filter(|&id| id != OpId::ZERO)
+    }
+
+    pub(super) fn report(&self, outcome: Option<&Outcome>) -> Connection {
+        let Origin { address, transport, user_agent, arrived, .. } = &self.origin;
+        Connection {
+            user_id: self.user_id.to_string(),
+            client_id: self.client_id.to_string(),
+            user_agent: user_agent.to_string(),
+            address: address.to_string(),
+            transport,
+            started_unix_ms: unix_now().saturating_sub(arrived.elapsed()).as_millis() as u64,
+            duration_ms: (outcome.map_or_else(Instant::now, |outcome| outcome.at) - *arrived).as_millis()
+                as u64,
+            bytes_sent: self.bytes_sent.load(Relaxed),
+            last_checkpoint: self.last_checkpoint(),
+            config_version: self.last_config.load(Relaxed),
+            asker: self.asker(),
+            ended: outcome.map(|outcome| outcome.reason),
+            detail: outcome.and_then(|outcome| outcome.detail.clone()),
+        }
+    }
+}
+
+/// When and why a stream ended.
+pub(super) struct Outcome {
+    at: Instant,
+    reason: &'static str,
+    detail: Option<String>,
+}
