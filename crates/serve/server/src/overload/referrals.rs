@@ -26,9 +26,6 @@ const NEEDY_FOR: Duration = Duration::from_secs(30);
 /// The cluster's referrals for each session, past which they are for nodes that are [`MOST_TOLERANCE`] times as slow.
 const RATION: f64 = 0.04;
 const MOST_TOLERANCE: f64 = 4.0;
-/// In a large cluster, a node's lag is the whole wave's p99, and few referrals remove it. So there the tolerance is at most 1
-/// more for each such span of the peers' wait.
-const TOLERANCE_SPAN: Duration = Duration::from_secs(20);
 /// How slowly a node forgets its peers' longest wait, while its own queue lasts.
 const WORST_WAIT_MEMORY: Duration = Duration::from_secs(60);
 
@@ -153,12 +150,7 @@ impl Referrals {
             peers_wait.max(self.peers_worst_wait.mul_f64(if has_queue { kept } else { 0.0 }));
         // Short waits differ twofold by chance.
         let past_capacity = self.peers_worst_wait.saturating_sub(OVERLOADED_WAIT);
-        let most = if now.peers.len() >= MANY_PEERS {
-            self.peers_worst_wait.div_duration_f64(TOLERANCE_SPAN)
-        } else {
-            f64::MAX
-        };
-        self.peers_worst_wait.min(OVERLOADED_WAIT) + past_capacity.mul_f64(most.min(now.tolerance() - 1.0))
+        self.peers_worst_wait.min(OVERLOADED_WAIT) + past_capacity.mul_f64(now.tolerance() - 1.0)
     }
 }
 

@@ -290,8 +290,7 @@ fn far_past_its_capacity_a_cluster_of_unequal_nodes_refers_under_a_tenth() {
     for probing in [Probing::Never, Probing::ByMany, Probing::ByOne] {
         for per_second in [8000.0, 20_000.0, 37_500.0] {
             let outcome = wave(&mut fieldline_cluster(1.0, probing), 300_000.0, per_second);
-            let most = if per_second < 10_000.0 && matches!(probing, Probing::Never) { 0.15 } else { 0.1 };
-            assert!(outcome.referrals_each < most, "{probing:?}, {per_second}: {outcome:?}");
+            assert!(outcome.referrals_each < 0.1, "{probing:?}, {per_second}: {outcome:?}");
         }
     }
 }
