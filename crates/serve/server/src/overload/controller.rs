@@ -24,8 +24,9 @@ pub const PERIOD: Duration = Duration::from_millis(100);
 pub const LEAST_GAP: Duration = Duration::from_millis(20);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
-/// The least and the most that a busy node parks an update. They take a half and two thirds off what its packets cost.
-const WRITE_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(100));
+/// The least and the most that a busy node parks an update. Held updates are released once a period, so they make long
+/// bursts anyway, and a longer delay would only make a bystander wait.
+const WRITE_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(50));
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
 const MOST_CROWD_DELAY: Duration = Duration::from_millis(1400);
@@ -194,7 +195,7 @@ impl Controller {
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
             crowd_delay,
             write_delay: if is_busy {
-                crowd_delay.clamp(WRITE_DELAYS.0, WRITE_DELAYS.1)
+                crowd_delay.saturating_sub(SHORT_CROWD_DELAY).clamp(WRITE_DELAYS.0, WRITE_DELAYS.1)
             } else {
                 Duration::ZERO
             },
