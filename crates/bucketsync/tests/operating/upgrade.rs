@@ -95,7 +95,7 @@ async fn the_data_of_the_first_release_opens_whole() {
 async fn the_data_of_store_format_3_opens_whole() {
     let postgres = postgres();
     postgres.sql(&CHANGES.join(";")).unwrap();
-    plant_record(&postgres);
+    plant_record(&postgres, 0);
     let cluster = builder(&postgres, 1).build().unwrap();
     let node = cluster.node(0);
     copy(&Path::new(FIXTURE_WITH_RECORD).join("data"), &node.data_dir());
@@ -104,9 +104,28 @@ async fn the_data_of_store_format_3_opens_whole() {
     assert_goes_on_from(FIXTURE_WITH_RECORD, &cluster, &postgres).await;
 }
 
+/// That release left a cut download at a position like any other, so none may go on once its checkpoint is lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_loses_checkpoints_of_store_format_3_renames_the_buckets() {
+    let released = fs::read_to_string(Path::new(FIXTURE_WITH_RECORD).join("bucket.txt")).unwrap();
+    for (later_writes, is_renamed) in [(1, false), (2, true)] {
+        let postgres = postgres();
+        postgres.sql(&CHANGES.join(";")).unwrap();
+        plant_record(&postgres, later_writes);
+        let cluster = builder(&postgres, 1).build().unwrap();
+        let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+        copy(&Path::new(FIXTURE_WITH_RECORD).join("data"), &node.data_dir());
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        device.sync(node, &postgres).await;
+        let (bucket, _) = device.tablet.buckets().next().unwrap();
+        assert_eq!(!released.starts_with(&format!("{bucket} ")), is_renamed);
+    }
+}
+
 /// Gives this server the fixture's record, as if the node had moved here before it stopped. A cold start on a server that
 /// has no record of its own would rename every bucket.
-fn plant_record(postgres: &Postgres) {
+fn plant_record(postgres: &Postgres, later_writes: u64) {
     let stored = fs::read_to_string(Path::new(FIXTURE_WITH_RECORD).join("record.txt")).unwrap();
     let (oid, text) = stored.split_once('|').unwrap();
     let (header, json) = text.split_at(text.find('{').unwrap());
@@ -115,6 +134,7 @@ fn plant_record(postgres: &Postgres) {
     let marks = &mut record["watermarks"];
     marks["server_started_us"] =
         number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::int8");
+    marks["serial"] = (marks["serial"].as_u64().unwrap() + later_writes).into();
     marks["origin"]["epoch"] = 1.into();
     let database = &mut marks["origin"]["database"];
     database["lineage"]["system_id"] = number("SELECT system_identifier FROM pg_control_system()");

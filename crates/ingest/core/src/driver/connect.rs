@@ -76,6 +76,7 @@ impl Driver {
         let facts = SourceFacts {
             server,
             publication: publication.oid,
+            acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
             has_our_slot: slot.is_some_and(|slot| !slot.lost),
             watermarks: record::watermarks(&record)?,
             era_mark: era_mark.map(Era),

@@ -14,11 +14,13 @@
 //! Markers cover what acknowledgements cannot. A slot goes back when Postgres crashes, and a repair's ops are in no
 //! commit. So a repair ends only once it has left a trace: a marker that names its ops.
 
-use bucketsync_model::OpId;
+use bucketsync_model::{Era, OpId};
 use serde::{Deserialize, Serialize};
 
 /// How many unconfirmed cold starts are told apart. Older gaps are joined, which can only raise a false alarm.
 const MAX_GAPS: usize = 16;
+/// Eras last an hour, so this allows a day for the other nodes to be upgraded after the leader.
+const UPGRADE_ERAS: u32 = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -27,9 +29,21 @@ pub struct Loss {
     gaps: Vec<(OpId, OpId)>,
     /// Every checkpoint that may have been lost is below this.
     before: Option<OpId>,
+    /// From this era on, every node has tagged the positions of cut downloads. Release 0.1 did not.
+    tagged_from: Option<Era>,
 }
 
 impl Loss {
+    /// This release leads from `id` on.
+    pub fn note_leader(&mut self, id: OpId, is_founding: bool) {
+        self.tagged_from.get_or_insert(Era(if is_founding { 0 } else { id.era().0 + UPGRADE_ERAS }));
+    }
+
+    /// Whether a download that aimed past `id` may have been cut off at a position that looks like a finished one's.
+    pub fn may_lack_tags(&self, id: OpId) -> bool {
+        self.tagged_from.is_none_or(|era| id.era() < era)
+    }
+
     /// A cold start has gone from id `last` to `next`, in a log that has been read from a source before.
     pub fn note_cold_start(&mut self, last: OpId, next: OpId) {
         self.gaps.push((last, next));
@@ -51,7 +65,7 @@ impl Loss {
     /// Takes checkpoints for lost. The cold start has already moved `last_id` past every id that was published.
     pub fn assume(&mut self, last_id: OpId) {
         tracing::warn!("checkpoints may have been lost, so downloads that were cut off will start over");
-        *self = Self { gaps: Vec::new(), before: Some(last_id) };
+        (self.gaps, self.before) = (Vec::new(), Some(last_id));
     }
 
     /// Ends the search, and returns an id above every checkpoint that may have been lost.

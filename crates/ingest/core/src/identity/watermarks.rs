@@ -97,6 +97,10 @@ pub struct Successor<'a> {
     pub eras_paid_ms: u64,
     /// Whether the log has never read a source.
     pub is_founder: bool,
+    /// As in [`Loss::may_lack_tags`](super::Loss::may_lack_tags), for the end of the log.
+    pub may_lack_tags: bool,
+    /// Whether the slot has been acknowledged past the log.
+    pub is_slot_ahead: bool,
     /// What release 0.1 left on this server.
     pub era_mark: Option<Era>,
     pub now_ms: u64,
@@ -124,7 +128,8 @@ impl Successor<'_> {
     pub fn succeed(&self, found: Option<&Watermarks>) -> Succession {
         let copies = || self.logged.into_iter().chain(found);
         let is_cold_start = self.logged.is_none_or(|logged| logged.incarnation != self.incarnation);
-        let is_in_doubt = is_cold_start && !self.is_founder && !self.proves_ids(found);
+        let is_in_doubt =
+            is_cold_start && !self.is_founder && (!self.proves_ids(found) || self.hides_cut_downloads(found));
         let wanted = if is_in_doubt { ERAS_SKIPPED_IN_DOUBT } else { 0 };
         let (skipped, eras_paid_ms) = afford(wanted, self.eras_paid_ms, self.now_ms);
         let (next_id, era_opened_ms) = match is_cold_start {
@@ -161,6 +166,14 @@ impl Successor<'_> {
         let Some(found) = found else { return self.logged.is_none() && self.era_mark.is_some() };
         (found.origin.database, found.server_started_us) == (self.origin.database, self.server_started_us)
             && self.logged.is_none_or(|logged| found.serial >= logged.serial)
+    }
+
+    /// Whether the log has lost checkpoints, and nothing tells which tablets were cut off on their way to those. One write
+    /// to the source may be missing from a log that has lost nothing.
+    fn hides_cut_downloads(&self, found: Option<&Watermarks>) -> bool {
+        let is_record_ahead =
+            found.zip(self.logged).is_some_and(|(found, logged)| found.serial > logged.serial + 1);
+        self.may_lack_tags && (self.is_slot_ahead || is_record_ahead)
     }
 
     /// An id above all that may have been published, and when its era counts as opened.

@@ -4,7 +4,7 @@ mod eras;
 mod masks;
 
 use bucketsync_model::{Era, Event, OpId};
-use bucketsync_postgres_api::{ObjectId, Server};
+use bucketsync_postgres_api::{ObjectId, Position, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::masks::RecordedMasks;
@@ -24,6 +24,8 @@ pub struct SourceFacts {
     pub server: Server,
     pub publication: ObjectId,
     pub has_our_slot: bool,
+    /// How far our slot has been acknowledged.
+    pub acknowledged: Option<Position>,
     /// The watermarks in the source's record, which may be of another history than ours.
     pub watermarks: Option<Watermarks>,
     pub era_mark: Option<Era>,
@@ -192,6 +194,9 @@ impl Recorder {
             era_opened_ms: state.identity.era_opened_ms,
             eras_paid_ms: state.identity.eras_paid_ms,
             is_founder: logged.is_none() && state.identity.era_opened_ms == 0,
+            may_lack_tags: state.identity.recorded.loss.may_lack_tags(writer.progress.last_id),
+            is_slot_ahead: state.identity.slot.is_some()
+                && facts.acknowledged > Some(writer.progress.position),
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
             era_length: self.eras.length(),
@@ -226,6 +231,7 @@ impl Recorder {
         (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);
         state.identity.recorded.is_unproven =
             (state.identity.recorded.is_unproven || is_cold_start) && !renames_buckets;
+        state.identity.recorded.loss.note_leader(next_id, is_founding);
         if renames_buckets {
             assume_loss(writer);
         }
