@@ -113,6 +113,38 @@ fn a_leader_that_nobody_can_call_learns_that_its_handover_succeeded() {
 }
 
 #[test]
+fn a_leader_that_nobody_can_call_stays_if_the_others_could_elect_none() {
+    for mut world in clusters(3, 0) {
+        let leader = world.leader().unwrap();
+        let [dead, other] = [1, 2].map(|step| (leader + step) % 3);
+        let term = |world: &World| world.nodes[leader].process.as_ref().unwrap().status().term;
+        let before = term(&world);
+        world.stop(dead);
+        world.nodes[dead].idle_until = FOR_EVER;
+        world.around.network.weather(|weather| weather.firewalled = [(other, leader)].into());
+        run_for(&mut world, 20_000);
+        assert_eq!((world.leader(), term(&world), world.counted("leaderships")), (Some(leader), before, 1));
+    }
+}
+
+#[test]
+fn a_voter_that_is_left_alone_never_serves_again_unasked() {
+    for (nth, mut world) in clusters(3, 0).enumerate() {
+        let survivor = nth % 3;
+        for at in (0..3).filter(|&at| at != survivor) {
+            world.replace_disks(at, Disks::empty());
+            world.nodes[at].idle_until = FOR_EVER;
+        }
+        time_until(&mut world, |world| !are_ready(world, &[survivor]));
+        let end = world.now + 20_000;
+        time_until(&mut world, |world| {
+            assert!(!are_ready(world, &[survivor]) && world.leader().is_none());
+            world.now > end
+        });
+    }
+}
+
+#[test]
 fn an_emptied_node_that_lists_only_itself_and_is_cut_off_founds_nothing() {
     for mut world in clusters(3, 0) {
         world.replace_disks(0, Disks::empty());

@@ -21,8 +21,6 @@ use tokio::time::{Instant, sleep};
 
 /// Enough that a copy, or a transaction that changes them all, takes many log entries.
 const MANY_ITEMS: i32 = 60_000;
-/// Several election timeouts.
-const LONG_ENOUGH_TO_ELECT: Duration = Duration::from_secs(4);
 const TAIL: &str = "after the faults";
 const TAIL_COMMITS: u64 = 20;
 
@@ -61,16 +59,6 @@ async fn inflict(rig: &mut Rig, faults: impl IntoIterator<Item = Fault>) {
 
 async fn wait_until(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
     wait_for(what, async || is_so().await.then_some(())).await.unwrap();
-}
-
-async fn assert_refuse_to_serve(nodes: &[&Node]) {
-    let end = Instant::now() + LONG_ENOUGH_TO_ELECT;
-    while Instant::now() < end {
-        for node in nodes {
-            assert!(!node.is_ready().await, "node {} is serving", node.index());
-        }
-        sleep(Duration::from_millis(20)).await;
-    }
 }
 
 /// Lets this many more commits reach tablets.

@@ -135,7 +135,7 @@ async fn a_leader_that_its_peers_cannot_call_stays_if_they_could_elect_no_other(
     let follower = rig.follower().await.unwrap();
     rig.cut_off(leader, false, true).unwrap();
     follower.kill();
-    sleep(Duration::from_secs(7)).await;
+    wait_until("it to decide", async || leader.log().contains("so it keeps the lead")).await;
     assert_eq!(term().await, before);
     rig.recorder.advance_under_fault().await.unwrap();
     rig.heal().await.unwrap();

@@ -65,7 +65,8 @@ async fn a_lagging_survivor_recovers_from_a_lost_majority_without_going_back() {
     wait_until("the survivor to notice", async || !survivor.is_ready().await).await;
     lost.iter().for_each(|node| node.wipe().unwrap());
     rig.reconnect().unwrap();
-    assert_refuse_to_serve(&[survivor]).await;
+    // The command below is refused on a node that has a leader, or could start without the command.
+    assert!(!survivor.is_ready().await);
 
     // Tablets that are ahead of the survivor have to be reset.
     rig.recorder.start_folding();

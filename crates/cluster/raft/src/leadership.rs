@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::should_hand_over;
+use bucketsync_recovery::{Unreachable, review_callers};
 use openraft::ServerState;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -128,18 +128,25 @@ impl Leadership {
     }
 
     async fn hand_over_if_unreachable(&self, voter: &Voter) -> Infallible {
-        let mut leases = 0;
+        let (mut verdict, mut leases) = (None, 0);
         loop {
             sleep(CALLER_LEASE).await;
             let membership = named(&self.storage.log().membership());
             let answered: BTreeSet<_> = voter.answering().into_keys().collect();
-            let is_unreachable =
-                should_hand_over(voter.name(), &membership, &self.callers.names(), &answered);
-            leases = if is_unreachable { leases + 1 } else { 0 };
-            if leases == UNREACHABLE_LEASES {
-                tracing::warn!("too few voters can call this node, so it hands over the lead");
-                let _ = voter.hand_over().await;
-                leases = 0;
+            let latest = review_callers(voter.name(), &membership, &self.callers.names(), &answered);
+            (verdict, leases) = (latest, if latest == verdict { leases + 1 } else { 1 });
+            match verdict.filter(|_| leases == UNREACHABLE_LEASES) {
+                Some(Unreachable::HandOver) => {
+                    tracing::warn!("too few voters can call this node, so it hands over the lead");
+                    let _ = voter.hand_over().await;
+                    leases = 0;
+                }
+                Some(Unreachable::Stay) => {
+                    tracing::warn!(
+                        "too few voters can call this node, but they could elect no other, so it keeps the lead"
+                    );
+                }
+                None => {}
             }
         }
     }

@@ -57,16 +57,25 @@ pub fn review_record<N: Name>(
     }
 }
 
-/// A leader that can call its peers but cannot be called keeps its majority, while their read barriers fail. It
-/// should hand over if too few voters have called it lately, and the others can elect a successor without it.
-pub fn should_hand_over<N: Name>(
+/// What a leader does about voters that do not call it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreachable {
+    HandOver,
+    /// The others could elect no successor.
+    Stay,
+}
+
+/// A leader that can call its peers but cannot be called keeps its majority, while their read barriers fail. Returns
+/// `None` if enough voters have called it lately.
+pub fn review_callers<N: Name>(
     own: &N,
     membership: &Membership<N>,
     have_called: &BTreeSet<N>,
     have_answered: &BTreeSet<N>,
-) -> bool {
-    !membership.is_quorum(|voter| voter == own || have_called.contains(voter))
-        && membership.is_quorum(|voter| voter != own && have_answered.contains(voter))
+) -> Option<Unreachable> {
+    let has_successor = membership.is_quorum(|voter| voter != own && have_answered.contains(voter));
+    let is_called = membership.is_quorum(|voter| voter == own || have_called.contains(voter));
+    (!is_called).then_some(if has_successor { Unreachable::HandOver } else { Unreachable::Stay })
 }
 
 #[cfg(test)]
@@ -80,7 +89,8 @@ mod tests {
     fn hands_over(configs: &[&str], have_called: &str, have_answered: &str) -> bool {
         let membership =
             Membership { configs: configs.iter().map(|it| names(it)).collect(), learners: names("l") };
-        should_hand_over(&"a".to_owned(), &membership, &names(have_called), &names(have_answered))
+        review_callers(&"a".to_owned(), &membership, &names(have_called), &names(have_answered))
+            == Some(Unreachable::HandOver)
     }
 
     #[test]

@@ -15,7 +15,7 @@
 //! | --- | --- |
 //! | A recovering node | [`next_step`] |
 //! | A voter that hears from no leader | [`should_leave`] |
-//! | A leader | [`review_record`], [`should_hand_over`] |
+//! | A leader | [`review_record`], [`review_callers`] |
 //! | A node that joins an incarnation | [`Lineage::fork`] |
 //!
 //! While the witness keeps its record, `tests/model` checks that:
@@ -39,7 +39,7 @@ mod step;
 
 pub use admission::{Admission, AdmissionPoint, Invitation};
 pub use cold_start::{ColdStart, Opening};
-pub use leader::{Review, review_record, should_hand_over};
+pub use leader::{Review, Unreachable, review_callers, review_record};
 pub use lineage::{Fork, Lineage};
 pub use log_id::{LogId, end_after};
 pub use membership::{LOCAL, Membership, Name};
