@@ -26,6 +26,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [A leader's long tail](a-leaders-long-tail.md) | Current |
 | [The row index in memory](the-row-index-in-memory.md) | Current |
 | [Full packets at the rated load](full-packets-at-the-rated-load.md) | Current |
+| [A cheaper leader](a-cheaper-leader.md) | Current |
+| [A restart point without the function](a-restart-point-without-the-function.md) | Current |
 
 ## Schema changes
 
@@ -153,7 +155,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [Two or three faults at once](faults-together.md) | Current |
 | [Faults that the random drill missed](faults-in-the-store.md) | Current |
 | [One disk trait, and what torn writes found](one-disk-trait.md) | Current |
-| [A runtime for each simulated node](simulating-the-cluster.md) | Current |
+| [A runtime for each simulated node](simulating-the-cluster.md) | Its gaps and failing seeds are settled in [three-seeds-and-two-gaps](three-seeds-and-two-gaps.md) |
+| [Three seeds, and two gaps at a cold start](three-seeds-and-two-gaps.md) | Current |
 | [Model-checking the code that decides](checking-the-recovery-model.md) | Current |
 | [Random migrations](random-migrations.md) | Current |
 | [Testing with the stock SDKs](testing-with-stock-sdks.md) | Current |

@@ -1,0 +1,98 @@
+# Three seeds, and two gaps at a cold start
+
+## The problem
+
+Three of 50,008 [simulated runs](simulating-the-cluster.md) failed, and that entry listed two gaps that no seed had reached. We had
+put two of the seeds down to a lost record in Postgres. That was a misreading: the story prints that fault, but it does nothing in a run
+that changes its voters. All three were the product's fault, and the judge is unchanged. Each fault below has a scripted run, which
+fails when its fix is taken out.
+
+## A change of voters that was made twice
+
+In seeds 5019652 and 5047310, every disk was restored to a moment between the two entries of a change. The operator had since undone
+that change, so the record named the old voters. They are one side of the joint membership, so the cold start went ahead, and its
+leader finished the change, as leaders do.
+
+| Option | Verdict |
+| --- | --- |
+| Start with the recorded voters alone | Not built. The coordinator must write an entry, so every voter is needed, even after a plain power cut in the middle of a change. |
+| Finish the change only if the log has reached the record's entry | Not built. The cold start overwrites that part of the record, so a later leader could not tell. |
+| **A change that a cold start inherited ends on the side that the record names** | Built. Raft may leave a joint membership for either side. The model checks it beside a lost record and the old leader's late write. |
+
+The price is that a change which had not reached the record is dropped by a cold start. Its command has failed by then.
+
+## A copy that could not lead
+
+In seed 5015442 a coordinator had just restarted, and gave a voter a copy before anything was committed. Its machine held entries up to
+225, but it knew only those to 207 to be committed, so the copy's log ended there. A voter whose machine is ahead of its log cannot lead.
+Then the two other disks were restored, and the cluster went on from entry 104.
+
+What any part of a machine holds was committed. So a coordinator now replays that far at once, and a voter's copy waits for the replay.
+Refusing the copy until there is a leader would deadlock, since the election may need that voter.
+
+A real node applies entries while it exports, so its parts can still differ by a few. Such a receiver cannot lead for the round trip in
+which it fetches them, just as it cannot during the import. That matters only if a majority of the disks are lost in that moment.
+
+My first scripted run passed without the fix. The abandoned cold start had an excuse of its own, since its coordinator's disk was then
+lost. The run now looks at which entry the next start inherits.
+
+## A survey that outlasts the grace
+
+Restarted voters wait 3 s for one that holds more. That one could be in the middle of a survey, waiting up to 11 s for a late peer.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer for the better voter | Every one-way partition would pay for it. |
+| Limit every survey | A peer whose round trip is over the limit would never be heard. |
+| A limit that grows with the time without a leader | What we had. It left the gap for a voter that had long had none, or was out of Raft. |
+| **Once a survey is slow, keep surveying the punctual peers beside it** | Built. Their answers are used only if they let the node leave Raft, join, or become a candidate. The others wait for a candidate without limit, so that can afford to be patient. |
+
+## A wrong clock
+
+If the record and the invited disks have all forgotten a cold start, only the time says that the next one is later. It was the
+coordinator's time.
+
+| Option | Verdict |
+| --- | --- |
+| Prefer the branch that the record names | Wrong when it is the record that was rolled back. Two histories differ only in which restore came first, and no stored state tells them apart. |
+| Postgres's clock | A restored machine is the likeliest to have a wrong one. |
+| **The median of the answering voters' clocks and Postgres's** | Built. That is at least three clocks in a cluster of three, so one may be wrong by any amount. |
+
+Two wrong clocks, with a restored record and a restored disk, can still pick the older branch. Tablets are then protected as after
+any restore.
+
+## A deploy that came too early
+
+After a restore, `deploy` could succeed before the leader had read the record. The leader then found a lost deploy, and waited for
+the operator who had just been. Making the command wait for Postgres would have stopped deploys during an outage. Instead the log notes a
+deploy by hand, with its incarnation, and the comparison accepts it. It counts for no later incarnation, which may be a restore of
+this one.
+
+## A cut download that the last release began
+
+That release tagged only some cut positions. An untagged one is the id of an op, like a finished download's, so nothing tells them apart.
+It matters only if the checkpoint that the download aimed at is lost, which takes a restore to before the end of the upgrade.
+
+| Option | Verdict |
+| --- | --- |
+| New names at the upgrade | Every tablet would download everything. |
+| After such a loss, refuse every older position | A tablet that has started over ends at an old id again, and would be refused for ever. |
+| New names whenever such a loss must be assumed | An upgrade beside a lost slot would cost everything. |
+| **New names when Postgres proves the loss** | Built: the slot was acknowledged past the log, or the record is two writes ahead. It applies to logs that end less than 24 eras, about a day, after this release first led. |
+
+Not covered: an upgrade that takes longer than that day, and a loss of the old release's last moments that left no trace, because its
+markers named no ids. Losses that happened before the upgrade are in the changelog.
+
+## Sharper faults
+
+The planted bug ranks logs by generation alone. It bites only if a voter that lacks a committed entry wins the tie, and other faults
+interrupted or excused most such starts. So a new fault waits for each step's effect in place of a time, and every run ends with it once
+more, after the cluster has recovered. That also starts the cluster from whatever logs the storm has left.
+
+| Seeds that fail, of the first 200 | Rank by generation alone | Rank by generation and term | No bug |
+| --- | --- | --- | --- |
+| The earlier faults, on the code with these fixes | 24 | 12 | not run |
+| With the fault that waits | 29 | 18 | 0 |
+| And once more at the end | 92 | 47 | 0 |
+
+I expected the fault alone to do it. But only three runs in ten may draw it, and it bit in about half of those.
