@@ -63,6 +63,9 @@ impl Rejoiner {
                     Step::Accept { .. } | Step::AskToJoin { .. } | Step::Follow => true,
                 };
             let findings = self.investigator.watch(Reach::Everyone, are_urgent).await;
+            if self.storage.is_damaged() {
+                break;
+            }
             let view = self.investigator.view(&findings, waited());
             let (is_forced, needs_record) = (view.is_forced, view.needs_record());
             let (reason, is_candidate) = match next_step(&view) {

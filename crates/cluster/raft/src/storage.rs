@@ -161,6 +161,7 @@ impl Storage {
         base: Option<LogId>,
         first_entry: Option<LogEntry>,
     ) -> io::Result<()> {
+        assert_eq!(self.log.contents(), Contents::Whole, "a coordinator holds all that a voter should");
         if let Some(LogId { term, index }) = base {
             tracing::warn!(index, "the log is damaged or missing; continuing from the stored data");
             let base = Position { last_log_id: Some(raft::log_id(term, index)), ..Position::default() };

@@ -121,7 +121,7 @@ impl<N: Name> View<'_, N> {
         // A node with no peers goes on from whatever it holds. Given a name, it is the sole voter under that name.
         let was_anonymous = coordinator.membership.sole_voter().is_some_and(N::is_anonymous);
         if name.is_anonymous() || was_anonymous && self.seeds.iter().eq([name]) {
-            Ok(Membership::of([name.clone()]))
+            coordinator.is_whole.then(|| Membership::of([name.clone()])).ok_or(Obstacle::NoUsableLog(None))
         } else if coordinator.can_lead() && coordinator.membership.has_voter(name) {
             Ok(coordinator.membership.clone())
         } else if let Some((better, _)) = self.survey.most_advanced() {

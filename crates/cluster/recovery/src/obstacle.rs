@@ -51,8 +51,8 @@ impl<N: Name> fmt::Display for Obstacle<N> {
             Self::Witness(why) => write!(f, "the source database: {why}"),
             Self::SilentOwner(voters, why) => write!(
                 f,
-                "the cluster that owns the source database, which is {} ({why}); if it is gone for good, or this is \
-                 a copy of its database, run `bucketsync voters recover`",
+                "the cluster that owns the source database, which is {} ({why}); if this node belongs to it, list those in \
+                 --peers; if it is gone for good, or this is a copy of its database, run `bucketsync voters recover`",
                 list(voters)
             ),
             Self::OtherOwner(voters) => write!(

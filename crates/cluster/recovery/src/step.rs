@@ -79,7 +79,8 @@ pub fn next_step<N: Name>(view: &View<N>) -> Step<N> {
         };
     }
     let Some(name) = view.name else { return wait(view.obstacle_of_others()) };
-    if view.is_forced {
+    // Its machine may have been found damaged since the order was given.
+    if view.is_forced && own.is_whole {
         let start = view.cold_start_by(name, true).or_else(|_| view.cold_start_alone(name));
         return start.map_or_else(wait, Step::Coordinate);
     }

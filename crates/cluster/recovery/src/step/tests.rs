@@ -214,3 +214,17 @@ fn a_start_is_not_forced_needlessly_or_on_a_node_that_holds_less() {
     assert_eq!(check_forced_start(&scene.view("a")), Err(Refusal::BetterSurvivor("b".into())));
     assert_eq!(check_forced_start(&scene.view("b")), Ok(()));
 }
+
+#[test]
+fn not_even_an_order_starts_the_cluster_from_a_machine_that_was_given_up() {
+    for is_whole in [true, false] {
+        let scene = Scene::new(&[5]).report("a", |it| it.is_whole = is_whole);
+        let step = next_step(&View { is_forced: true, ..scene.view("a") });
+        assert_eq!(matches!(step, Step::Coordinate(_)), is_whole, "{step:?}");
+
+        // Nor does having been a node without peers.
+        let scene = scene.with(|it| (it.seeds, it.record) = (names("a"), Ok(None)));
+        let scene = scene.report("a", |it| it.membership = Membership::of([crate::LOCAL.to_owned()]));
+        scene.expect("a", if is_whole { "start" } else { "an operator: no voter has a usable log" });
+    }
+}
