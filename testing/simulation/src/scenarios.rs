@@ -1,6 +1,6 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
-use bucketsync_cluster::{Error, Machine, Role};
+use bucketsync_cluster::{Error, Machine, Owner, Role};
 use tokio::task::JoinHandle;
 
 use crate::excuses::Request;
@@ -159,6 +159,23 @@ fn an_emptied_node_that_lists_only_itself_and_is_cut_off_founds_nothing() {
         world.around.network.weather(|weather| weather.blocked.clear());
         time_until(&mut world, |world| are_ready(world, &[0, 1, 2]));
         assert_eq!(world.counted("incarnations"), 1);
+    }
+}
+
+#[test]
+fn emptied_voters_that_each_list_only_themselves_wait_for_their_peers_to_be_corrected() {
+    for mut world in clusters(3, 0) {
+        for at in 0..3 {
+            world.replace_disks(at, Disks::empty());
+            world.nodes[at].lists_only_itself = true;
+        }
+        let witness = &world.around.witness.record;
+        witness.replace(witness.record().map(|record| Owner { may_be_copy: true, ..record }));
+        run_for(&mut world, 5000);
+        assert_eq!(world.counted("incarnations"), 1);
+        world.await_recovery();
+        assert_eq!((world.counted("lists of peers corrected"), world.counted("incarnations")), (1, 2));
+        assert_eq!(world.around.judge.lock().breach, None);
     }
 }
 

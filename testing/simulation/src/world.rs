@@ -47,6 +47,8 @@ pub struct Node {
     pub is_declared_lost: bool,
     /// Its next start has a `--peers` that lists only itself.
     pub lists_only_itself: bool,
+    /// Its last start had one.
+    has_listed_only_itself: bool,
     /// Blocking work runs in one go, so a power cut inside it is a disk that fails and then loses power.
     pub loses_power_at_failure: bool,
     /// When it was last down, paused, slow or cut off from anything, so that a cold start might leave it out.
@@ -105,6 +107,7 @@ impl World {
             has_forgotten: false,
             is_declared_lost: false,
             lists_only_itself: false,
+            has_listed_only_itself: false,
             loses_power_at_failure: false,
             absent_at: 0,
             was_in_touch: false,
@@ -147,7 +150,7 @@ impl World {
         }
     }
 
-    fn await_recovery(&mut self) {
+    pub fn await_recovery(&mut self) {
         let calm_since = self.now;
         while !self.is_condemned() && !self.has_recovered(calm_since) {
             self.tick();
@@ -299,6 +302,7 @@ impl World {
         let node = &mut self.nodes[at];
         (node.time_owed, node.was_in_touch) = (0, false);
         let own_name = std::mem::take(&mut node.lists_only_itself).then(|| vec![address(at).to_string()]);
+        node.has_listed_only_itself = own_name.is_some();
         let peers = own_name.or_else(|| self.around.peers.clone());
         self.excuses.note_seeds(peers.iter().flatten().map(|name| node_named(name)).collect());
         match Process::start(at, &node.disks, peers, &self.around, &mut self.rng) {
@@ -330,6 +334,7 @@ impl World {
 
     /// Does as the manual says for a node that asks for an operator, which only great damage may cause.
     fn follow_advice(&mut self) {
+        self.correct_peers();
         let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
         let asking: Vec<_> = reasons.filter(|(_, reason)| reason.starts_with("an operator")).collect();
         for (at, reason) in asking {
@@ -340,6 +345,21 @@ impl World {
             let is_named = |node: &usize| reason.contains(&format!("{} holds data", address(*node)));
             let holder = (0..self.nodes.len()).find(is_named);
             std::iter::once(at).chain(holder).for_each(|node| self.replace_disks(node, Disks::empty()));
+        }
+    }
+
+    /// If every voter is empty and lists only itself, and the record may be a copy, then each is just like a staging node on
+    /// a dump of production. It must call nobody, so its `--peers` has to be corrected as it asks.
+    fn correct_peers(&mut self) {
+        let asks = |&at: &usize| {
+            let reason = self.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
+            self.nodes[at].has_listed_only_itself
+                && reason.is_some_and(|it| it.contains("list those in --peers"))
+        };
+        let may_be_copy = self.around.witness.record.record().is_some_and(|it| it.may_be_copy);
+        if may_be_copy && self.excuses.voters.iter().all(asks) {
+            self.count("lists of peers corrected");
+            self.excuses.voters.clone().into_iter().for_each(|at| self.stop(at));
         }
     }
 
