@@ -140,7 +140,7 @@ impl Replica {
             sleep(4 * RETRY).await;
         }
         for source in sources {
-            let outcome = self.importer.fetch(source.name, Contents::SharedOnly).await?;
+            let outcome = self.importer.fetch(source.name, Contents::SharedOnly, None).await?;
             if outcome != Fetched::Declined {
                 let is_relay = source.path.is_none();
                 self.history.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);

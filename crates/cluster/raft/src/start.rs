@@ -128,7 +128,13 @@ pub fn start(
     ));
     let gossip = Arc::new(Gossip::new(identity.clone(), lifecycle.clone(), log.clone(), peers.clone()));
     let feeder = Arc::new(Feeder::new(log.clone(), lifecycle.clone(), pins.clone(), peers.clone()));
-    let exporter = Arc::new(Exporter::new(storage.clone(), pins.clone(), workers.clone(), tasks.clone()));
+    let exporter = Arc::new(Exporter::new(
+        lifecycle.clone(),
+        storage.clone(),
+        pins.clone(),
+        workers.clone(),
+        tasks.clone(),
+    ));
     let importer = Arc::new(Importer {
         exporter: exporter.clone(),
         identity: identity.clone(),

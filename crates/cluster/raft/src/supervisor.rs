@@ -97,9 +97,10 @@ impl Supervisor {
         let mut is_behind = false;
         loop {
             self.lifecycle.enter(Phase::Preparing(Some(enrolment.admission.admission_point())));
-            let conform = || self.storage.conform(&enrolment.admission.lineage, Contents::Whole);
+            let lineage = &enrolment.admission.lineage;
+            let conform = || self.storage.conform(lineage, Contents::Whole);
             let is_ready = !is_behind && conform().await?
-                || self.importer.fetch(&sponsor, Contents::Whole).await? == Fetched::Copied
+                || self.importer.fetch(&sponsor, Contents::Whole, Some(lineage)).await? == Fetched::Copied
                     && conform().await?;
             if !is_ready {
                 return Ok(Exit::Other);

@@ -16,6 +16,7 @@ use crate::leases::{Leases, Pins};
 use crate::log::Contents;
 use crate::machine::end_of;
 use crate::peer::Offer;
+use crate::phase::Lifecycle;
 use crate::raft::Position;
 use crate::storage::Storage;
 use crate::tasks::Tasks;
@@ -42,6 +43,7 @@ struct Offered {
 }
 
 pub struct Exporter {
+    lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     pins: Arc<Pins>,
     workers: Arc<dyn Workers>,
@@ -55,8 +57,15 @@ pub struct Exporter {
 }
 
 impl Exporter {
-    pub fn new(storage: Arc<Storage>, pins: Arc<Pins>, workers: Arc<dyn Workers>, tasks: Tasks) -> Self {
+    pub fn new(
+        lifecycle: Arc<Lifecycle>,
+        storage: Arc<Storage>,
+        pins: Arc<Pins>,
+        workers: Arc<dyn Workers>,
+        tasks: Tasks,
+    ) -> Self {
         Self {
+            lifecycle,
             storage,
             pins,
             workers,
@@ -86,6 +95,10 @@ impl Exporter {
         let contents = log.contents();
         if contents == Contents::Void || with_voter_part && contents != Contents::Whole {
             return Err(Error::unavailable("the peer lacks the data itself"));
+        }
+        // Its own disk may have been emptied or restored, and the caller would give up better data for this.
+        if with_voter_part && !self.lifecycle.voter().is_some_and(|voter| voter.has_caught_up()) {
+            return Err(Error::unavailable("the peer has not caught up as a voter itself"));
         }
         self.make_room(caller)?;
         let held = applier.end().min(applier.machine_end()).saturating_sub(1);

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_recovery::Lineage;
 use bucketsync_transfer::{Download, Interruption, Pace, Piece, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,8 +48,14 @@ pub struct Importer {
 }
 
 impl Importer {
-    /// Replaces the machine and the log with a copy from `source`. An error is a failure of the local log.
-    pub async fn fetch(&self, source: &str, contents: Contents) -> io::Result<Fetched> {
+    /// Replaces the machine and the log with a copy from `source`, if that has the `lineage` given. An error is a failure of
+    /// the local log.
+    pub async fn fetch(
+        &self,
+        source: &str,
+        contents: Contents,
+        lineage: Option<&Lineage>,
+    ) -> io::Result<Fetched> {
         self.touch.set(false);
         let (_staging, caller) = (self.staging.lock().await, self.identity.label());
         let offer = match self.ask_for_offer(source, &caller, contents).await {
@@ -62,7 +69,11 @@ impl Importer {
             }
         };
         self.lifecycle.wait_for(format!("a copy of the data from {source}"));
-        let copied = match self.download(source, &caller, offer, contents).await {
+        let downloaded = match lineage.is_none_or(|lineage| *lineage == offer.lineage) {
+            true => self.download(source, &caller, offer, contents).await,
+            false => Err(Error::unavailable("the peer is now in another incarnation")),
+        };
+        let copied = match downloaded {
             Ok(manifest) => self.import(manifest).await?,
             Err(error) => Err(error),
         };
