@@ -485,3 +485,38 @@ fn a_voter_that_is_filled_during_a_cold_start_can_lead_the_next() {
         assert!(inherited.index >= saved, "{inherited:?} lacks entry {saved}");
     }
 }
+
+/// A voter that still had data would give it up for that copy.
+#[test]
+fn a_voter_takes_no_copy_from_a_sponsor_that_has_since_lost_its_disk() {
+    for mut world in clusters(3, 0) {
+        let leader = world.leader().unwrap();
+        let [follower, other] = [1, 2].map(|step| (leader + step) % 3);
+        let status = |world: &World| world.nodes[follower].process.as_ref().unwrap().status();
+        world.nodes[follower].process.as_ref().unwrap().inside(|cluster| cluster.refill()).unwrap();
+        time_until(&mut world, |world| status(world).role == Role::Starting);
+        time_until(&mut world, |world| status(world).role == Role::CatchingUp);
+        // It has been admitted, and its call for a copy is still on its way.
+        world.cut_power(leader);
+        world.replace_disks(leader, Disks::empty());
+        world.stop(other);
+        world.nodes[other].idle_until = FOR_EVER;
+        run_for(&mut world, 5000);
+        assert_eq!(status(&world).snapshots_received, 0);
+    }
+}
+
+#[test]
+fn a_candidate_that_was_paused_still_waits_for_a_better_voter() {
+    for mut world in clusters(5, 0) {
+        let best = (world.leader().unwrap() + 1) % 5;
+        let others = Vec::from_iter((0..5).filter(|&at| at != best));
+        let backups = Vec::from_iter(others.iter().map(|&at| world.nodes[at].disks.copy()));
+        run_for(&mut world, 1000);
+        others.iter().zip(backups).for_each(|(&at, disks)| world.replace_disks(at, disks));
+        run_for(&mut world, 400);
+        others.iter().for_each(|&at| world.nodes[at].time_owed += 10_000_000);
+        time_until(&mut world, |world| world.counted("incarnations") > 1 && are_ready(world, &others));
+        run_for(&mut world, 500);
+    }
+}

@@ -53,7 +53,9 @@ impl Rejoiner {
             self.lifecycle.enter(Phase::Recovering { nonce, is_candidate: candidate_since.is_some() });
             let waited = || {
                 let credit = if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
-                credit + candidate_since.map_or(Duration::ZERO, |since| since.elapsed())
+                // A node that was paused has not been waiting for anyone.
+                credit
+                    + candidate_since.map_or(Duration::ZERO, |since| self.peers.liveness().awake_since(since))
             };
             // The others wait for a candidate, so that can wait for a late peer.
             let are_urgent =
