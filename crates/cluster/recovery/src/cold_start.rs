@@ -5,7 +5,7 @@
 //! From then on no earlier incarnation can commit, or admit any of them again. And each reported all that it had
 //! acknowledged, so the coordinator's log, which is the most advanced, holds all that was committed.
 //!
-//! A cold start that too few accept does no harm. It writes no entry, and so outranks nothing.
+//! A cold start that too few accept does no harm. It writes no entry that counts, and so outranks nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -132,7 +132,7 @@ impl<N: Name> View<'_, N> {
     }
 
     /// The same, if the log of `name` is from before a change of voters. It has to write the recorded voters into that
-    /// log, which then outranks others. So all of them must take part, and none may hold more.
+    /// log. All of them must take part, and none may hold more.
     fn membership_after_restore(&self, name: &N, coordinator: &Report<N>) -> Option<Membership<N>> {
         let record = self.record.ok().flatten()?;
         let can_lead = |it: &Report<N>| it.can_lead() && it.lineage.history() == Some(record.history);
@@ -167,7 +167,8 @@ impl<N: Name> View<'_, N> {
         // Nodes may have been given different seeds, and a voter that its own leave out must still count itself.
         let is_voter = |name: &N, it: &Report<N>| membership.has_voter(name) || it.membership.has_voter(name);
         let reports = &self.survey.reports;
-        if let Some((holder, report)) = reports.iter().find(|(name, it)| is_voter(name, it) && !it.is_blank())
+        if let Some((holder, report)) =
+            reports.iter().find(|(name, it)| is_voter(name, it) && it.holds_data())
         {
             // A usable log may be on a voter that is only silent, even one that the holder has not heard of.
             let record = self.record.map_err(|why| Obstacle::Witness(why.to_owned()))?;
@@ -201,9 +202,9 @@ impl<N: Name> View<'_, N> {
                 return Err(Obstacle::MixedClusters(name.clone(), voter.clone()));
             }
             // A voter whose log ends with its own removal cannot coordinate, so it must not stand in the way. Whatever
-            // was committed during that change is also on a majority of the new voters.
+            // was committed during that change is also on a majority of the voters that stay.
             let is_leaving = !report.membership.has_voter(voter)
-                && report.membership.configs.last() == membership.configs.last();
+                && report.membership.configs.last().is_some_and(|it| membership.configs.contains(it));
             let is_ahead = report.can_lead() && report.rank() > coordinator.rank() && !is_leaving;
             invited.extend(report.nonce().filter(|_| !is_ahead).map(|nonce| (voter.clone(), nonce)));
         }

@@ -69,6 +69,14 @@ impl Lineage {
         self.incarnations.iter().rfind(|each| each.is_reached_by(last)).map_or(0, |each| each.generation)
     }
 
+    /// `last`, less any entries by which cold starts set their voters. Such an entry is written before anyone has accepted, in
+    /// a term that has no leader. So it counts for nothing until a leader's entry follows it.
+    pub(crate) fn before_openings(&self, last: Option<LogId>) -> Option<LogId> {
+        let opening = |after: LogId| LogId { term: after.term + 1, index: after.index + 1 };
+        let inherited = self.incarnations.iter().rev().filter_map(|each| each.after);
+        inherited.fold(last, |last, after| if last == Some(opening(after)) { Some(after) } else { last })
+    }
+
     /// Whether a log that ends with `last` has come as far as `entry` of `incarnation`, or has gone on from that
     /// incarnation to a later one.
     pub(crate) fn has_passed(&self, last: Option<LogId>, incarnation: u64, entry: Option<LogId>) -> bool {

@@ -61,7 +61,8 @@ impl<N: Name> Report<N> {
 
     /// Orders logs from least to most advanced.
     pub fn rank(&self) -> (u64, Option<LogId>) {
-        (self.lineage.generation_of(self.last), self.last)
+        let last = self.lineage.before_openings(self.last);
+        (self.lineage.generation_of(last), last)
     }
 
     /// Whether the node holds a voter's data from another cluster, which is never overwritten.
@@ -72,6 +73,11 @@ impl<N: Name> Report<N> {
 
     pub(crate) fn is_blank(&self) -> bool {
         self.last.is_none() && self.machine_end == 0
+    }
+
+    /// Whether it has more than the entry that founds a cluster.
+    pub(crate) fn holds_data(&self) -> bool {
+        end_after(self.last) > 1 || self.machine_end > 0
     }
 
     pub(crate) fn nonce(&self) -> Option<u64> {

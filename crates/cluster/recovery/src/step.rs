@@ -163,7 +163,8 @@ impl<N: Name> View<'_, N> {
         let is_voter = |name| {
             self.seeds.contains(name) || self.survey.reports.values().any(|it| it.membership.has_voter(name))
         };
-        self.is_forced || self.name.is_some_and(is_voter)
+        // A restored log may have forgotten that its node became a voter.
+        self.is_forced || self.own.can_lead() || self.name.is_some_and(is_voter)
     }
 }
 

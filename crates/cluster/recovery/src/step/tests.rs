@@ -228,3 +228,43 @@ fn not_even_an_order_starts_the_cluster_from_a_machine_that_was_given_up() {
         scene.expect("a", if is_whole { "start" } else { "an operator: no voter has a usable log" });
     }
 }
+
+#[test]
+fn the_entry_of_a_cold_start_that_nobody_accepted_outranks_no_leaders_entry() {
+    // Node a restarted from entry 4 to hand over to b, which has since gone on by itself.
+    let scene = Scene::new(&[5, 9]).record(|it| it.voters = names("b")).report("a", |it| {
+        it.lineage = it.lineage.extended(2, 2, it.last);
+        (it.last, it.membership.configs) = (Some(LogId { term: 2, index: 5 }), vec![names("a"), names("b")]);
+    });
+    let scene = scene.report("b", |it| it.membership = Membership::of(names("b")));
+    scene.expect("a", "b to start");
+    scene.expect("b", "start");
+    let has_led = scene.report("a", |it| it.last = Some(LogId { term: 3, index: 6 }));
+    has_led.expect("a", "start");
+}
+
+#[test]
+fn a_leader_that_removed_itself_from_either_side_of_a_change_blocks_no_start() {
+    for configs in [["a", "ab"], ["ab", "a"]] {
+        let scene = Scene::new(&[5, 6]).record(|it| it.voters = names("a"));
+        let scene = scene.report("a", |it| it.membership.configs = configs.map(names).into());
+        scene.report("b", |it| it.membership = Membership::of(names("a"))).expect("a", "start");
+    }
+}
+
+#[test]
+fn a_voter_that_only_the_record_names_reads_it() {
+    let scene = Scene::new(&[5, 5, 5]).with(|it| {
+        it.seeds = names("ab");
+        it.survey.reports.values_mut().for_each(|report| report.membership = Membership::of(names("ab")));
+    });
+    assert!(scene.view("c").needs_record());
+    assert!(!scene.report("c", |it| it.is_whole = false).view("c").needs_record());
+}
+
+#[test]
+fn a_founder_that_was_damaged_before_it_led_does_not_stop_another() {
+    let damaged = |end| Scene::new(&[0, 0, end]).report("c", |it| (it.is_whole, it.machine_end) = (false, 0));
+    damaged(1).expect("a", "start");
+    damaged(2).expect("a", "an operator: no voter has a usable log");
+}
