@@ -26,7 +26,6 @@ day. [The manual](../docs/README.md) describes today's.
 | [A leader's long tail](a-leaders-long-tail.md) | Current |
 | [The row index in memory](the-row-index-in-memory.md) | Current |
 | [Full packets at the rated load](full-packets-at-the-rated-load.md) | Current |
-| [A cheaper leader](a-cheaper-leader.md) | Current |
 | [A restart point without the function](a-restart-point-without-the-function.md) | Current |
 
 ## Schema changes
