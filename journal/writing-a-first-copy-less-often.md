@@ -43,3 +43,17 @@ one's store was in memory, and the newer one's on ext4.
 
 A store's first flush of each byte is 1.2 GB of that, so the floor is about 1.2 and 2.2 GB. Reaching it would take sorting the copy by
 group before it is written, and the groups are known only once the lookups have all been read.
+
+## Applying no longer does the flush
+
+The fleet's profile of a first copy showed flushing on the thread that applies. When the memtable reached twice its size, that thread
+waited for the running flush and then did the next itself. Nothing was applied meanwhile, and afterwards nothing was flushed until half
+a memtable had come. It now waits only until the flush thread has taken the memtable. It still flushes if no other thread does, so a full
+disk stops it as before.
+
+Two replicas, each on two cores, started 1.14 million changes behind, and swapped their directories for each of four runs.
+
+| | Seconds until ready | CPU seconds |
+| --- | --- | --- |
+| Before | 5.4, 4.6, 6.6, 4.1 | 5.6, 4.6, 4.4, 4.0 |
+| After | 3.6, 3.5, 5.7, 3.4 | 3.6, 3.8, 3.9, 3.5 |

@@ -27,7 +27,7 @@ impl Bell {
     }
 
     /// Returns whether it rang.
-    fn wait(&self, timeout: Duration) -> bool {
+    pub fn wait(&self, timeout: Duration) -> bool {
         let mut rung = self.rung.lock();
         self.condvar.wait_while_for(&mut rung, |rung| !*rung, timeout);
         std::mem::take(&mut *rung)

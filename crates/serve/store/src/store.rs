@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use bucketsync_disk::{Dir, Pinned};
 use bucketsync_model::{Catalog, Era, OpId, Row};
@@ -26,6 +27,9 @@ use crate::{
     BucketKey, CheckpointGuard, Erasure, Followed, Follower, Head, Options, PastChecksum, Prefetched, View,
     scrub, transfer,
 };
+
+/// How long the flush thread gets to begin its next flush.
+const HANDOVER_TIME: Duration = Duration::from_millis(20);
 
 /// Blocking and thread-safe. It keeps no threads: see [`Maintenance`](crate::Maintenance).
 pub struct Store {
@@ -82,15 +86,28 @@ impl Store {
     /// It waits for a flush if too much is unflushed. If that fails, the entry is not applied.
     pub fn apply(&self, index: u64, entry: &Bytes) -> Result<()> {
         self.ensure_running()?;
-        if self.tree.unflushed_bytes() >= 2 * self.options.flush_bytes {
-            self.flush()?;
-        }
+        self.wait_for_room()?;
         let applied =
             self.note(self.tree.apply(index, entry).map_err(|reason| Error::BadEntry { index, reason }))?;
         self.files.counters.ops_applied.add(applied.ops);
         self.files.counters.checkpoints.add(applied.publishes.into());
         if self.tree.unflushed_bytes() >= self.options.flush_bytes {
             self.flush_wanted.ring();
+        }
+        Ok(())
+    }
+
+    /// Returns once the memtable is not overfull. If another thread is flushing, that one gets the chance to take the
+    /// memtable next, so that applying goes on while it is written.
+    fn wait_for_room(&self) -> Result<()> {
+        let mut was_flushing = false;
+        while self.tree.unflushed_bytes() >= 2 * self.options.flush_bytes {
+            let is_flushing = self.flusher.is_locked();
+            if std::mem::replace(&mut was_flushing, is_flushing) || is_flushing {
+                self.tree.frozen.wait(HANDOVER_TIME);
+            } else {
+                self.flush()?;
+            }
         }
         Ok(())
     }

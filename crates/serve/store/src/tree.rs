@@ -13,6 +13,7 @@ use crate::error::Result;
 use crate::follow::{Followed, Follower, Followers};
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
+use crate::maintenance::Bell;
 use crate::memtable::Memtable;
 use crate::placement::Readings;
 use crate::read::Prefetched;
@@ -23,6 +24,8 @@ pub(crate) struct Tree {
     state: RwLock<State>,
     pub followers: Followers,
     pub readings: Mutex<Readings>,
+    /// Rings when a new memtable has been begun.
+    pub frozen: Bell,
 }
 
 pub(crate) struct State {
@@ -99,7 +102,12 @@ impl Tree {
         let timeline = Timeline::clone(&version.timeline);
         let state =
             State { timeline, layers: Layers::new(version, 0), retired: Vec::new(), is_unsaved: false };
-        Self { state: state.into(), followers: Followers::default(), readings: Mutex::default() }
+        Self {
+            state: state.into(),
+            followers: Followers::default(),
+            readings: Mutex::default(),
+            frozen: Bell::default(),
+        }
     }
 
     pub fn snapshot(&self) -> CheckpointGuard<'_> {
@@ -203,6 +211,7 @@ impl Tree {
         let memtables = &mut Arc::make_mut(&mut state.layers).memtables;
         let frozen = memtables[memtables.len() - 1].clone();
         memtables.push(Layer::new(timeline.last_id(), Memtable::default()));
+        self.frozen.ring();
         (frozen, timeline)
     }
 
