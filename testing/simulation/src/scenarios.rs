@@ -489,20 +489,20 @@ fn a_voter_that_is_filled_during_a_cold_start_can_lead_the_next() {
 /// A voter that still had data would give it up for that copy.
 #[test]
 fn a_voter_takes_no_copy_from_a_sponsor_that_has_since_lost_its_disk() {
-    for mut world in clusters(3, 0) {
+    // One of these pauses comes while the voter's admission is on its way.
+    for ticks in 0..12 {
+        let mut world = clusters(3, 0).next().unwrap();
         let leader = world.leader().unwrap();
         let [follower, other] = [1, 2].map(|step| (leader + step) % 3);
-        let status = |world: &World| world.nodes[follower].process.as_ref().unwrap().status();
         world.nodes[follower].process.as_ref().unwrap().inside(|cluster| cluster.refill()).unwrap();
-        time_until(&mut world, |world| status(world).role == Role::Starting);
-        time_until(&mut world, |world| status(world).role == Role::CatchingUp);
-        // It has been admitted, and its call for a copy is still on its way.
-        world.cut_power(leader);
+        (0..ticks).for_each(|_| world.tick());
+        world.nodes[follower].idle_until = world.now + 300;
+        run_for(&mut world, 100);
         world.replace_disks(leader, Disks::empty());
         world.stop(other);
         world.nodes[other].idle_until = FOR_EVER;
-        run_for(&mut world, 5000);
-        assert_eq!(status(&world).snapshots_received, 0);
+        run_for(&mut world, 2000);
+        assert_eq!(world.nodes[follower].process.as_ref().unwrap().status().snapshots_received, 0);
     }
 }
 
@@ -515,7 +515,8 @@ fn a_candidate_that_was_paused_still_waits_for_a_better_voter() {
         run_for(&mut world, 1000);
         others.iter().zip(backups).for_each(|(&at, disks)| world.replace_disks(at, disks));
         run_for(&mut world, 400);
-        others.iter().for_each(|&at| world.nodes[at].time_owed += 10_000_000);
+        // Any longer, and they would have to read the record again.
+        others.iter().for_each(|&at| world.nodes[at].time_owed += 2_750_000);
         time_until(&mut world, |world| world.counted("incarnations") > 1 && are_ready(world, &others));
         run_for(&mut world, 500);
     }
