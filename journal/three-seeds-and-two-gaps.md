@@ -96,3 +96,20 @@ more, after the cluster has recovered. That also starts the cluster from whateve
 | And once more at the end | 92 | 47 | 0 |
 
 I expected the fault alone to do it. But only three runs in ten may draw it, and it bit in about half of those.
+
+## What the next 100,000 seeds found
+
+Seeds from 6000000 ran with the fixes above, and 4 of 50,000 failed. Those from 7000000 also had the new faults, and 8 failed.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 6039483, 7035070 | A machine was found damaged just after `voters recover` had been accepted. The order went ahead, labelled the machine whole, and gave out copies of it. | No start is made from a machine that was given up, and the log asserts it. |
+| 7004771 | A coordinator's disk was emptied just after it had invited a voter. That voter asked it for a copy, and gave up the best log for an empty one. | Only a voter that has caught up gives a voter's copy, and it must have the lineage of the admission. |
+| 7012283 | A candidate's clock jumped, as after a pause, which used up its wait for a better voter. | The wait counts only time in which the node ran. |
+| 7030485 | Two former voters with restored logs each started the cluster, to hand over to the recorded one. The later start came to nothing, but its entry outranked all that the earlier had committed. | A cold start's own entry has no rank until a leader's follows it. |
+| 7032609 | My own change above. A leader dropped itself with an inherited change, and then stood in the way of the next start. | The exception for a leaving voter covers either side of a change. |
+| 7016559 | After a restore, the one recorded voter with data knew itself only as a learner, so it never read the record. | Any node that could lead reads it. |
+| 7043833 | A founder was damaged before it had led, and its one entry counted as data. | It no longer does. |
+| 6002678, 6019822, 6025279, 7033419 | The harness. Every voter was emptied and listed only itself, and Postgres had restarted. That is staging on a dump of production, so they rightly called nobody. | The simulated operator corrects `--peers`, as the message now asks, and only if every voter is in that state. |
+
+Each has a test that fails without its fix. Three of my scripted runs did not at first, which only taking the fix out showed.
