@@ -19,6 +19,7 @@ fn every_checkpoint_has_the_rows_of_one_commit_and_the_hard_paths_are_reached() 
         "definitions rebuilt for a default",
         "deploys",
         "edited definitions that kept their buckets",
+        "filters that came and went",
         "lost slots",
         "power cuts",
         "rollbacks to a standby",

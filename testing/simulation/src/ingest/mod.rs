@@ -4,6 +4,7 @@
 //! exactly the source's rows. Throughout, the `judge` checks every checkpoint.
 
 mod database;
+mod dead_entries;
 mod judge;
 mod snapshot;
 mod source;
@@ -19,7 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::database::{OpenWrite, Transaction};
+use self::database::{ITEMS, OpenWrite, TAGS, Transaction};
 use self::judge::{DEFINITIONS, EDITS};
 use self::source::{FakeServer, FakeSource};
 use self::voters::{SharedLog, Voter};
@@ -83,6 +84,7 @@ impl World {
         let overlaps = self.rng.random_range(0.0..0.03);
         while self.epoch.elapsed() < STORM && self.tick().await {
             self.overlap(overlaps);
+            self.pass_filter(migrations / 2.0);
             if self.rng.random_bool(0.3) {
                 let [has_ddl, mends] = [3.0 * migrations, mends].map(|chance| self.rng.random_bool(chance));
                 self.transact(has_ddl, mends);
@@ -109,6 +111,7 @@ impl World {
         if Instant::now() >= self.hidden_until {
             server.visible = server.commits.len();
         }
+        server.vacuum();
         server.events.drain(..).for_each(|what| judge.count(what));
         let failures = self.voters.iter_mut().filter_map(Voter::failure);
         failures.chain(server.breach.map(str::to_owned)).for_each(|failure| judge.condemn(failure));
@@ -137,6 +140,24 @@ impl World {
         let server = &mut *self.source.0.lock();
         let commit = transaction.commit(server.next_xid());
         server.commits.push(commit);
+    }
+
+    /// With this chance, commits writes under a filter that hides one table, and that the same transaction adds and drops.
+    fn pass_filter(&mut self, chance: f64) {
+        let server = &mut *self.source.0.lock();
+        if server.dead_entries.is_none() || !self.rng.random_bool(chance) {
+            return;
+        }
+        let (table, xid) = (self.rng.random_range(ITEMS..=TAGS), server.next_xid());
+        let writes = self.rng.random_range(1..4);
+        let mut transaction = Transaction::begin(server.latest(), &server.open, &mut self.rng);
+        (0..writes).for_each(|_| transaction.write());
+        let mut commit = transaction.commit(xid);
+        let hidden = commit.state.tables[table].oid;
+        commit.changes.retain(|(relation, _)| relation.as_ref().is_none_or(|it| it.oid != hidden));
+        server.dead_entries.iter_mut().for_each(|dead| dead.add(table, server.commits.len()));
+        server.commits.push(commit);
+        server.events.push("filters that came and went");
     }
 
     /// Begins a write with this chance, and ends each open one after a quarter of a second on average.

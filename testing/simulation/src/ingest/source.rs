@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bucketsync_postgres_api::{
     Acknowledger, CatalogScope, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error,
     Exclusion, Finding, Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server,
-    SlotStatus, Source, StaleRoutes, Stream, Subscription, Unpublished, Visibility, WalId, Wanted,
+    SlotStatus, Source, StaleRoutes, Stream, Subscription, Table, Unpublished, Visibility, WalId, Wanted,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,7 +17,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use super::database::{Commit, OpenWrite, State, end_of, start_of};
+use super::database::{Commit, FakeTable, OpenWrite, State, end_of, start_of};
+use super::dead_entries::DeadEntries;
 use super::snapshot::FakeCopier;
 
 const SERVER: Server = Server {
@@ -34,6 +35,8 @@ pub struct FakeServer {
     /// How many of them snapshots see.
     pub visible: usize,
     pub open: Vec<OpenWrite>,
+    /// `None` if no row filter ever comes and goes.
+    pub dead_entries: Option<DeadEntries>,
     /// What has happened that the judge has yet to count.
     pub events: Vec<&'static str>,
     /// How far the slot has been acknowledged.
@@ -75,6 +78,7 @@ impl FakeServer {
             }],
             visible: 1,
             open: Vec::new(),
+            dead_entries: seed.is_multiple_of(4).then(DeadEntries::default),
             events: Vec::new(),
             slot: None,
             connections: BTreeSet::new(),
@@ -113,6 +117,20 @@ impl FakeServer {
         (&self.commits[self.visible - 1].state, Visibility::new(self.last_xid + 1, running.collect()))
     }
 
+    /// Removes the dead entries that may go, and writes the record after which others may.
+    pub fn vacuum(&mut self) {
+        let Some(dead) = &mut self.dead_entries else { return };
+        dead.vacuum(self.slot);
+        if dead.note_visible(self.visible, end_of(self.commits.len())) {
+            let (xid, state) = (self.next_xid(), self.latest().clone());
+            self.commits.push(Commit { xid, changes: Vec::new(), state, unpublishes: None });
+        }
+    }
+
+    fn dead_version(&self, table: Option<usize>) -> Option<i64> {
+        self.dead_entries.as_ref()?.version(table)
+    }
+
     /// A transaction keeps its locks until it is visible.
     fn writers(&self) -> BTreeMap<u32, BTreeSet<ObjectId>> {
         let open = self.open.iter().map(|it| (it.xid, [self.latest().tables[it.table].oid].into()));
@@ -136,6 +154,12 @@ impl FakeServer {
             ancestors: Vec::new(),
             exclusion: Exclusion::NotInPublication,
         });
+        let describe = |table: &&FakeTable| Table {
+            passing_entries: self
+                .dead_version(all.iter().position(|it| it.oid == table.oid))
+                .map(|it| it.to_string()),
+            ..table.describe()
+        };
         Publication {
             oid: 1,
             name: "powersync".into(),
@@ -144,14 +168,15 @@ impl FakeServer {
             stale_routes: StaleRoutes { after_open_write: self.has_old_sender, ..StaleRoutes::default() },
             decoding_version: all
                 .iter()
-                .fold(0, |all, table| all << 20 | i64::from(table.entry.unwrap_or(0))),
+                .fold(0, |all, table| all << 20 | i64::from(table.entry.unwrap_or(0)))
+                ^ self.dead_version(None).unwrap_or(0) << 8,
             writers: self.writers(),
-            tables: published.iter().map(|table| table.describe()).collect(),
+            tables: published.iter().map(describe).collect(),
             estimated_rows: published
                 .iter()
                 .map(|table| (table.oid, u64::from(self.looks_large) << 30))
                 .collect(),
-            needs_dead_rows: false,
+            needs_dead_rows: self.dead_entries.is_some(),
             row_secured: Default::default(),
             empty_heaps: BTreeSet::new(),
             unpublished: unpublished.collect(),
@@ -247,7 +272,7 @@ impl Connection for Wire {
         self.call(|server| {
             let (state, visibility) = server.shown();
             CatalogVersion {
-                fingerprint: state.catalog_version.into(),
+                fingerprint: server.dead_version(None).unwrap_or(0) << 32 | i64::from(state.catalog_version),
                 passing_tables: 0,
                 visibility,
                 cost: Duration::ZERO,
