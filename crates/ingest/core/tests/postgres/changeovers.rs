@@ -57,10 +57,11 @@ async fn assert_open_writes_are_kept(postgres: fn() -> PostgresBuilder, cases: &
             writer.batch_execute("PREPARE TRANSACTION 'open'").await.unwrap();
         }
         rig.sql(during);
-        // A copy would have been over by now.
-        for _ in 0..3 {
+        assert_notes_go_on(&rig).await;
+        // These copies start later than one of `items` that did not wait for the writer, and so give that time to end.
+        for _ in 0..2 {
+            rig.sql("ALTER TABLE notes ALTER id TYPE int USING id + 0");
             assert_notes_go_on(&rig).await;
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
         if is_prepared {
             rig.stop().await;
