@@ -43,7 +43,14 @@ passed the probe, and a new connection holds anyway, so it needs no OID. The cat
 vacuum ends, so one case is noticed a probe late: a probe falls inside a vacuum of `pg_depend` that has just removed exactly as many such rows as
 a passing table has added. Checkpoints of those few milliseconds can lack that table. No row stays wrong.
 
-Nothing is added to the probe unless a table is exposed, or a query has a wildcard or names a missing table. The extra statements share its round trip.
+Nothing is added to the probe unless a table is exposed, or a query has a wildcard or names a missing table. The extra statements share its round trip, and count
+towards the cost by which probes are spaced. With 100 partitions on Postgres 15, `pgbench` ran each 2,000 times, three times over, on a loaded machine:
+
+| Statements | Milliseconds |
+| --- | --- |
+| The probe | 0.35, 0.35, 0.34 |
+| Dead entries | 0.12, 0.18, 0.13 |
+| Dead tables | 0.17, 0.20, 0.26 |
 
 In the ingest simulation, every fourth seed has passing filters, and their dead entries are vacuumed as early as Postgres could. With the entries hidden from ingest, 39
 of those 50 seeds fail. With idle positions acknowledged at once, none does, because the next probe always came first. That remedy rests on the argument alone.
@@ -64,8 +71,8 @@ was heavily loaded, so the times are only rough.
 | Migration | Found | Now |
 | --- | --- | --- |
 | Another publication lists a partition, and is dropped | Held 5.7 s, by this change | Dead entries are counted for our publication only |
-| `TRUNCATE` of an empty partition | Held 4.7 s for a copy of the whole table | It counts as a new partition |
-| A partition that is published by itself is renamed | Held 17 s, and every row removed and sent again | It keeps its rows, unless a query or an output's type has either name |
+| `TRUNCATE` of an empty partition | Held 4.7 s for a copy of the whole table | It counts as a new partition: 0.07 s |
+| A partition that is published by itself is renamed | Held 17 s, and every row removed and sent again | It keeps its rows, unless a query or an output's type has either name: 0.06 s |
 | `REPLICA IDENTITY FULL` on a table with a key | Held 3.4 s for a copy | Unchanged |
 | An object that a `regclass` value names is renamed | The row keeps the former name until it is written or verified | Unchanged. Following it would take a version of every object in the database in the table's description, and a copy at any drop. |
 

@@ -1,7 +1,7 @@
 //! A cheap way to learn that a description still holds, and as of which commits.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use tokio_postgres::Statement;
@@ -61,7 +61,9 @@ impl CatalogProbe {
         let Self { source, statement, hierarchies, passing_tables } = self;
         let queries = async {
             hierarchies.watch(source, catalog.hierarchies()).await?;
-            let probe = async { Ok(source.client.query_one(statement, &[&&*scope.relations]).await?) };
+            let probe = async {
+                Ok((source.client.query_one(statement, &[&&*scope.relations]).await?, Instant::now()))
+            };
             let dead_tables = scope.has_open_names.then(|| passing_tables::Reading::take(source));
             let dead_tables = async { OptionFuture::from(dead_tables).await.transpose() };
             // They share a round trip, and are sent in this order.
@@ -73,7 +75,10 @@ impl CatalogProbe {
             )
             .await
         };
-        let (row, hierarchy, dead_tables, dead_entries) = net::within(source.timeout, queries).await?;
+        let ((row, probed_at), hierarchy, dead_tables, dead_entries) =
+            net::within(source.timeout, queries).await?;
+        // The server began on the other statements as soon as it had answered the first.
+        let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
         // The stream gives transaction ids without their epoch.
         let running = row.try_get::<_, Vec<i64>>(2)?.into_iter().map(|xid| xid as u32).collect();
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);
@@ -84,7 +89,7 @@ impl CatalogProbe {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
             passing_tables,
             visibility,
-            cost: Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default(),
+            cost,
         })
     }
 }
