@@ -4,10 +4,12 @@
 //! while a step computes, never while its socket is full.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::overload::{RESERVE_THREADS, Stage, StageQueue};
@@ -16,7 +18,25 @@ use crate::priority::{DOWNLOAD_THREAD, Priority};
 /// Under a limit on bytes, this much unused time is saved up.
 const BURST: Duration = Duration::from_millis(20);
 
-type Step = Box<dyn FnOnce() + Send>;
+/// While this many results for each thread wait for their tasks, the threads pause. The runtime takes results first come, first
+/// served, so every handshake and live update would wait behind them.
+const MAX_UNCOLLECTED: usize = 32;
+const COLLECTION_PAUSE: Duration = Duration::from_millis(1);
+
+/// Goes with a step's result, and its clones are counted.
+type Token = Arc<()>;
+type Step = Box<dyn FnOnce(Token) + Send>;
+
+/// A step's result, or an error if it panicked. If this has been dropped by the step's turn, the step is only dropped.
+pub struct Running<T>(oneshot::Receiver<(T, Token)>);
+
+impl<T> Future for Running<T> {
+    type Output = Result<T, oneshot::error::RecvError>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(cx).map_ok(|(result, _)| result)
+    }
+}
 
 struct Queue {
     steps: StageQueue<Step>,
@@ -24,6 +44,8 @@ struct Queue {
     max_running: usize,
     /// The limit in bytes a second, and when the bytes made so far will have been paid for.
     pace: Option<(f64, Instant)>,
+    /// Replaced at each [`CatchUps::limit`], so that a task which is slow to collect holds nobody up for long.
+    uncollected: Token,
     totals: Totals,
     closed: bool,
 }
@@ -58,23 +80,30 @@ impl CatchUps {
     }
 
     fn without_threads(max_running: usize) -> Self {
-        let (running, pace, totals, closed) = Default::default();
-        let queue = Mutex::new(Queue { steps: Stage::queue(), running, max_running, pace, totals, closed });
+        let (running, pace, uncollected, totals, closed) = Default::default();
+        let queue = Mutex::new(Queue {
+            steps: Stage::queue(),
+            running,
+            max_running,
+            pace,
+            uncollected,
+            totals,
+            closed,
+        });
         Self(Arc::new(Pool { queue, wake: Condvar::new() }))
     }
 
-    /// Queues a step of a download that `began` then. Yields an error if it panics. If the receiver has been dropped by its
-    /// turn, the step is only dropped.
+    /// Queues a step of a download that `began` then.
     pub fn run<T: Send + 'static>(
         &self,
         began: Instant,
         stage: Stage,
         step: impl FnOnce() -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
+    ) -> Running<T> {
         let (sender, receiver) = oneshot::channel();
-        let step = Box::new(move || {
+        let step = Box::new(move |token| {
             if !sender.is_closed() {
-                drop(sender.send(step()));
+                drop(sender.send((step(), token)));
             }
         });
         let mut queue = self.0.queue.lock();
@@ -84,13 +113,13 @@ impl CatchUps {
         if has_thread {
             self.0.wake.notify_one();
         }
-        receiver
+        Running(receiver)
     }
 
     /// Sets how many steps run at once, and how many bytes a second they may make. Updates go on past that limit.
     pub fn limit(&self, threads: usize, bytes_per_second: Option<f64>) {
         let (mut queue, now) = (self.0.queue.lock(), Instant::now());
-        queue.max_running = threads;
+        (queue.max_running, queue.uncollected) = (threads, Token::default());
         queue.pace = bytes_per_second.map(|rate| {
             let owed = |(old_rate, paid_at): (f64, Instant)| (paid_at - now).mul_f64(old_rate / rate);
             (rate, now + queue.pace.map_or(Duration::ZERO, owed))
@@ -129,10 +158,20 @@ impl Pool {
     fn work(&self) {
         let mut queue = self.queue.lock();
         while !queue.closed {
+            let has_turn = queue.running < queue.max_running;
+            if has_turn
+                && queue.steps.len() > 0
+                && Arc::strong_count(&queue.uncollected) > MAX_UNCOLLECTED * queue.max_running
+            {
+                // It keeps its turn, or each new step would wake another thread.
+                queue.running += 1;
+                MutexGuard::unlocked(&mut queue, || std::thread::sleep(COLLECTION_PAUSE));
+                queue.running -= 1;
+                continue;
+            }
             let began = Instant::now();
             let paused_until = queue.pace.map(|(_, paid_at)| paid_at).filter(|&paid_at| paid_at > began);
             let is_open = |class, _: &_| paused_until.is_none() || class == Stage::Update.class();
-            let has_turn = queue.running < queue.max_running;
             let Some((step, receipt)) = has_turn.then(|| queue.steps.pop(is_open)).flatten() else {
                 match paused_until {
                     Some(paid_at) => drop(self.wake.wait_until(&mut queue, paid_at)),
@@ -142,7 +181,8 @@ impl Pool {
             };
             queue.running += 1;
             // A panic ends that one download, which sees its sender dropped.
-            let _ = parking_lot::MutexGuard::unlocked(&mut queue, || catch_unwind(AssertUnwindSafe(step)));
+            let token = queue.uncollected.clone();
+            let _ = MutexGuard::unlocked(&mut queue, || catch_unwind(AssertUnwindSafe(|| step(token))));
             let took = began.elapsed();
             queue.running -= 1;
             queue.totals.time_in_steps += took;
@@ -153,12 +193,15 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::SeqCst;
+
     use super::*;
 
     fn run_next(pool: &CatchUps, cost: Duration) {
         let steps = &mut pool.0.queue.lock().steps;
         let (step, receipt) = steps.pop(|_, _| true).unwrap();
-        step();
+        step(Token::default());
         steps.settle(receipt, cost);
     }
 
@@ -185,7 +228,7 @@ mod tests {
             (0..10).for_each(|_| run_next(&pool, Duration::from_millis(1)));
             let mut result = pool.run(Instant::now(), one, || ());
             run_next(&pool, Duration::from_millis(1));
-            assert_eq!(result.try_recv().is_ok(), crowd.class() != one.class());
+            assert_eq!(result.0.try_recv().is_ok(), crowd.class() != one.class());
         }
     }
 
@@ -215,6 +258,35 @@ mod tests {
             (0..10).map(|number| pool.run(began, Stage::Sent(0), move || number)).collect();
         pool.limit(2, None);
         assert_eq!(steps.remove(5).await, Ok(5));
+    }
+
+    #[tokio::test]
+    async fn steps_run_only_so_far_ahead_of_the_tasks_that_collect_them() {
+        let (pool, collected) = (CatchUps::new(1).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let steps = Vec::from_iter((0..200).map(|number| {
+            let collected = collected.clone();
+            pool.run(Instant::now(), Stage::Update, move || number - collected.load(SeqCst))
+        }));
+        while pool.waiting() > 200 - MAX_UNCOLLECTED {
+            tokio::task::yield_now().await;
+        }
+        for step in steps {
+            assert!(step.await.unwrap() <= MAX_UNCOLLECTED);
+            collected.fetch_add(1, SeqCst);
+        }
+    }
+
+    #[tokio::test]
+    async fn results_that_nobody_collects_hold_steps_up_only_until_the_next_period() {
+        let pool = CatchUps::new(1).unwrap();
+        let _forgotten =
+            Vec::from_iter((0..MAX_UNCOLLECTED).map(|_| pool.run(Instant::now(), Stage::Update, || ())));
+        while pool.waiting() > 0 {
+            tokio::task::yield_now().await;
+        }
+        let next = pool.run(Instant::now(), Stage::Update, || 7);
+        pool.limit(1, None);
+        assert_eq!(next.await, Ok(7));
     }
 
     #[tokio::test]

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::User;
-use crate::catch_up::CatchUps;
+use crate::catch_up::{CatchUps, Running};
 use crate::overload::Stage;
 
 /// A user whose steps take more than one part in this many of a thread, computing or reading, runs up a debt.
@@ -48,7 +48,7 @@ impl Turn {
         began: Instant,
         stage: Stage,
         step: impl FnOnce() -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
+    ) -> Running<T> {
         let now = Instant::now();
         let debt = self.user.turns.in_debt_until.lock().saturating_duration_since(now);
         catch_ups.run(debt.checked_sub(FORGIVEN_DEBT).map_or(began, |delay| now + delay), stage, move || {
