@@ -306,3 +306,19 @@ async fn ddl_that_only_resembles_a_passing_entry_or_parent_copies_nothing() {
         assert_eq!(rig.handle().status().counters.rows_copied, 20);
     }
 }
+
+#[tokio::test]
+async fn dead_rows_are_counted_whatever_the_servers_planner_settings() {
+    let postgres = Postgres::builder()
+        .setting("enable_bitmapscan", "off")
+        .setting("parallel_setup_cost", "0")
+        .setting("parallel_tuple_cost", "0")
+        .setting("min_parallel_table_scan_size", "0")
+        .setting("min_parallel_index_scan_size", "0")
+        .setting("track_counts", "off");
+    let story = own_filter();
+    let mut rig = story.start(postgres).await;
+    rig.stop().await;
+    rig.sql(&story.script(WRITES));
+    story.judge(&mut rig, async |rig| rig.lead()).await;
+}

@@ -30,7 +30,7 @@ pub(super) async fn count<const N: usize>(source: &Source, ranges: [IndexRange<'
     // Dear rows make the planner put the whole condition to the index. A row that it filtered out later would count as dead.
     let sql = format!(
         "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = on;
-         SET LOCAL cpu_tuple_cost = 1000; SET LOCAL jit = off; {}",
+         SET LOCAL cpu_tuple_cost = 1000; SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0; {}",
         ranges.iter().map(explain).join(";")
     );
     let plans = source.query(&sql).await?;
