@@ -17,11 +17,11 @@ spent them like this:
 | 5% | Writing and merging the row index |
 | 8% | Idle, and the rest |
 
-No function took over 6%. Replicas cost the leader nothing: it sends each entry, compressed once, to the two other voters.
+No function took over 6%. The leader sends each entry, compressed once, only to the two other voters.
 
 ## The floor
 
-In µs on the development machine: 1.2 to parse a row and write its JSON and digest, 0.4 for a lookup's five cache misses, 0.6 to
+By estimate, in µs on the development machine: 1.2 to parse a row and write its JSON and digest, 0.4 for a lookup's five cache misses, 0.6 to
 number and encode it, 1.2 for zstd, 0.6 to write and send 214 bytes, 0.4 to merge the index, and [2.9 for the store](what-a-change-costs-the-store.md#the-roofline).
 That is 7.3. Each entry adds about 1 ms, whatever its size, and an idle leader takes 5% of a core for heartbeats and gossip.
 At 25,000 changes a second those two are another 4 µs.
@@ -48,7 +48,7 @@ Inline vectors of 24 fields had been chosen to save an allocation. They were 600
 ## Together
 
 From 0265f0c to "Keep a large row index in the leader's own memory", with that cache's threshold lowered to suit the smaller data.
-The store is the same in both.
+Neither build has that day's work on the store's merges.
 
 | µs a change, the whole process | Before | After |
 | --- | --- | --- |

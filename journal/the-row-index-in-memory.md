@@ -22,13 +22,14 @@ parts large enough for bandwidth to be the limit. The [earlier estimate](a-cheap
 | **Keep the runs' bytes in the process** | Chosen. |
 
 [The first design](an-index-made-for-the-job.md#options) turned down a whole index in memory, since it would take 2 GB on each
-voter. This differs in three ways. It is a cache within the budget, and gets half of what that has over 2 GB. Only lookups fill it,
-so only the leader has it. And it starts at 8 million keys, below which the disk refills the page cache in 4 s. So a transaction
+voter. This differs in three ways. It is a cache within the budget, and gets half of what that has over 2 GB. Only the leader
+fills it. And it starts at 8 million keys, below which the disk refills the page cache in 4 s. So a transaction
 of 5 million rows takes no more memory than it did.
 
-It needs no eviction. A run's chunks go when a merge replaces the run, and lookups fill the new one from the page cache, where the
-merge has just left it. If the budget is too small for all, whichever chunks are asked for first get the room, and those tend to
-be the busy ones.
+It needs no eviction. A run's chunks go when a merge replaces the run, and the new one is read from the page cache, where the
+merge has just left it. At first only lookups filled it. A leader that was elected, or finished a merge, during a quiet night would
+then have met the morning with an empty cache. So a thread now fills it, one read at a time, if the whole index fits. If it does
+not, whichever chunks are asked for first get the room, and those tend to be the busy ones.
 
 ## Measured
 
@@ -47,7 +48,7 @@ about 1% of the leader.
 
 ## What is left
 
-A node that takes the lead with a cold page cache, as just after a reboot, starts with an empty cache. It reads 40 kB at a time,
+A node that takes the lead under load with a cold page cache, as just after a reboot, starts with an empty cache. It reads 40 kB at a time,
 so by the formula it is about 6 s behind at worst, and up to 9 s just before the oldest run is merged. **That misses the target**,
 and has not been measured. Followers could fill their caches too, at 1.5 GB each and 12 s of the disk at every start.
 

@@ -1,4 +1,4 @@
-//! Keeps the runs of a large index in the process's own memory, as lookups reach them.
+//! Keeps the runs of a large index in the process's own memory, as lookups reach them or ahead of them.
 //!
 //! The page cache does as well for a small index. For a large one, each read from it is a chain of cache misses in the
 //! kernel, and a disk takes too long to fill it again after an eviction.
@@ -33,9 +33,13 @@ impl Allowance {
         self.used.load(Ordering::Relaxed)
     }
 
+    pub fn limit(&self) -> usize {
+        self.limit.load(Ordering::Relaxed)
+    }
+
     /// Threads that ask at once may pass the limit by a chunk each.
     fn has_room_for(&self, bytes: usize) -> bool {
-        bytes <= MOST_CHUNK_BYTES && self.used() + bytes <= self.limit.load(Ordering::Relaxed)
+        bytes <= MOST_CHUNK_BYTES && self.used() + bytes <= self.limit()
     }
 }
 

@@ -46,6 +46,8 @@ const STAGING: &str = "incoming";
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
 const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
 const LEAST_BUFFER_BYTES: usize = 16 << 20;
+/// Filling the cache looks at the runs afresh after this many, as a merge may have replaced them.
+const CHUNKS_AT_ONCE: usize = 256;
 /// Far fewer cache lines than the processor's nearest cache holds.
 const WARMED_AT_ONCE: usize = 128;
 
@@ -366,7 +368,22 @@ impl RowIndex {
         std::iter::from_fn(move || next().transpose()).take_while_inclusive(Result::is_ok)
     }
 
-    /// Frees the memory that lookups have filled, as when this node stops leading.
+    /// Caches a few more megabytes ahead of any lookup, for as long as `goes_on` says. Returns whether it read anything.
+    /// If the whole index would not fit, the room is left to the rows that are looked up.
+    pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
+        let runs = self.tree.layers.read().runs.clone();
+        self.allowance.size_for(keys_in(&runs), &self.tree.options);
+        if runs.iter().map(|run| run.listing.block_bytes).sum::<u64>() > self.allowance.limit() as u64 {
+            return Ok(false);
+        }
+        let steps = runs.iter().flat_map(|run| run.fill_cache(&self.allowance));
+        steps
+            .take(CHUNKS_AT_ONCE)
+            .take_while_inclusive(|_| goes_on())
+            .try_fold(false, |_, step| step.map(|()| true))
+    }
+
+    /// Frees the cache, as when this node stops leading.
     pub fn drop_cache(&self) {
         let runs = self.tree.layers.read().runs.clone();
         runs.iter().for_each(|run| run.drop_cache());

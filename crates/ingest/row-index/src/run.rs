@@ -46,7 +46,7 @@ pub struct Run {
     fences: Fences,
     filter: Filter,
     residency: Mutex<Residency>,
-    /// From the first batch of lookups on.
+    /// From the first use of the cache on.
     chunks: Mutex<Option<Arc<Chunks>>>,
 }
 
@@ -119,11 +119,7 @@ impl Run {
         );
         self.fences.search(matched);
 
-        let chunks = self
-            .chunks
-            .lock()
-            .get_or_insert_with(|| Chunks::new(self.fences.len(), allowance.clone()).into())
-            .clone();
+        let chunks = self.chunks(allowance);
         let cached = matched.iter().filter_map(|search| self.cached_block(&chunks, search.block));
         std::hint::black_box(
             cached.flat_map(|block| block.iter().step_by(256)).fold(0, |sum, byte| sum ^ byte),
@@ -152,6 +148,20 @@ impl Run {
         }
         lookups.truncate(kept);
         Ok(())
+    }
+
+    fn chunks(&self, allowance: &Arc<Allowance>) -> Arc<Chunks> {
+        let new = || Chunks::new(self.fences.len(), allowance.clone()).into();
+        self.chunks.lock().get_or_insert_with(new).clone()
+    }
+
+    /// Each step caches one more chunk, and waits for the disk if it must.
+    pub fn fill_cache(&self, allowance: &Arc<Allowance>) -> impl Iterator<Item = Result<(), IndexError>> {
+        let chunks = self.chunks(allowance);
+        (0..self.fences.len().div_ceil(CHUNK_BLOCKS)).filter_map(move |chunk| {
+            let span = chunks.wanted(chunk, || self.chunk_span(chunk))?;
+            Some(read(&self.file, span.clone()).map(|bytes| chunks.insert(chunk, span.start, bytes)))
+        })
     }
 
     pub fn drop_cache(&self) {

@@ -396,3 +396,24 @@ fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs
     assert!(matches!(cached_after_lookups(1000, 500_000), (450_000..=500_000, false)));
     assert_eq!(cached_after_lookups(40_000, usize::MAX), (0, false));
 }
+
+#[test]
+fn the_cache_is_filled_ahead_of_lookups_only_if_the_whole_index_fits() {
+    for (cache_bytes, fits) in [(usize::MAX, true), (1 << 20, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options { uncached_keys: 1000, cache_bytes, has_threads: false, ..Options::default() };
+        let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
+        for (ids, value) in [(0..40_000, [1; 50]), (0..100, [2; 50])] {
+            put(&index, ids, &value);
+            index.flush().unwrap();
+        }
+        assert_eq!(index.fill_cache(|| false).unwrap(), fits);
+        assert!(index.cached_bytes() < 50_000, "it stops when it is told to");
+        while index.fill_cache(|| true).unwrap() {}
+        assert_eq!(index.cached_bytes() > 0, fits);
+
+        files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
+        let is_right = |id| index.get(key(1, id)).is_ok_and(|value| *value == [1 + u8::from(id < 100); 50]);
+        assert_eq!((0..40_000).all(is_right), fits);
+    }
+}
