@@ -4,6 +4,7 @@
 //! holds recent writes, and so decides: a key that it lacks was last written by an entry that it has evicted,
 //! and a worker's read is good if that entry had been applied before the worker began.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -64,23 +65,24 @@ pub struct Overlay {
     newer: Generation,
     older: Generation,
     evicted_through: EntryNumber,
-    /// The keys that the open entry has written.
-    open: Vec<Key>,
-    open_bytes: usize,
+    /// Each write of the open entry: its key, and where its value is in `open_values`. Finding those in the newer generation
+    /// again would miss the processor's cache twice for each.
+    open: Vec<(Key, Range<usize>)>,
+    open_values: Vec<u8>,
     /// The last entry that every read which the open entry has used is known to include.
     oldest_read: AtomicU64,
 }
 
 impl Overlay {
     pub fn new(index: Arc<RowIndex>) -> Self {
-        let (newer, older, open) = Default::default();
+        let (newer, older, open, open_values) = Default::default();
         Self {
             index,
             newer,
             older,
             evicted_through: 0,
             open,
-            open_bytes: 0,
+            open_values,
             oldest_read: EntryNumber::MAX.into(),
         }
     }
@@ -108,13 +110,14 @@ impl Overlay {
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
-        self.open_bytes += size_of::<Key>() + value.len();
         self.newer.values.put(key, value);
-        self.open.push(key);
+        let start = self.open_values.len();
+        self.open_values.extend_from_slice(value);
+        self.open.push((key, start..self.open_values.len()));
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.open_bytes
+        self.open.len() * size_of::<Key>() + self.open_values.len()
     }
 
     pub fn last_sealed(&self) -> EntryNumber {
@@ -125,14 +128,15 @@ impl Overlay {
     /// which they are shorter and every voter inserts them faster.
     pub fn seal(&mut self, applied: EntryNumber) -> Changes {
         let mut changes = Changes::default();
-        self.open.sort_unstable();
-        for key in self.open.drain(..).dedup() {
-            changes.put(
-                key,
-                self.newer.values.get(key).expect("the open entry's writes are in the newer generation"),
-            );
+        // An empty value starts where the next write does.
+        self.open.sort_unstable_by_key(|(key, value)| (*key, value.start, value.end));
+        for writes in self.open.chunk_by(|a, b| a.0 == b.0) {
+            let (key, value) = writes.last().expect("a key has a write").clone();
+            changes.put(key, &self.open_values[value]);
         }
-        self.open_bytes = 0;
+        self.open.clear();
+        self.open_values.clear();
+        self.open_values.shrink_to(GENERATION_BYTES);
         self.newer.last_entry += 1;
 
         let oldest_read = std::mem::replace(self.oldest_read.get_mut(), EntryNumber::MAX);
@@ -152,6 +156,18 @@ impl Overlay {
 mod tests {
     use super::*;
     use bucketsync_row_index::TableId;
+
+    #[test]
+    fn an_entry_has_the_last_write_of_each_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = RowIndex::open(directory.path()).unwrap();
+        let mut overlay = Overlay::new(index.clone());
+        let key = |id: u32| Key::record(TableId(1), 0, &[Some(&id.to_string())]);
+        let writes = |id: u32| [0, 1, 2].map(|nth| vec![nth + 1; (id >> nth & 1) as usize]);
+        (0..800).for_each(|id| writes(id).iter().for_each(|value| overlay.put(key(id), value)));
+        index.apply(1, &overlay.seal(0).finish()).unwrap();
+        (0..800).for_each(|id| assert_eq!(*index.get(key(id)).unwrap(), writes(id)[2]));
+    }
 
     #[test]
     fn a_write_goes_soon_but_not_while_workers_still_bring_reads_from_before_it() {
