@@ -40,6 +40,7 @@ Besides [the row index](the-row-index-in-memory.md) and [the stream's packets](f
 | --- | --- |
 | An entry that already has 128 kB waits 20 ms to fill, and not 5 | In a backlog, 118 entries a second became 53 to 64. The cluster's threads took 2.2 and 2.5 µs a change, against 3.0 and 2.8. Every node has half as many entries. |
 | The overlay drops a write once workers' reads include it, and not after 4 MB | Its lookups were 3.0% of a backlog, and became 1.5%. In a first copy, where 8 MB of small rows are in flight, they went from 4.2% to 3.0%. |
+| An entry is sealed from its own list of writes, and not by looking each up again | The overlay's lookups took 0.10 µs for a row of a first copy, against 0.22. Sorting the longer items gave back about 0.02. |
 | With one thread for sockets, the ordered stage is that thread | At 25,000 changes a second, 890 thread switches became 530, and ingest's 8.9 µs became 8.3. In a backlog, 5.7 became 5.2. A first copy took as long, in two pairs of runs. |
 | Fields in a `Vec`, a row checked as UTF-8 once, and a record's UUIDs not parsed again | The workers' copying went from 2.2% to 1.0%, and UTF-8 from 1.0% to 0.5%. Parsing UUIDs was 0.6%. |
 
@@ -59,6 +60,10 @@ Neither build has that day's work on the store's merges.
 The run of 32.0 had the store's first regrouping in it, which took 15.3. **The aim of 14 is met in a backlog, and missed at the
 rated load**, where the cluster's threads still take 5.9: 1.7 that they would take with no changes, and about 2 for each entry's
 fixed cost.
+
+On the fleet, one run each and on different machines, with the store's changes too: a backlog went in at 78,300 changes a second,
+against 72,000, and the first copy took 147 s, against 199. **The aims of 100,000 and 90 s are missed.** The first copy is bound by
+the leader's CPU, of which applying, flushing and merging take 40%. We have no profile of that backlog.
 
 ## Tried, or weighed, and left
 

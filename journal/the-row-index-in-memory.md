@@ -43,6 +43,9 @@ not, whichever chunks are asked for first get the room, and those tend to be the
 After evicting the index's 540 MB, 6 s at 25,000 changes a second read 3 MB from the disk, against 397 MB for the build that this
 work began with. That disk was not throttled.
 
+With no writes, a voter that took over from a killed leader had the whole index in memory within 6 s. On the fleet the leader took
+1,959 MB in all.
+
 A cached block is still checked at each lookup. That is where its cache misses now show, and checking a chunk once would save
 about 1% of the leader.
 
