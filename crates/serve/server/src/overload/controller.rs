@@ -24,9 +24,10 @@ pub const PERIOD: Duration = Duration::from_millis(100);
 pub const LEAST_GAP: Duration = Duration::from_millis(20);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
-/// The least and the most that a busy node parks an update. Held updates are released once a period, so they make long
-/// bursts anyway, and a longer delay would only make a bystander wait.
-const WRITE_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(50));
+/// For how long a busy node parks an update. It halves what the packets cost.
+const BUSY_WRITE_DELAY: Duration = Duration::from_millis(25);
+/// The same for a crowd's update past capacity. It takes two thirds off.
+const LONGEST_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
 const MOST_CROWD_DELAY: Duration = Duration::from_millis(1400);
@@ -104,6 +105,8 @@ pub struct Decisions {
     pub crowd_delay: Duration,
     /// A live update that is made waits up to this long, to be [written with others](crate::write_batch).
     pub write_delay: Duration,
+    /// The same for an update that goes to a crowd.
+    pub crowd_write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
     /// Whether its threads run, or wait to, for nearly all of its cores' time.
@@ -174,6 +177,7 @@ impl Controller {
         };
         let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
+        let write_delay = if is_busy { BUSY_WRITE_DELAY } else { Duration::ZERO };
         let crowd_delay = if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO };
         Decisions {
             load: self.load,
@@ -194,11 +198,10 @@ impl Controller {
             },
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
             crowd_delay,
-            write_delay: if is_busy {
-                crowd_delay.saturating_sub(SHORT_CROWD_DELAY).clamp(WRITE_DELAYS.0, WRITE_DELAYS.1)
-            } else {
-                Duration::ZERO
-            },
+            write_delay,
+            crowd_write_delay: crowd_delay
+                .saturating_sub(SHORT_CROWD_DELAY)
+                .clamp(write_delay, LONGEST_WRITE_DELAY),
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
             lacks_cpu,

@@ -248,6 +248,13 @@ impl Drop for Entry<'_> {
     }
 }
 
+impl Pass {
+    /// Whether it is for one of the updates that a busy node holds back.
+    pub fn is_for_crowd(&self) -> bool {
+        self.receipt.class() > SMALL_UPDATES
+    }
+}
+
 impl Drop for Pass {
     fn drop(&mut self) {
         let weight = if self.receipt.class() == HANDSHAKES { HANDSHAKE_WEIGHT } else { 1 };

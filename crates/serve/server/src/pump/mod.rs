@@ -41,7 +41,9 @@ pub struct Streaming {
     pub overload: Arc<Overload>,
     pub downloads: Arc<Downloads>,
     pub backend: Arc<dyn Backend>,
-    pub write_batch: Arc<WriteBatch>,
+    pub crowd_writes: Arc<WriteBatch>,
+    /// A batch of their own, so that a bystander does not wait with a crowd.
+    pub other_writes: Arc<WriteBatch>,
 }
 
 /// A session that has taken its first step.
@@ -244,9 +246,14 @@ impl Pump {
         timer: Pin<&mut Sleep>,
     ) -> Result<(), End> {
         let chunks = self.output().body.take();
-        let delay = node.overload.decisions().write_delay;
+        let decisions = node.overload.decisions();
+        let (batch, delay) = if self.pass.as_ref().is_some_and(Pass::is_for_crowd) {
+            (&node.crowd_writes, decisions.crowd_write_delay)
+        } else {
+            (&node.other_writes, decisions.write_delay)
+        };
         if !(delay.is_zero() || chunks.is_empty()) && self.update_bytes.is_some() {
-            self.stream.link.batch_next_write(&node.write_batch, delay);
+            self.stream.link.batch_next_write(batch, delay);
         }
         self.stream.link.queue(chunks);
         self.stream.write_now().await?;
