@@ -103,7 +103,9 @@ day. [The manual](../docs/README.md) describes today's.
 | --- | --- |
 | [Live updates before downloads](live-before-downloads.md) | The order of work replaced by [past-capacity](past-capacity.md) |
 | [When a node is late](when-a-node-is-late.md) | Referrals and pacing replaced by [past-capacity](past-capacity.md) |
-| [Past capacity](past-capacity.md) | Current |
+| [Past capacity](past-capacity.md) | Current, but its rules for referrals and holds are replaced by [evening-out-unequal-nodes](evening-out-unequal-nodes.md) |
+| [Evening out unequal nodes](evening-out-unequal-nodes.md) | Current |
+| [Where a herd's commits wait, and who waits beside a crowd](where-a-herds-commits-wait.md) | Current |
 | [One memory budget, and fair shares](one-budget.md) | Current |
 | [Lookups that change op by op](shared-lookups.md) | Current |
 | [Huge pages are off](memory-and-huge-pages.md) | The allocator replaced by [a-tablets-memory](a-tablets-memory.md) |
