@@ -127,8 +127,13 @@ async fn until_stream(
 
 /// Gives a connection the port's TLS, if it has any. None if the handshake fails.
 pub async fn secure(shared: &Shared, tcp: TcpStream) -> Option<Socket> {
-    let tcp = BatchedTcp::new(tcp);
+    let mut tcp = BatchedTcp::new(tcp);
     let Some(tls) = shared.credentials.tls() else { return Some(Socket::Left(tcp)) };
+    // The client answers with three packets, so those come in a burst too.
+    let delay = shared.overload.decisions().write_delay;
+    if !delay.is_zero() {
+        tcp.batch_next_write(&shared.streaming.other_writes, delay);
+    }
     let handshake = timeout(shared.timeouts.request, Box::pin(TlsStream::accept(tls, tcp)));
     Some(Socket::Right(handshake.await.ok()?.ok()?))
 }

@@ -1,4 +1,4 @@
-//! Writes many sockets' live updates back to back.
+//! Writes many sockets' live updates and handshakes back to back.
 //!
 //! A lone packet wakes the network's whole path, in this machine and under it. On small virtual machines it costs four times
 //! what one of a burst does, and more than making the update did. So a busy node seals each update at its turn, parks it
