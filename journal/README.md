@@ -110,10 +110,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [Lookups that change op by op](shared-lookups.md) | Current |
 | [Huge pages are off](memory-and-huge-pages.md) | The allocator replaced by [a-tablets-memory](a-tablets-memory.md) |
 | [The store's share of a replica's memory](the-stores-memory.md) | Current |
-| [A tablet's memory](a-tablets-memory.md) | Current |
+| [A tablet's memory](a-tablets-memory.md) | Continued in [a-tablet-in-a-wave](a-tablet-in-a-wave.md) |
 | [Taking the socket from the HTTP library](taking-the-socket-over.md) | Current |
 | [What a served row costs](what-a-row-costs.md) | Current |
-| [A tablet's CPU: four tries that gained little](a-tablets-cpu.md) | Current |
+| [A tablet's CPU: four tries that gained little](a-tablets-cpu.md) | Continued in [a-tablet-in-a-wave](a-tablet-in-a-wave.md) |
 | [A tablet in a wave](a-tablet-in-a-wave.md) | Current |
 
 ## The wire and the device

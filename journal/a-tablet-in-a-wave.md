@@ -40,9 +40,52 @@ never touched is also new to the host. In the serving threads, faults equal the 
 
 | Change | Before | After |
 | --- | --- | --- |
-| The handshake acknowledges the hello, and the ticket waits 5 ms for the request | 12.2 packets | 11.2 |
+| The handshake acknowledges the hello, and the ticket waits 5 ms for the request | 12.2 packets | 11.2. The ticket had nearly always shared its packet already. |
 | Records are sealed without rustls | 358 to 367 MB, 93,000 to 98,000 faults | 304 MB, 74,000 faults. CPU was the same. |
+| A name is spelled once for a download, and shared lines go last, so that a tablet's own are one text | Catch-up threads: 744, 730, 707 µs | 725, 720, 692, and 1.2% fewer bytes |
+| A shared lookup is joined without following its bucket. `folder-tree`, a cold return | 5.9, 6.7 ms | 6.4, 4.9. That is noise, but the step that it removes was 8% of the profile. |
 | A live update is compressed in a ready-made code | 10.4 µs for 1,600 bytes, to 777 | 3.3 µs, to 799 |
+| **A busy node writes its live updates back to back** | On the fleet: 4,058 tablets a second, p99 22 s | 4,489, and 13.7 s. One run each, with the line above, the line below and some work on the store. |
+| Shared lines that nobody wants are freed | On the fleet: 560 to 610 MB, and 100 more in the next wave | 440 to 520 MB in the same run, in which the store and the log also kept less |
+| Our half of a handshake joins the batch | Connections' threads: 572, 578, 585 µs | 547, 534, 537. The wave's median is up to 40 ms longer. |
+
+All but the last, with other work on the store, against the start:
+
+| 15,000 tablets | Before | After | Target |
+| --- | --- | --- | --- |
+| A tablet, with no writes | 1.34 ms | 1.27 | |
+| A tablet in a wave of 40 s, with its share of 12,000 changes a second and of their live updates | 2.45 ms | 2.25 | 2 |
+| The same, on the serving threads only | 1.96 ms | 1.81 | |
+| A live update | 40 µs | 32 | |
+| Resident size after that wave; its peak | 463; 526 MB | 400; 433 | 450 |
+
+So the work of one tablet fell by only a twentieth. What moved the fleet was the cost of packets, which this machine cannot show.
+
+### Writes in batches
+
+We had concluded that a live update was four fifths packets, and that only sending fewer could help. A bare program on the fleet's machines showed otherwise. With 5,000 small writes
+a second, each cost the whole machine:
+
+| Written | µs |
+| --- | --- |
+| A few each millisecond | 136 |
+| In a burst every 20 ms; every 200 ms | 62; 35 |
+| In the same bursts, with 40 µs of work between two writes | 100; 86 |
+
+So releasing updates in rounds is not enough: nothing may come between the writes. A stream's task now seals its update and parks the bytes under its TLS, and goes back to
+sleep. One task writes all that are parked. Waking each stream's task again for its write would have put the runtime between the writes. `io_uring` was not tried, as many containers forbid it.
+
+Parked bytes count as written. The only new state is a write that the socket does not take whole, and then the stream's task is woken and sends the rest as it reads.
+
+With one batch and a delay of 100 ms, a bystander's worst wait beside 6,000 kiosks was 320 ms, where 5e751ae's was 191. A crowd's updates now have a batch of their own, and others wait 25 ms at most.
+
+### Lines that stayed
+
+Replicas grew by 100 MB from one wave to the next. A node made about 2,900 shared lines in a wave, of over 20 kB each. A line that is not all that a tablet lacks of its bucket is kept by its ops,
+and not in the bucket's one slot, so each write to a region left such lines behind. Nothing was evicted below 256 MB. We inferred this from the counts, and did not look into the heap.
+
+A cap would have cost a lone node its hits. A slot for each bucket's nth line would have made tablets at different positions evict each other. So a line of a small bucket is freed when a sweep finds that
+nobody has wanted it for 5 s.
 
 ### Records without rustls
 
@@ -61,6 +104,8 @@ A key update that is split over records is refused, though the RFC allows it. It
 | Opening a session on the connection's own thread | 1,013 µs against 1,097, with 1.5 switches against 3.8. An up-to-date tablet with two buckets and no TLS: 0.16 ms against 0.20. | An opening may read the disk, or work out 10,000 buckets, and nothing tells beforehand. Either would stall every live update of that thread. In a cold wave every opening reads. And a node that is behind already makes only 1.2 switches a tablet. |
 | Deflate compiled for AVX2 and BMI2 | 144 µs against 138 for 90 kB | No gain |
 | Looking up all of a text's words first, without a branch, and then extending the matches | 144 to 160 µs against 134 to 147, and 2% more bytes | We had blamed mispredictions. On a core that is shared with another thread, instructions are the limit. |
+| Fat LTO with one codegen unit | 1,247, 1,248, 1,219 µs against 1,276, 1,303, 1,249 | 3% for a build that took 23 minutes on the busy machine, where the usual one took 2 to 6 |
+| Idle sessions without their heads | Not built. With the allocator's size classes it saves about 15 MB. | A bucket that is announced again would have to read its head at the session's checkpoint, which is a new way to be wrong. |
 | Deflate's fixed code for live updates | As quick as the ready-made one | 27% more bytes |
 | A table of multiples for the issuer's key | Not built. By our estimate it saves 25 µs. | No library offers it, and it is 2% for a signature check of our own. |
 | X25519 alone | Not built. It would save 27 µs and 1 kB. | It gives up the post-quantum exchange that devices ask for. |
