@@ -31,3 +31,21 @@ relays. That machine had no spare core, so the run shows the shape of the tree a
 
 A replica cannot serve in 15 s at full size on such a disk: 2.4 GB take 19 s to write. That would need it to serve before its
 copy is durable.
+
+## On the fleet
+
+The tree alone took 35 to 106 s for seventeen replicas and 3.3 GB each, against a floor of 27. Three things were then changed together, so
+none has a figure of its own:
+
+- A download synced each file as it ended, and fetched nothing while the sync before that ran. After each large file the disk therefore
+  stood idle until the next 64 MB had come. Syncs now follow one another, and the network may run 256 MB ahead of them.
+- A replica that was turned away surveyed again, and could choose the same full source. It now tries its other sources first.
+- [Peers' TLS](feeding-in-batches.md#measured) is read and written in larger pieces.
+
+In one run after that, with 3.55 GB each and no load, eleven took 28 to 33 s and the other six 43 to 58. **Those six miss the floor,** and their
+logs show no wait for their own disks. We did not profile them, and a slow relay holds up all below it.
+
+On one machine, 43% of a receiver's CPU was the first touch of page cache that the virtual machine had not used lately. A replica under load
+served 9.1 s after it started, with 1.4 GB to copy, and then 3.1 and 3.3 s when it could reuse the pages of the copy before. Dropping each piece
+from the page cache once it is synced should give every copy the shorter time there. It was not built: the new replica would start cold,
+relays would read their disks, and a machine whose memory is all its own would gain nothing.
