@@ -30,7 +30,7 @@ const BUSY_WRITE_DELAY: Duration = Duration::from_millis(25);
 const LONGEST_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
-const MOST_CROWD_DELAY: Duration = Duration::from_millis(1400);
+const MOST_CROWD_DELAY: Duration = Duration::from_millis(1250);
 /// A log that is this late has lost that bound anyway.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// While live updates wait this long for their turn, downloads give up half of their threads.

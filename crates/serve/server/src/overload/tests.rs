@@ -344,7 +344,7 @@ fn crowds_are_held_back_for_long_only_at_capacity_and_less_as_the_log_is_late() 
         decisions.crowd_delay.as_millis()
     };
     // A hundred applicants are a second's work.
-    assert_eq!([delay(50, 0), delay(500, 0), delay(500, 900), delay(500, 1900)], [200, 1400, 900, 200]);
+    assert_eq!([delay(50, 0), delay(500, 0), delay(500, 900), delay(500, 1900)], [200, 1250, 750, 200]);
 }
 
 #[test]
