@@ -113,3 +113,14 @@ Seeds from 6000000 ran with the fixes above, and 4 of 50,000 failed. Those from 
 | 6002678, 6019822, 6025279, 7033419 | The harness. Every voter was emptied and listed only itself, and Postgres had restarted. That is staging on a dump of production, so they rightly called nobody. | The simulated operator corrects `--peers`, as the message now asks, and only if every voter is in that state. |
 
 Each has a test that fails without its fix. Three of my scripted runs did not at first, which only taking the fix out showed.
+
+## A wait that was already used up
+
+Of the 50,000 seeds from 8000000, two failed, and for one reason. A candidate had spent its grace waiting for one thing, and had none left
+for the next.
+
+- In 8006188 the better voter accepted a start that too few could hear of, and stayed in it for the 3 s that invited voters are given.
+- In 8017322 the candidate slept through a whole incarnation, and woke to find its better voter's call timed out.
+
+The wait now starts again when the record changes, or a better voter appears, falls silent or takes a step. One that is in a start with no leader
+gets 6 s. After 15 s news no longer counts, or a coordinator that nobody can call would hold the others up for ever.

@@ -521,3 +521,26 @@ fn a_candidate_that_was_paused_still_waits_for_a_better_voter() {
         run_for(&mut world, 500);
     }
 }
+
+#[test]
+fn a_better_voter_that_accepted_a_doomed_start_is_not_left_out_of_the_next() {
+    for mut world in clusters(5, 0) {
+        let [coordinator, better, others @ ..] = [0, 1, 2, 3, 4];
+        let backups = others.map(|at| world.nodes[at].disks.copy());
+        run_for(&mut world, 1000);
+        others.into_iter().zip(backups).for_each(|(at, disks)| world.replace_disks(at, disks));
+        world.stop(coordinator);
+        world.stop(better);
+        // Only the better voter can hear the invitation.
+        world
+            .around
+            .network
+            .weather(|weather| weather.firewalled = others.map(|at| (at, coordinator)).into());
+        run_for(&mut world, 6000);
+        world.around.network.weather(|weather| weather.firewalled.clear());
+        time_until(&mut world, |world| {
+            world.counted("incarnations") > 1 && are_ready(world, &[0, 1, 2, 3, 4])
+        });
+        run_for(&mut world, 500);
+    }
+}

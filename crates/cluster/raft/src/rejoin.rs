@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::{Admission, GRACE, Invitation, Obstacle, Step, next_step};
+use bucketsync_recovery::{Admission, Candidacy, GRACE, Invitation, Obstacle, Step, next_step};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_start::Coordinator;
@@ -48,27 +48,26 @@ impl Rejoiner {
     /// Stays outside Raft under one nonce. Absent voters have had `head_start` to answer already.
     pub async fn recover(&self, head_start: Duration) -> io::Result<Outcome> {
         let (nonce, began) = (self.tasks.random(), Instant::now());
-        let mut candidate_since: Option<Instant> = None;
+        let mut candidacy: Option<(Candidacy, Instant)> = None;
+        let credit = || if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
         while !self.storage.is_damaged() {
-            self.lifecycle.enter(Phase::Recovering { nonce, is_candidate: candidate_since.is_some() });
-            let waited = || {
-                let credit = if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
-                // A node that was paused has not been waiting for anyone.
-                credit
-                    + candidate_since.map_or(Duration::ZERO, |since| self.peers.liveness().awake_since(since))
-            };
+            self.lifecycle.enter(Phase::Recovering { nonce, is_candidate: candidacy.is_some() });
             // The others wait for a candidate, so that can wait for a late peer.
             let are_urgent =
-                |findings: &Findings| match next_step(&self.investigator.view(findings, waited())) {
+                |findings: &Findings| match next_step(&self.investigator.view(findings, credit())) {
                     Step::Wait { is_candidate: false, .. } => false,
-                    Step::Wait { .. } | Step::Coordinate(_) => candidate_since.is_none(),
+                    Step::Wait { .. } | Step::Coordinate(_) => candidacy.is_none(),
                     Step::Accept { .. } | Step::AskToJoin { .. } | Step::Follow => true,
                 };
             let findings = self.investigator.watch(Reach::Everyone, are_urgent).await;
             if self.storage.is_damaged() {
                 break;
             }
-            let view = self.investigator.view(&findings, waited());
+            let mut view = self.investigator.view(&findings, credit());
+            if let Some((candidacy, since)) = &mut candidacy {
+                // A node that was paused has not been waiting for anyone.
+                view.waited += candidacy.waited(&view, self.peers.liveness().awake_since(*since));
+            }
             let (is_forced, needs_record) = (view.is_forced, view.needs_record());
             let (reason, is_candidate) = match next_step(&view) {
                 Step::Accept { name, coordinator, admission } => {
@@ -108,7 +107,8 @@ impl Rejoiner {
             if reason.is_some() {
                 self.lifecycle.wait_for(reason);
             }
-            candidate_since = is_candidate.then(|| candidate_since.unwrap_or(findings.began));
+            candidacy =
+                is_candidate.then(|| candidacy.unwrap_or_else(|| (Candidacy::new(&view), findings.began)));
             self.lifecycle.enter(Phase::Recovering { nonce, is_candidate });
 
             // Soon after a start, the others are likely to be just behind.

@@ -13,7 +13,7 @@
 //!
 //! | Who asks | Function |
 //! | --- | --- |
-//! | A recovering node | [`next_step`] |
+//! | A recovering node | [`next_step`], [`Candidacy`] |
 //! | A voter that hears from no leader | [`should_leave`] |
 //! | A leader | [`review_record`], [`review_callers`] |
 //! | A node that joins an incarnation | [`Lineage::fork`] |
@@ -27,6 +27,7 @@
 //! Timers only choose among steps that are all safe.
 
 mod admission;
+mod candidacy;
 mod cold_start;
 mod leader;
 mod lineage;
@@ -38,6 +39,7 @@ mod report;
 mod step;
 
 pub use admission::{Admission, AdmissionPoint, Invitation};
+pub use candidacy::Candidacy;
 pub use cold_start::{ColdStart, Opening};
 pub use leader::{Review, Unreachable, review_callers, review_record};
 pub use lineage::{Fork, Lineage};

@@ -75,6 +75,11 @@ impl<N: Name> Report<N> {
         self.last.is_none() && self.machine_end == 0
     }
 
+    /// Whether it takes part in a cold start, and has seen no leader of that yet.
+    pub(crate) fn is_in_unled_start(&self) -> bool {
+        self.admission_point().is_some() && self.rank().0 < self.lineage.generation()
+    }
+
     /// Whether it has more than the entry that founds a cluster.
     pub(crate) fn holds_data(&self) -> bool {
         end_after(self.last) > 1 || self.machine_end > 0

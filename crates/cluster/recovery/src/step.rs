@@ -29,7 +29,7 @@ pub struct View<'a, N: Ord = String> {
     pub survey: &'a Survey<N>,
     /// The witness's record as it was read before the survey began, or why it could not be.
     pub record: Result<Option<&'a Owner<N>>, &'a str>,
-    /// How long a recovering node has been a candidate, or a voter has had no leader.
+    /// How long a [candidate](crate::Candidacy) has waited, or a voter has had no leader.
     pub waited: Duration,
     /// An operator has said that the voters which do not answer are gone for good.
     pub is_forced: bool,
@@ -120,7 +120,10 @@ impl<N: Name> View<'_, N> {
             .filter(|(name, it)| start.membership.has_voter(name) && (it.rank(), Reverse(*name)) > own);
         let is_awaited = |(_, it): &(&N, &Report<N>)| match it.state {
             State::Recovering { is_candidate: true, .. } => true,
-            _ => self.waited < if it.rank() > self.own.rank() { LONG_GRACE } else { GRACE },
+            _ if it.rank() == self.own.rank() => self.waited < GRACE,
+            // It first gives the others time to accept that start.
+            _ if it.is_in_unled_start() => self.waited < 2 * LONG_GRACE,
+            _ => self.waited < LONG_GRACE,
         };
         if let Some((name, _)) = better.find(is_awaited) {
             return Some(Obstacle::Coordinator(name.clone()));

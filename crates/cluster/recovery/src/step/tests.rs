@@ -268,3 +268,26 @@ fn a_founder_that_was_damaged_before_it_led_does_not_stop_another() {
     damaged(1).expect("a", "start");
     damaged(2).expect("a", "an operator: no voter has a usable log");
 }
+
+#[test]
+fn news_of_the_record_or_of_a_better_voter_starts_the_wait_again_but_not_for_ever() {
+    let mut candidacy = crate::Candidacy::new(&Scene::new(&[5, 5]).view("a"));
+    let mut waited =
+        |scene: &Scene, age| candidacy.waited(&scene.view("a"), Duration::from_secs(age)).as_secs();
+    assert_eq!(waited(&Scene::new(&[5, 5, 4]), 2), 2);
+    let scene = Scene::new(&[5, 5, 9]);
+    assert_eq!([waited(&scene, 3), waited(&scene, 5)], [0, 2]);
+    let scene = scene.voting("c", 0);
+    assert_eq!([waited(&scene, 6), waited(&scene, 7)], [0, 1]);
+    let scene = scene.record(|it| it.incarnation = 2);
+    assert_eq!([waited(&scene, 8), waited(&Scene::new(&[5, 5]), 15)], [0, 15]);
+}
+
+#[test]
+fn a_better_voter_gets_time_to_give_up_a_start_that_too_few_accepted() {
+    let scene = Scene::new(&[5, 5, 9]).voting("c", 8);
+    scene.expect("a", "start");
+    let scene = scene.report("c", |it| it.lineage = it.lineage.extended(2, 2, it.last));
+    scene.expect("a", "c to start");
+    scene.with(|it| it.waited = 2 * LONG_GRACE).expect("a", "start");
+}
