@@ -174,7 +174,9 @@ day. [The manual](../docs/README.md) describes today's.
 | --- | --- |
 | [Writing 100,000 changes a second to one Postgres](load-generator.md) | Current |
 | [The baseline: classic compaction](baseline.md) | Current |
-| [One node against PowerSync Service](against-the-peer.md) | Figures of ad2855b |
+| [One node against PowerSync Service](against-the-peer.md) | Current |
+| [Every load against two releases](every-load-against-two-releases.md) | Current |
+| [Every run of that comparison](every-load-every-run.md) | Current |
 | [Looking for the worst shape](odd-shapes.md) | Figures of ad2855b |
 | [What the full fleet showed](the-fleet-at-full-size.md) | Figures of ad2855b |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |

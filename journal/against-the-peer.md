@@ -5,7 +5,7 @@
 The aims were 20 times its ingest, 50 times its first copy, 30 times its rows per CPU second in a wave and 30 times its
 reconnects. They were set from figures taken with other data on another day, so both had to be run by one benchmark.
 
-They were compared twice. The first comparison missed three aims, and led to changes in ingest and in
+They were compared three times. The first comparison missed three aims, and led to changes in ingest and in
 [what a row costs](what-a-row-costs.md). The second is the one in [the figures](figures-of-earlier-releases.md#against-powersync-service).
 
 | Times the peer | First | Second | Second, larger | Aim |
@@ -16,6 +16,45 @@ They were compared twice. The first comparison missed three aims, and led to cha
 | CPU for the same wave | 36 | 56 | 57 | |
 | Rows per CPU second, single reader | 26 | 33 | | |
 | Reconnects per CPU second | 47 | 55 | | 30 |
+
+## The third comparison
+
+PowerSync Service 1.25.0 ran as one process on Node 24, with telemetry off, and its storage's CPU and memory count as its own. One simulator played against it and a3a1a41, without TLS.
+**The 32-core machine was overloaded, at load averages of 70 to 130,** and nothing was pinned. So trust the figures per CPU second more than the rates and waits. The peer's one process was saturated in both
+rows of waits, which say only that. It sends every version of a row, 3.8 times as many rows as bucketsync does to the same tablets. No run found a wrong answer.
+
+| What | PowerSync Service | Its storage | bucketsync | Times | Target |
+| --- | --- | --- | --- | --- | --- |
+| Ingest of 300,000 changes, changes/s | 4,890 (4,050–5,020) | Postgres | 131,000 (129,000–147,000) | 27 | 20 |
+| The same, per CPU second | 4,130 (4,050–4,180) | Postgres | 102,000 (99,100–120,000) | 25 | |
+| First copy of 227,000 rows, rows/s | 7,490 (6,280–8,120) | Postgres | 192,000 (181,000–266,000) | 26 | 50: **missed** |
+| CPU seconds for a night's wave of 600 tablets | 43.0 (42.0–43.1) | MongoDB | 1.48 (1.36–1.51) | 29 | |
+| Rows sent per CPU second in it | 13,200 (13,200–13,500) | MongoDB | 100,000 (98,000–109,000) | 7.6 | 30: **missed** |
+| That wave's p99, ms | 35,700 (32,800–38,000) | MongoDB | 10.2 (10.0–10.9) | | |
+| Commit to tablet p99, 200 tablets at 100 changes/s, ms | 4,420 (4,420–7,470) | MongoDB | 23 (20–25) | | |
+| Reconnects per CPU second | 82 (69–83) | Postgres | 2,030 (1,730–2,120) | 25 | 30: **missed** |
+| Memory for an idle tablet, kB | 156 (142–157) | Postgres | 15.0 (13.4–15.1) | 10 | under 12 kB: **missed** |
+
+The commands are those of the second. Commit to tablet is `--only wave --night 1 --away-nights 1 --rate 100`. The servers alternated, except for reconnects and idle memory, where the peer's runs are from
+the earlier set below, and did not wait for its memory to settle.
+
+Every ratio but ingest's is well below ad2855b's. Part of that is real: [serving takes a quarter to a half more CPU](every-load-against-two-releases.md) than it did then. Part may be that our node had 32 threads of each
+kind on a crowded machine, where before it had four cores. The two were not told apart.
+
+An earlier set, half an hour before and on a slightly older build, shared its part of the machine with a build and tests, at load averages of 70 to 150. That starved the peer, so it was run again.
+
+| Earlier set | Peer, MongoDB | Peer, Postgres | bucketsync |
+| --- | --- | --- | --- |
+| First copy, rows/s | 3,981; 2,214; 3,642 | 5,407; 5,315; 5,214 | 183,900; 120,600; 173,600 |
+| Ingest, changes/s | 1,480; 1,045; 1,126 | 3,501; 3,129; 4,698 | 115,800; 65,000; 112,600 |
+| Per CPU second | 1,949; 2,095; 1,974 | 4,431; 4,217; 4,319 | 99,300; 78,300; 112,800 |
+| The wave's CPU, s | 52.3; 51.1; 53.1 | | 1.43; 1.63; 1.67 |
+| Its p99, ms | 56,400; 88,600; 46,400 | | 54; 29; 23 |
+| Commit to tablet p99 with 600 tablets, ms | 55,800; 34,900; 41,400 | | 25; 30; 47 |
+| Reconnects per CPU second | 61; 54; 54 | 69; 82; 83 | 1,818; 1,758; 1,864 |
+| Idle kB | 168; 198; 145 | 142; 156; 157 | −6.5; 9.2; 12.2 |
+
+The negative figure is memory that the node was still giving back from the sync before. The benchmark now waits for that to end, which is why the later runs are higher.
 
 ## The second comparison
 
