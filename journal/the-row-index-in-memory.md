@@ -22,13 +22,13 @@ parts large enough for bandwidth to be the limit. The [earlier estimate](a-cheap
 | **Keep the runs' bytes in the process** | Chosen. |
 
 [The first design](an-index-made-for-the-job.md#options) turned down a whole index in memory, since it would take 2 GB on each
-voter. This differs in three ways. It is a cache within the budget, and gets half of what that has over 2 GB. Only the leader
-fills it. And it starts at 8 million keys, below which the disk refills the page cache in 4 s. So a transaction
+voter. This differs in two ways. It is a cache within the budget, and gets half of what that has over 2 GB.
+And it starts at 8 million keys, below which the disk refills the page cache in 4 s. So a transaction
 of 5 million rows takes no more memory than it did.
 
 It needs no eviction. A run's chunks go when a merge replaces the run, and the new one is read from the page cache, where the
 merge has just left it. At first only lookups filled it. A leader that was elected, or finished a merge, during a quiet night would
-then have met the morning with an empty cache. So a thread now fills it, one read at a time, if the whole index fits. If it does
+then have met the morning with an empty cache. So it is now filled in the background, if the whole index fits. If it does
 not, whichever chunks are asked for first get the room, and those tend to be the busy ones.
 
 ## Measured
@@ -49,11 +49,34 @@ With no writes, a voter that took over from a killed leader had the whole index 
 A cached block is still checked at each lookup. That is where its cache misses now show, and checking a chunk once would save
 about 1% of the leader.
 
+## On every voter
+
+At first only the leader filled the cache. We guessed that a follower's index would be in the page cache, except just after a
+reboot. That was wrong. On the fleet (two-core voters with 8 GB, disks of 3,000 IOPS and 125 MiB/s, an index of 1.5 GB, 25,000
+changes a second) we killed the leader. Commit to tablet then had **a p50 of 2.3 s and a p99 of 8.2 s, against a target of 1.5 s**,
+close to what the formula gives. The kernel there reclaims idle page cache, and a follower looks nothing up. The memory for the
+cache was set aside on every node all along.
+
+| Option | Outcome |
+| --- | --- |
+| Followers run the leader's loop | It read flat out, which is the whole disk for 12 s, or a whole core while pages are cached. Not built. |
+| Followers touch the files now and then | The kernel still decides what stays. Not built. |
+| Fill from the writer's buffers | A merge's inputs must answer until it ends, so the largest would need the index twice: 2.5 GB or more of a 2 GB share. Not built. |
+| **Every voter fills it in small steps** | Chosen. |
+
+A step takes at most 32 chunks or 2 ms. The pause after it is 10 ms, or five times the step if that is more. So filling takes at
+most a sixth of a core, and 130 MB of fresh pages a second. A step does not wait for the disk: it asks for up to 8 chunks, and a later
+step finds them in the page cache. That is at most 800 reads or 32 MB a second, and a slow disk is asked for no more until it has
+given those. New runs are noticed within a second. A node keeps its cache when it stops leading.
+
 ## What is left
 
-A node that takes the lead under load with a cold page cache, as just after a reboot, starts with an empty cache. It reads 40 kB at a time,
-so by the formula it is about 6 s behind at worst, and up to 9 s just before the oldest run is merged. **That misses the target**,
-and has not been measured. Followers could fill their caches too, at 1.5 GB each and 12 s of the disk at every start.
+- The fleet's failover has not been measured with this. The rates above are limits by arithmetic.
+- A voter is partly cold after its start and after a merge of the oldest run. For 1.5 GB that lasts at least 12 s, or 50 s if it
+  all comes from the disk. If it takes the lead then, its lookups fetch the rest at the disk's full speed.
+- Followers do not fill the cache with an index that does not fit.
+- A read replica sets the share aside and never uses it. It can be made a voter while it runs, and the sessions' limit is fixed
+  at the start, so giving sessions that memory needs a limit that can shrink.
 
 ## The smaller changes
 

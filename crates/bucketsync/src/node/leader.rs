@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bucketsync_cluster::{Cluster, Entry, Leader};
-use bucketsync_ingest::{
-    Deposed, Handle, Log, Refusal, Reply, Request, RowIndex, Surroundings, System, config_hash,
-};
+use bucketsync_ingest::{Deposed, Handle, Log, Refusal, Reply, Request, Surroundings, System, config_hash};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::RwLock;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
@@ -23,7 +20,6 @@ use super::{Node, repair, settings};
 /// How long a request looks for a leader: several elections' worth.
 const LEADER_SEARCH: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const CACHE_CHECK: Duration = Duration::from_secs(1);
 
 /// The cluster's ingest, wherever it runs. Cheap to clone.
 #[derive(Clone)]
@@ -116,34 +112,17 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
             host: Arc::new(System),
         };
         let (handle, finished) = bucketsync_ingest::run(surroundings, cancel.clone());
-        *node.ingest.local.write() = Some(handle.clone());
+        *node.ingest.local.write() = Some(handle);
         let cancel_at_end = async {
             cancel.run_until_cancelled(leader.ended()).await;
             *node.ingest.local.write() = None;
             cancel.cancel();
         };
-        let caching = keep_index_cached(&node.machine.index, &handle, &cancel);
-        let (outcome, (), ()) = tokio::join!(finished.inspect(|_| cancel.cancel()), cancel_at_end, caching);
+        let (outcome, ()) = tokio::join!(finished.inspect(|_| cancel.cancel()), cancel_at_end);
         outcome.map_err(|error| repair::index_failed(node, error))?;
         info!(term = leader.term(), "this node no longer reads from the source");
         sleep(RETRY_PAUSE).await;
     }
-}
-
-/// Keeps a large row index in memory until `cancel` fires, so that a burst after a quiet spell need not wait for the disk.
-/// A copy would be slowed by it, and may have no use for it.
-async fn keep_index_cached(index: &Arc<RowIndex>, ingest: &Handle, cancel: &CancellationToken) {
-    while !cancel.is_cancelled() {
-        let (index, ended) = (index.clone(), cancel.clone());
-        let fill = move || index.fill_cache(|| !ended.is_cancelled());
-        // A read that fails is left for a lookup or a scrub to report.
-        let has_read = ingest.status().copy.is_none() && matches!(spawn_blocking(fill).await, Ok(Ok(true)));
-        if !has_read {
-            cancel.run_until_cancelled(sleep(CACHE_CHECK)).await;
-        }
-    }
-    let index = index.clone();
-    _ = spawn_blocking(move || index.drop_cache()).await;
 }
 
 /// Offers the cluster this node's sync config file. The hash of the previous start's file goes with it, so

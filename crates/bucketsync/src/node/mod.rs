@@ -9,6 +9,7 @@ mod backend;
 mod data_dir;
 pub mod erasure;
 mod freshness;
+mod index_cache;
 mod leader;
 mod machine;
 mod memory;

@@ -28,7 +28,7 @@ use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
-use super::{Ingest, Node, freshness, leader, open_files, repair, settings};
+use super::{Ingest, Node, freshness, index_cache, leader, open_files, repair, settings};
 use crate::{admin, logging};
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
@@ -204,6 +204,7 @@ async fn run(
     drain_notice: Duration,
 ) -> Result<()> {
     node.answer_peers();
+    let is_copying = || node.ingest.local().is_some_and(|ingest| ingest.status().copy.is_some());
     let upkeep = async {
         tokio::try_join!(
             leader::offer_config(node),
@@ -213,6 +214,7 @@ async fn run(
             admin::hand_over_if_misconfigured(node).map(Ok),
             admin::serve_admin(node, admin_listener).map(Ok),
             admin::serve_metrics(node).map(Ok),
+            index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
             repair::watch(node),
             repair::scrub(node),
             repair::purge_index(node),

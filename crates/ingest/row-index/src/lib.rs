@@ -46,8 +46,10 @@ const STAGING: &str = "incoming";
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
 const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
 const LEAST_BUFFER_BYTES: usize = 16 << 20;
-/// Filling the cache looks at the runs afresh after this many, as a merge may have replaced them.
-const CHUNKS_AT_ONCE: usize = 256;
+/// One step of filling the cache takes this many chunks at most, which is 1.3 MB.
+const CHUNKS_AT_ONCE: usize = 32;
+/// It leaves the disk this many reads at most. A default cloud volume does them in under 3 ms.
+const READS_AT_ONCE: usize = 8;
 /// Far fewer cache lines than the processor's nearest cache holds.
 const WARMED_AT_ONCE: usize = 128;
 
@@ -368,7 +370,9 @@ impl RowIndex {
         std::iter::from_fn(move || next().transpose()).take_while_inclusive(Result::is_ok)
     }
 
-    /// Caches a few more megabytes ahead of any lookup, for as long as `goes_on` says. Returns whether it read anything.
+    /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not
+    /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
+    ///
     /// If the whole index would not fit, the room is left to the rows that are looked up.
     pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
         let runs = self.tree.layers.read().runs.clone();
@@ -376,15 +380,18 @@ impl RowIndex {
         if runs.iter().map(|run| run.listing.block_bytes).sum::<u64>() > self.allowance.limit() as u64 {
             return Ok(false);
         }
-        let steps = runs.iter().flat_map(|run| run.fill_cache(&self.allowance));
-        steps
-            .take(CHUNKS_AT_ONCE)
-            .take_while_inclusive(|_| goes_on())
-            .try_fold(false, |_, step| step.map(|()| true))
+        let (mut chunks, mut reads) = (0, 0);
+        for is_cached in runs.iter().flat_map(|run| run.fill_cache(&self.allowance)) {
+            (chunks, reads) = (chunks + 1, reads + usize::from(!is_cached?));
+            if chunks == CHUNKS_AT_ONCE || reads == READS_AT_ONCE || !goes_on() {
+                break;
+            }
+        }
+        Ok(chunks > 0)
     }
 
-    /// Frees the cache, as when this node stops leading.
-    pub fn drop_cache(&self) {
+    #[cfg(test)]
+    fn drop_cache(&self) {
         let runs = self.tree.layers.read().runs.clone();
         runs.iter().for_each(|run| run.drop_cache());
     }

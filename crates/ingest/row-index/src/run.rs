@@ -155,15 +155,17 @@ impl Run {
         self.chunks.lock().get_or_insert_with(new).clone()
     }
 
-    /// Each step caches one more chunk, and waits for the disk if it must.
-    pub fn fill_cache(&self, allowance: &Arc<Allowance>) -> impl Iterator<Item = Result<(), IndexError>> {
+    /// Each step caches one more chunk and gives true, or only asks the disk for it and gives false.
+    pub fn fill_cache(&self, allowance: &Arc<Allowance>) -> impl Iterator<Item = Result<bool, IndexError>> {
         let chunks = self.chunks(allowance);
         (0..self.fences.len().div_ceil(CHUNK_BLOCKS)).filter_map(move |chunk| {
             let span = chunks.wanted(chunk, || self.chunk_span(chunk))?;
-            Some(read(&self.file, span.clone()).map(|bytes| chunks.insert(chunk, span.start, bytes)))
+            let insert = |bytes| chunks.insert(chunk, span.start, bytes);
+            Some(self.read_span(span.clone(), OnMiss::Prefetch).map(|bytes| bytes.map(insert).is_some()))
         })
     }
 
+    #[cfg(test)]
     pub fn drop_cache(&self) {
         self.chunks.lock().take();
     }

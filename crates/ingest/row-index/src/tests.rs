@@ -417,3 +417,26 @@ fn the_cache_is_filled_ahead_of_lookups_only_if_the_whole_index_fits() {
         assert_eq!((0..40_000).all(is_right), fits);
     }
 }
+
+#[test]
+fn a_step_of_filling_the_cache_is_small_and_passes_few_chunks_that_it_cannot_have_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let options =
+        Options { uncached_keys: 0, cache_bytes: usize::MAX, has_threads: false, ..Options::default() };
+    let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
+    put(&index, 0..80_000, &[1; 50]);
+    index.flush().unwrap();
+    assert!(index.fill_cache(|| true).unwrap());
+    let cached = index.cached_bytes();
+    assert!((1..1_400_000).contains(&cached), "{cached} bytes");
+
+    // To a read that does not wait, an emptied file is like one that has left the page cache.
+    files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
+    let passed = std::cell::Cell::new(0);
+    let goes_on = || {
+        passed.set(passed.get() + 1);
+        true
+    };
+    assert!(index.fill_cache(goes_on).unwrap());
+    assert_eq!((passed.get() + 1, index.cached_bytes()), (READS_AT_ONCE, cached));
+}
