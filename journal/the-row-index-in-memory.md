@@ -69,9 +69,18 @@ most a sixth of a core, and 130 MB of fresh pages a second. A step does not wait
 step finds them in the page cache. That is at most 800 reads or 32 MB a second, and a slow disk is asked for no more until it has
 given those. New runs are noticed within a second. A node keeps its cache when it stops leading.
 
+We measured an index of 12 million rows and 680 MB by itself, once, in the dev profile, on a busy machine whose disk was not throttled.
+
+| | Time | CPU | Read from the disk |
+| --- | --- | --- | --- |
+| Filling from the page cache | 6 to 7 s | 1.0 s | 0 |
+| Filling after an eviction | 25 to 26 s | 2.6 s | 652 MB |
+| 25,000 lookups after an eviction, on a follower that has filled its cache | 0.08 s | | 0 |
+| The same with an empty cache, as before | 1.06 s | | 389 MB |
+
 ## What is left
 
-- The fleet's failover has not been measured with this. The rates above are limits by arithmetic.
+- The fleet's failover has not been measured with this.
 - A voter is partly cold after its start and after a merge of the oldest run. For 1.5 GB that lasts at least 12 s, or 50 s if it
   all comes from the disk. If it takes the lead then, its lookups fetch the rest at the disk's full speed.
 - Followers do not fill the cache with an index that does not fit.
