@@ -173,3 +173,4 @@ that priority, but is far below ad2855b's 7 million and the target of 2. Three t
 
 ad2855b copied in 10 to 12 s on all cores, and grew by 74 to 100 MB from 1.2 GB. A node now gives memory back when idle, and caches its row index past 8 million rows, so some of
 the growth is caches that fill again. How much is not known. With 2.1 million rows of 4.5 million, one run each on a busy machine, it grew by 392 MB and 5e751ae by 195.
+But it had settled at 127 MB against 535, so its peak was the lower one: about 510 MB against 790.
