@@ -41,6 +41,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Writes that are open during DDL](writes-that-are-open-during-ddl.md) | Current |
 | [What the catalog cannot prove of a partition](a-witness-for-partitions.md) | Current |
 | [Counting the catalog's dead rows](counting-dead-catalog-rows.md) | Current |
+| [Values that name objects](values-that-name-objects.md) | Current |
 
 ## Sync configs and deploys
 

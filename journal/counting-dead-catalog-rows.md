@@ -74,7 +74,7 @@ was heavily loaded, so the times are only rough.
 | `TRUNCATE` of an empty partition | Held 4.7 s for a copy of the whole table | It counts as a new partition: 0.07 s |
 | A partition that is published by itself is renamed | Held 17 s, and every row removed and sent again | It keeps its rows, unless a query or an output's type has either name: 0.06 s |
 | `REPLICA IDENTITY FULL` on a table with a key | Held 3.4 s for a copy | Unchanged |
-| An object that a `regclass` value names is renamed | The row keeps the former name until it is written or verified | Unchanged. Following it would take a version of every object in the database in the table's description, and a copy at any drop. |
+| An object that a `regclass` value names is renamed | The row keeps the former name until it is written or verified | Unchanged then, and [followed since](values-that-name-objects.md) |
 
 ## Masks outlast the disks
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bucketsync_model::Value;
 use bucketsync_postgres_api::{
-    Column, Error, Field, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
+    Column, Error, Field, ObjectId, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
 };
 use bucketsync_rules::Scratch;
 use itertools::{EitherOrBoth, Itertools};
@@ -55,8 +55,9 @@ pub struct Layout {
     logs_whole_rows: bool,
     /// How many columns are part of such a key even when they are NULL. A new column changes no row's key.
     dense_columns: usize,
-    /// The columns whose values have to be checked against them.
-    new_labels: Option<(NewLabels, Vec<(usize, Column)>)>,
+    new_labels: Option<NewLabels>,
+    /// The columns whose values have to be checked for names that are out of date.
+    labelled: Vec<(usize, Column)>,
     /// The transactions that were open when the labels were noted, and are checked whenever they commit.
     older_writers: Vec<u32>,
     /// Whether an update can arrive without a value that we need.
@@ -125,8 +126,11 @@ impl Layout {
         let lapsed = Some(Arc::from(rules.lapsed_readers(description, &bindings)))
             .filter(|it: &Arc<[_]>| !it.is_empty());
         let is_sparse = |column: &&Column| evolution.sparse_columns.contains(&column.name);
-        let labelled =
-            description.columns.iter().cloned().enumerate().filter(|(_, it)| !it.type_versions.is_empty());
+        let is_labelled = |column: &Column| {
+            !column.named_objects.is_empty()
+                || evolution.new_labels.is_some() && !column.type_versions.is_empty()
+        };
+        let labelled = description.columns.iter().cloned().enumerate().filter(|(_, it)| is_labelled(it));
         let columns = description.columns.iter().enumerate().map(|(index, column)| {
             let mut readers = bindings.iter().filter(|binding| binding.table.reads()[index]).peekable();
             LayoutColumn {
@@ -144,7 +148,8 @@ impl Layout {
             logs_whole_rows: matches!(description.identity, ReplicaIdentity::Full { .. }),
             dense_columns: description.columns.len()
                 - description.columns.iter().rev().take_while(is_sparse).count(),
-            new_labels: evolution.new_labels.clone().map(|labels| (labels, labelled.collect())),
+            new_labels: evolution.new_labels.clone(),
+            labelled: labelled.collect(),
             older_writers: tracked.changeover.iter().flat_map(|it| &it.writers).copied().collect(),
             keeps_values: matches!(description.identity, ReplicaIdentity::Key(_)),
             keeps_every_value: tracked.keeps_every_value,
@@ -154,17 +159,25 @@ impl Layout {
         }
     }
 
-    /// Whether a tuple of this transaction may hold an enum label under a name that it has since lost.
+    /// Whether a tuple of this transaction may hold an enum label or an object under a name that it has since lost.
+    /// An object can come and go between two descriptions, so its name is always checked.
     pub fn has_stale_label(&self, tuple: &Tuple, commit: Position, xid: u32) -> Result<bool, Error> {
-        let is_older = |labels: &NewLabels| commit < labels.before || self.older_writers.contains(&xid);
-        let Some((labels, columns)) = self.new_labels.as_ref().filter(|(labels, _)| is_older(labels)) else {
+        if self.labelled.is_empty() {
             return Ok(false);
+        }
+        let is_older = |labels: &&NewLabels| commit < labels.before || self.older_writers.contains(&xid);
+        let labels = self.new_labels.as_ref().filter(is_older);
+        let confirms = |column: &Column, text| {
+            labels.is_none_or(|it| it.confirms(column, text))
+                && column.named_objects.values().all(|it| it.confirms(text, ObjectId::MAX))
         };
         let fields = self.fields(tuple)?;
         let identifies = |index| self.key.as_ref().is_none_or(|key| key.contains(index));
         let mut columns =
-            columns.iter().filter(|(index, _)| self.columns[*index].is_read || identifies(index));
-        Ok(columns.any(|(index, column)| matches!(fields.all[*index], Field::Text(text) if !labels.confirms(column, text))))
+            self.labelled.iter().filter(|(index, _)| self.columns[*index].is_read || identifies(index));
+        Ok(columns.any(
+            |(index, column)| matches!(fields.all[*index], Field::Text(text) if !confirms(column, text)),
+        ))
     }
 
     pub fn has_key(&self) -> bool {

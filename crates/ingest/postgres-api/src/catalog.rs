@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Type, Visibility};
+use crate::{NamedObjects, Position, Type, Visibility};
 
 /// The source's number for a table, a type or a label. One that is dropped and created again gets another.
 pub type ObjectId = u32;
@@ -72,7 +72,7 @@ pub struct Publication {
     pub omitted_actions: Vec<String>,
     pub via_partition_root: bool,
     pub stale_routes: StaleRoutes,
-    /// Opaque. It changes with the publication, with the types of `tables`, and when a partitioned table moves.
+    /// Opaque. It changes with the publication, with the types of `tables` and what they name, and when a partitioned table moves.
     pub decoding_version: i64,
     /// Each transaction that was open after all of this had been read, with the relations that it may have written.
     pub writers: BTreeMap<u32, BTreeSet<ObjectId>>,
@@ -252,6 +252,9 @@ pub struct Column {
     /// Opaque versions of the enum labels and composite types within its type, by OID.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub type_versions: BTreeMap<ObjectId, u64>,
+    /// What its values may name, by the OID of each type within its own that is `regclass` or the like.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub named_objects: BTreeMap<ObjectId, NamedObjects>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod catalog;
 mod connection;
 mod error;
 mod message;
+mod named_objects;
 mod position;
 mod snapshot;
 mod subscription;
@@ -35,6 +36,7 @@ pub use catalog::{
 pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};
 pub use error::{Error, Result};
 pub use message::{CommitId, Message, OldTuple, Relation, RelationColumn};
+pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
 pub use position::Position;
 pub use snapshot::{Copier, RowScope, Selection, Snapshot, WhenAwaited};
 pub use subscription::{Acknowledger, Continuity, Resumed, Server, Stream, Subscription, WalId};

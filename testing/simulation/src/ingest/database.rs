@@ -172,6 +172,7 @@ impl FakeTable {
             is_backfilled: column.backfill.is_some(),
             version: Some(column.version),
             type_versions: BTreeMap::new(),
+            named_objects: BTreeMap::new(),
         };
         let (oid, name) = (self.oid, self.table_name());
         let attachment = String::new();

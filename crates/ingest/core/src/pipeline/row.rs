@@ -50,7 +50,7 @@ impl RowWriter {
                 copies.lose_track(
                     writer,
                     layout.table,
-                    "it was written with an enum label that may have been renamed since",
+                    "it was written with an enum label or an object that may have been renamed since",
                 );
             }
         }

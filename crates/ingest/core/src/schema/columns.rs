@@ -24,6 +24,7 @@ use crate::table::{Evolution, NewLabels};
 const FILLED_IN_PLACE: u64 = 50_000;
 
 const COLUMNS: Drift = "its columns or their types changed";
+const OBJECT_RENAMED: Drift = "an object that a column may name was renamed or dropped";
 const DEFAULTED: Drift = "a column was added with a default";
 
 impl Comparison<'_> {
@@ -58,6 +59,7 @@ impl Comparison<'_> {
             require(is_same && prints_alike(now.type_oid, then.type_oid), COLUMNS)?;
             let is_untouched = |(oid, version)| now.type_versions.get(oid) == Some(version);
             require(then.type_versions.iter().all(is_untouched), "the type of a column was altered")?;
+            self.named_objects(now, then, evolution, upkeep)?;
             if now.version != then.version {
                 evolution.column_altered = Some(self.as_of);
             }
@@ -128,21 +130,53 @@ impl Comparison<'_> {
         self.now.columns.iter().any(|column| column.number == number)
     }
 
+    /// We do not know which objects the rows name, so every one must have kept its name. A new one may have had another
+    /// name when it was first used, and one with a new version may have had another for a while.
+    fn named_objects(
+        &self,
+        now: &Column,
+        then: &Column,
+        evolution: &mut Evolution,
+        upkeep: &mut Upkeep,
+    ) -> Result<(), Drift> {
+        for (&kind, objects) in &now.named_objects {
+            let earlier = then.named_objects.get(&kind).ok_or(OBJECT_RENAMED)?;
+            let same = objects.digest_like(earlier).filter(|it| it.names == earlier.digest.names);
+            let is_touched = same.ok_or(OBJECT_RENAMED)?.versions != earlier.digest.versions;
+            upkeep.outdates_copy |= is_touched;
+            if objects.digest != earlier.digest {
+                let settled =
+                    self.new_labels(evolution).settled_objects.entry(kind).or_insert(earlier.digest.highest);
+                if is_touched {
+                    *settled = 0;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn new_labels<'e>(&self, evolution: &'e mut Evolution) -> &'e mut NewLabels {
+        let noted = evolution.new_labels.get_or_insert_default();
+        noted.before = self.as_of;
+        noted
+    }
+
     fn note_labels(&self, kept: &[&Column], added: &[&Column], evolution: &mut Evolution) {
         let known: BTreeSet<_> = self.then.columns.iter().flat_map(|it| it.type_versions.keys()).collect();
         let unknown = |column: &&Column| {
             column.type_versions.keys().filter(|it| !known.contains(it)).copied().collect_vec()
         };
         let labels: BTreeSet<_> = kept.iter().flat_map(unknown).collect();
-        let columns =
-            added.iter().filter(|it| !unknown(it).is_empty()).map(|it| it.name.clone()).collect_vec();
+        let columns = added
+            .iter()
+            .filter(|it| !unknown(it).is_empty() || !it.named_objects.is_empty())
+            .map(|it| it.name.clone())
+            .collect_vec();
         if labels.is_empty() && columns.is_empty() {
             return;
         }
         let is_ambiguous = labels.len() > 1 || evolution.new_labels.is_some();
-        let empty = NewLabels { before: self.as_of, ambiguous: BTreeSet::new(), columns: BTreeSet::new() };
-        let noted = evolution.new_labels.get_or_insert(empty);
-        noted.before = self.as_of;
+        let noted = self.new_labels(evolution);
         noted.ambiguous.extend(labels.into_iter().filter(|_| is_ambiguous));
         noted.columns.extend(columns);
     }

@@ -74,6 +74,7 @@ fn unknown(streamed: &RelationColumn, evolution: &Evolution) -> Column {
         is_backfilled: false,
         version: None,
         type_versions: Default::default(),
+        named_objects: Default::default(),
     }
 }
 

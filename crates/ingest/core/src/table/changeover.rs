@@ -62,10 +62,19 @@ impl Changeover {
     /// needs none, since it has waited for the table's writers.
     pub fn between(then: &Table, table: &Table, older: &OlderWriters, now: &Publication) -> Option<Self> {
         let types = |column: &Column| column.type_versions.clone();
+        let objects = |table: &Table| {
+            table
+                .columns
+                .iter()
+                .flat_map(|it| it.named_objects.values())
+                .map(|it| it.digest)
+                .collect::<Vec<_>>()
+        };
         let options = |table: &Table| table.options.as_ref().map(|it| it.writer);
         let is_republished = table.was_republished_since(then);
         let is_changed = is_republished
             || options(then) != options(table)
+            || objects(then) != objects(table)
             || then.columns.iter().flat_map(types).ne(table.columns.iter().flat_map(types));
         is_changed.then(|| Self {
             writers: older.of(table, now),

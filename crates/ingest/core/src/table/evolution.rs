@@ -45,14 +45,17 @@ pub struct Rename {
     pub is_followed: bool,
 }
 
-/// Enum labels that may have had other names when they were first used.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Enum labels, and objects that values name, that may have had other names when they were used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NewLabels {
     pub before: Position,
     /// The labels that may have swapped names, so that even a known name proves nothing.
     pub ambiguous: BTreeSet<ObjectId>,
     /// New columns of types that we had not seen, any value of which may have been printed otherwise since.
     pub columns: BTreeSet<String>,
+    /// For each kind of [named object](Column::named_objects), the highest OID whose name is sure to have been its own.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub settled_objects: BTreeMap<ObjectId, ObjectId>,
 }
 
 impl NewLabels {
@@ -60,6 +63,9 @@ impl NewLabels {
     pub fn confirms(&self, column: &Column, text: &str) -> bool {
         !self.columns.contains(&column.name)
             && column.ty.has_only_labels(text, &|label| !self.ambiguous.contains(&label))
+            && column.named_objects.iter().all(|(kind, objects)| {
+                self.settled_objects.get(kind).is_none_or(|&highest| objects.confirms(text, highest))
+            })
     }
 }
 

@@ -8,6 +8,7 @@ mod holds;
 mod identity;
 mod left_out;
 mod migrations;
+mod named_objects;
 mod partitions;
 mod passing;
 mod positions;

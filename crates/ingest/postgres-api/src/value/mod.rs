@@ -93,7 +93,15 @@ impl Type {
 
     /// Whether each enum label in a value is one of its type's, with an OID that is trusted.
     pub fn has_only_labels(&self, text: &str, is_trusted: &dyn Fn(u32) -> bool) -> bool {
-        structured::check_labels(self, text, is_trusted).is_some()
+        self.all_scalars(text, &|ty, text| match ty {
+            Self::Enum(labels) => labels.iter().any(|(oid, label)| label == text && is_trusted(*oid)),
+            _ => true,
+        })
+    }
+
+    /// Whether a value is a literal of this type, and each scalar within it is accepted.
+    pub(crate) fn all_scalars(&self, text: &str, accepts: &dyn Fn(&Type, &str) -> bool) -> bool {
+        structured::check_scalars(self, text, accepts).is_some()
     }
 
     /// Whether every value of `earlier` still prints and decodes as it did. A new enum label changes no row, but a

@@ -148,8 +148,8 @@ impl Json {
     }
 }
 
-/// `None` if the value has a label that is unknown or not trusted, or is no literal of this type.
-pub(super) fn check_labels(ty: &Type, text: &str, is_trusted: &dyn Fn(u32) -> bool) -> Option<()> {
+/// `None` if the value has a scalar that is not accepted, or is no literal of this type.
+pub(super) fn check_scalars(ty: &Type, text: &str, accepts: &dyn Fn(&Type, &str) -> bool) -> Option<()> {
     // Brackets and separators are passed over, since only the items matter.
     let items = |text: &str, marks: &[char], null: &str, types: &mut dyn Iterator<Item = &Type>| {
         let mut literal = Literal(text);
@@ -158,15 +158,12 @@ pub(super) fn check_labels(ty: &Type, text: &str, is_trusted: &dyn Fn(u32) -> bo
                 continue;
             }
             let item_type = types.next()?;
-            literal.item(marks, null)?.map_or(Some(()), |item| check_labels(item_type, &item, is_trusted))?;
+            literal.item(marks, null)?.map_or(Some(()), |item| check_scalars(item_type, &item, accepts))?;
         }
         literal.0.is_empty().then_some(())
     };
     match ty {
-        Type::Enum(labels) => {
-            labels.iter().any(|(oid, label)| label == text && is_trusted(*oid)).then_some(())
-        }
-        Type::Domain(base) => check_labels(base, text, is_trusted),
+        Type::Domain(base) => check_scalars(base, text, accepts),
         Type::Array { element, delimiter, .. } => {
             let marks = ['{', '}', char::from(*delimiter)];
             items(&text[text.find('{')?..], &marks, "NULL", &mut std::iter::repeat(&**element))
@@ -180,7 +177,7 @@ pub(super) fn check_labels(ty: &Type, text: &str, is_trusted: &dyn Fn(u32) -> bo
                 items(text, &marks, "\0", &mut std::iter::repeat(&**bound))
             }
         }
-        _ => Some(()),
+        _ => accepts(ty, text).then_some(()),
     }
 }
 

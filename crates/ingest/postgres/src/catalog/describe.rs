@@ -1,7 +1,8 @@
 //! Reads a [`Publication`] from the catalog.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use bucketsync_postgres_api::ObjectsDigest;
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 
@@ -28,6 +29,8 @@ pub struct CatalogReader {
     passing_entries: PassingEntries,
     /// Whether a passing entry could change how a table of the last description is streamed.
     has_targets: bool,
+    /// The objects that the last description listed, by the type whose values name them.
+    objects: BTreeMap<Oid, ObjectsDigest>,
 }
 
 impl CatalogReader {
@@ -39,12 +42,17 @@ impl CatalogReader {
             hierarchies: Vec::new(),
             passing_entries: PassingEntries::default(),
             has_targets: false,
+            objects: BTreeMap::new(),
         }
     }
 
     /// The wanted tables that were partitioned, or had had children, at the last description.
     pub(super) fn hierarchies(&self) -> &[Oid] {
         &self.hierarchies
+    }
+
+    pub(super) fn objects(&self) -> &BTreeMap<Oid, ObjectsDigest> {
+        &self.objects
     }
 
     /// `None` if no passing entry would matter.
@@ -98,8 +106,10 @@ impl CatalogReader {
         let roots = catalog.routing_roots(&selection);
         let detached = dead_rows::keys_among(&self.source, "pg_inherits", "inhrelid", &roots).await?;
         let passing_version = self.passing_entries.version();
-        let salt = if passed.is_empty() { "" } else { &passing_version };
-        let writers = Writers::load(&self.source, &types.composites(), salt).await?;
+        self.objects = types.objects().iter().map(|(&kind, list)| (kind, list.digest())).collect();
+        let objects = self.objects.values().map(|it| format!("/{}.{}", it.names, it.versions));
+        let salt = (!passed.is_empty()).then(|| passing_version.clone()).into_iter().chain(objects).join("");
+        let writers = Writers::load(&self.source, &types.composites(), &salt).await?;
         let position = "SELECT CASE WHEN pg_is_in_recovery() THEN '0/0' ELSE pg_current_wal_insert_lsn() END";
         let as_of = self.source.query(position).await?.first().map_or(Ok(Lsn(0)), |row| row.get(0))?;
         let findings = Findings {

@@ -8,6 +8,7 @@ use tokio_postgres::Statement;
 
 use super::CatalogReader;
 use super::hierarchy::Hierarchies;
+use super::named_objects;
 use super::passing_tables::{self, PassingTables};
 use crate::{CatalogScope, CatalogVersion, Result, Source, Visibility, net};
 
@@ -67,15 +68,16 @@ impl CatalogProbe {
             let dead_tables = scope.has_open_names.then(|| passing_tables::Reading::take(source));
             let dead_tables = async { OptionFuture::from(dead_tables).await.transpose() };
             // They share a round trip, and are sent in this order.
-            futures::future::try_join4(
+            futures::future::try_join5(
                 probe,
                 hierarchies.version(source),
                 dead_tables,
                 catalog.count_dead_entries(),
+                named_objects::version(source, catalog.objects().keys().copied()),
             )
             .await
         };
-        let ((row, probed_at), hierarchy, dead_tables, dead_entries) =
+        let ((row, probed_at), hierarchy, dead_tables, dead_entries, objects) =
             net::within(source.timeout, queries).await?;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
@@ -84,7 +86,9 @@ impl CatalogProbe {
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);
         let passing_tables = hierarchy + passing_tables.version(source, dead_tables, &visibility).await?;
         let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
-        let parts = (row.try_get::<_, i64>(0)?, passing_tables, passing_entries);
+        // The last description may have listed an object that came after one probe and went before the next.
+        let objects = (objects, catalog.objects());
+        let parts = (row.try_get::<_, i64>(0)?, passing_tables, passing_entries, objects);
         Ok(CatalogVersion {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
             passing_tables,

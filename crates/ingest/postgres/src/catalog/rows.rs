@@ -541,6 +541,7 @@ impl<'c> PgCatalog<'c> {
                 is_backfilled: backfilled.contains(&column.name),
                 version: Some(column.writer),
                 type_versions: types.versions(column.type_oid),
+                named_objects: types.named_objects(column.type_oid),
             })
         })
     }

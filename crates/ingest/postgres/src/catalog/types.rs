@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use bucketsync_postgres_api::NamedObjects;
 use serde::Deserialize;
 use tokio_postgres::types::Type as BuiltIn;
 
+use super::named_objects::{self, ObjectLists};
 use crate::{Oid, Result, Source, Type};
 
 /// Types below this OID are part of Postgres itself.
@@ -19,7 +21,10 @@ impl Source {
 }
 
 /// Some types, and all that they are made of.
-pub(super) struct Types(HashMap<Oid, TypeRow>);
+pub(super) struct Types {
+    rows: HashMap<Oid, TypeRow>,
+    objects: ObjectLists,
+}
 
 #[derive(Deserialize)]
 struct TypeRow {
@@ -56,24 +61,49 @@ impl Types {
             types.extend(rows.into_iter().map(|row| (row.oid, row)));
             wanted.retain(|oid| !types.contains_key(oid));
         }
-        Ok(Self(types))
+        let naming = types.keys().copied().filter(|&oid| named_objects::names_objects(oid)).collect();
+        Ok(Self { rows: types, objects: named_objects::list(source, &naming).await? })
+    }
+
+    pub fn objects(&self) -> &ObjectLists {
+        &self.objects
+    }
+
+    /// See [`Column::named_objects`](crate::Column).
+    pub fn named_objects(&self, oid: Oid) -> BTreeMap<Oid, NamedObjects> {
+        let within = self.objects.iter().filter(|(kind, _)| self.contains(oid, **kind));
+        within
+            .map(|(&kind, list)| {
+                let shape =
+                    self.resolve_with(oid, &|it| if it == kind { Type::ObjectName } else { Type::Text });
+                (kind, NamedObjects::new(shape, list.clone()))
+            })
+            .collect()
+    }
+
+    fn contains(&self, oid: Oid, part: Oid) -> bool {
+        oid == part || self.rows.get(&oid).is_some_and(|row| row.parts().any(|it| self.contains(it, part)))
     }
 
     pub fn composites(&self) -> Vec<Oid> {
-        self.0.values().filter_map(|row| row.relation).collect::<BTreeSet<_>>().into_iter().collect()
+        self.rows.values().filter_map(|row| row.relation).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// See [`Column::type_versions`](crate::Column).
     pub fn versions(&self, oid: Oid) -> BTreeMap<Oid, u64> {
-        let Some(row) = self.0.get(&oid) else { return BTreeMap::new() };
+        let Some(row) = self.rows.get(&oid) else { return BTreeMap::new() };
         let own = row.versions.iter().map(|&(oid, version)| (oid, version as u64));
         own.chain(row.parts().flat_map(|part| self.versions(part))).collect()
     }
 
-    /// The recursion ends because Postgres allows no type to contain itself.
     pub fn resolve(&self, oid: Oid) -> Type {
-        let Some(row) = self.0.get(&oid) else { return Type::Text };
-        let inner = || Box::new(row.inner.map_or(Type::Text, |inner| self.resolve(inner)));
+        self.resolve_with(oid, &|oid| BuiltIn::from_oid(oid).map_or(Type::Text, scalar))
+    }
+
+    /// The recursion ends because Postgres allows no type to contain itself.
+    fn resolve_with(&self, oid: Oid, base: &dyn Fn(Oid) -> Type) -> Type {
+        let Some(row) = self.rows.get(&oid) else { return Type::Text };
+        let inner = || Box::new(row.inner.map_or(Type::Text, |inner| self.resolve_with(inner, base)));
         match row.kind {
             'a' => Type::Array {
                 element: inner(),
@@ -81,13 +111,13 @@ impl Types {
                 built_in: oid < FIRST_CUSTOM_OID,
             },
             'c' => Type::Composite(
-                row.members.iter().map(|(oid, name)| (name.clone(), self.resolve(*oid))).collect(),
+                row.members.iter().map(|(oid, name)| (name.clone(), self.resolve_with(*oid, base))).collect(),
             ),
             'd' => Type::Domain(inner()),
             'e' => Type::Enum(row.members.clone()),
             'm' => Type::Multirange(inner()),
             'r' => Type::Range(inner()),
-            _ => BuiltIn::from_oid(oid).map_or(Type::Text, scalar),
+            _ => base(oid),
         }
     }
 }

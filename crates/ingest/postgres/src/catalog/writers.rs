@@ -25,7 +25,7 @@ struct WritersRow {
 const WRITERS: &str = "
     SELECT hash_array_extended(ARRAY(SELECT version FROM (
                SELECT xmin::text FROM pg_publication
-               UNION ALL SELECT $passing
+               UNION ALL SELECT $salt
                UNION ALL SELECT xmin::text FROM pg_publication_rel $schemas
                UNION ALL SELECT xmin::text FROM pg_enum
                UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY ($composites) AND attnum > 0
@@ -42,8 +42,8 @@ const WRITERS: &str = "
 
 impl Writers {
     /// The locks are read after the statement's snapshot is taken, and so after all the DDL that its version covers.
-    /// The version also changes with `passing_entries`, which no row that the statement reads shows.
-    pub async fn load(source: &Source, composites: &[Oid], passing_entries: &str) -> Result<Self> {
+    /// The version also changes with `salt`, which stands for what the statement does not read.
+    pub async fn load(source: &Source, composites: &[Oid], salt: &str) -> Result<Self> {
         let has_schemas = source.version >= 15_00_00;
         let schemas =
             if has_schemas { "UNION ALL SELECT xmin::text FROM pg_publication_namespace" } else { "" };
@@ -51,7 +51,7 @@ impl Writers {
         let sql = WRITERS
             .replace("$schemas", schemas)
             .replace("$composites", &composites)
-            .replace("$passing", &escape_literal(passing_entries));
+            .replace("$salt", &escape_literal(salt));
         let row = source.query_as::<WritersRow>(&sql).await?.pop();
         let row = row.ok_or_else(|| Error::protocol("a query gave no row"))?;
         Ok(Self {
