@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::process::{Process, Scratch};
 use crate::{Port, wait_for};
 
-const MANUAL: &str = include_str!("../../../docs/load-balancer.md");
+const MANUAL: &str = include_str!("../../../docs/operations.md");
 
 #[derive(Debug)]
 pub struct Nginx(Running);
