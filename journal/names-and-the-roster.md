@@ -53,3 +53,10 @@ With safety settled, the rest only avoids waste.
 
 Without `--advertise`, a voter whose disk is emptied *and* whose name is late is a ready read replica until the name arrives. A rolling
 restart that discards disks should use the flag.
+
+## Connections that outlive DNS
+
+Random faults on real processes later hung a cold start for good. An emptied voter came back at another's old address, and answered to both
+names. DNS was then corrected, but every connection was still open, and only a voter in Raft checked its own name. A node without a leader now
+dials its own name again every two seconds, and any two voters' names that lead to one process. Dialling every name again would have cost a
+handshake each time, which a lossy link may never finish.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bucketsync_recovery::{Report, Survey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::identity::NodeIdentity;
@@ -20,7 +21,7 @@ use crate::{Error, Member};
 const PATIENCE: Duration = Duration::from_millis(400);
 /// For how long a node whose call timed out is not waited for again.
 const UNRESPONSIVE_TIME: Duration = Duration::from_secs(1);
-const OWN_NAME_INTERVAL: Duration = Duration::from_secs(2);
+const NAME_INTERVAL: Duration = Duration::from_secs(2);
 /// Well within the time for which a sole voter waits before it starts.
 const CALL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -55,6 +56,7 @@ pub struct Surveyor {
     tasks: Tasks,
     /// Nodes whose last call timed out, each with whether a call to it is under way in the background.
     unresponsive: Leases<bool>,
+    names_checked_at: Mutex<Instant>,
 }
 
 impl Surveyor {
@@ -64,7 +66,14 @@ impl Surveyor {
         peers: Arc<Peers>,
         tasks: Tasks,
     ) -> Self {
-        Self { identity, reporter, peers, tasks, unresponsive: Leases::default() }
+        Self {
+            identity,
+            reporter,
+            peers,
+            tasks,
+            unresponsive: Leases::default(),
+            names_checked_at: Instant::now().into(),
+        }
     }
 
     pub async fn ask(&self, name: &str) -> Result<(Report, Details), Error> {
@@ -110,9 +119,36 @@ impl Surveyor {
     /// Keeps calling a voter's own name, each time on a new connection, to notice if that moves to another process.
     pub async fn watch_own_name(&self, name: &str) -> Infallible {
         loop {
-            sleep(OWN_NAME_INTERVAL).await;
-            self.peers.hang_up(name, TrafficClass::Control);
-            let _ = self.call(name).await;
+            sleep(NAME_INTERVAL).await;
+            self.call_afresh(name).await;
+        }
+    }
+
+    async fn call_afresh(&self, name: &str) {
+        self.peers.hang_up(name, TrafficClass::Control);
+        let _ = self.call(name).await;
+    }
+
+    /// An open connection does not follow DNS. So a node without a leader now and then dials its own name again, and any two
+    /// voters' names that one process has answered to.
+    fn check_names(self: &Arc<Self>, survey: &Survey) {
+        let mut checked_at = self.names_checked_at.lock();
+        if checked_at.elapsed() < NAME_INTERVAL {
+            return;
+        }
+        *checked_at = Instant::now();
+        let is_voter = |name: &String| {
+            self.identity.seeds().contains(name)
+                || survey.reports.values().any(|it| it.membership.has_voter(name))
+        };
+        let voters = Vec::from_iter(survey.reports.iter().filter(|(name, _)| is_voter(name)));
+        let shared = voters.iter().filter(|(name, it)| {
+            voters.iter().any(|(other, theirs)| other != name && theirs.process == it.process)
+        });
+        let own = self.identity.confirmed_name().filter(is_voter);
+        for name in BTreeSet::from_iter(shared.map(|&(name, _)| name.clone()).chain(own)) {
+            let surveyor = self.clone();
+            self.tasks.spawn(async move { surveyor.call_afresh(&name).await });
         }
     }
 
@@ -132,7 +168,9 @@ impl Surveyor {
             let answer = timeout(limit, self.ask_unless_unresponsive(&name)).await;
             (answer.unwrap_or_else(|_| Err(no_answer(&name))), name)
         };
-        self.gather(reach, others, ask).await
+        let answers = self.gather(reach, others, ask).await;
+        self.check_names(&answers.survey);
+        answers
     }
 
     async fn gather<F>(&self, reach: Reach, others: Vec<String>, ask: impl Fn(String) -> F) -> Answers

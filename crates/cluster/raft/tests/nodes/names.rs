@@ -134,3 +134,32 @@ async fn a_replica_goes_by_the_name_that_it_advertises() {
     assert!(refusal.to_string().contains("advertises d:1"), "{refusal}");
     nodes.at(0).add_voter("d:1").await.unwrap();
 }
+
+/// Its connections stay open, so a caller that never dials again would never see that DNS has changed.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_that_answered_to_two_names_does_not_hold_up_a_cold_start() {
+    for knows_its_name in [false, true] {
+        let mut nodes = named(false).await;
+        for at in 0..3 {
+            nodes.kill(at).await;
+        }
+        nodes.wipe(0);
+        let vacated = relocate(&mut nodes, 1, free_address());
+        relocate(&mut nodes, 0, vacated);
+        let moved = nodes.peering(1).listen;
+        if knows_its_name {
+            nodes.routes(0).resolve("a:1", vacated);
+            nodes.routes(0).resolve("b:1", moved);
+        }
+        nodes.start(0);
+        if !knows_its_name {
+            eventually("it to take the name", || (nodes.at(0).status().name == "b:1").then_some(())).await;
+        }
+        publish(&mut nodes, "a:1", 0);
+        nodes.start(2);
+        nodes.waiting_for(2, "are the same node").await;
+        nodes.start(1);
+        publish(&mut nodes, "b:1", 1);
+        each_voter_has_its_name(&mut nodes).await;
+    }
+}
