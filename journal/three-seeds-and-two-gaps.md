@@ -124,3 +124,13 @@ for the next.
 
 The wait now starts again when the record changes, or a better voter appears, falls silent or takes a step. One that is in a start with no leader
 gets 6 s. After 15 s news no longer counts, or a coordinator that nobody can call would hold the others up for ever.
+
+## Where it stands
+
+| Seeds, 50,000 each | From 6000000 | From 7000000 | From 8000000 | From 9000000 |
+| --- | --- | --- | --- | --- |
+| Failed | 4 | 8 | 2 | 0 |
+
+Each batch ran on the code that had the fixes for the one before, and no seed was set aside. One clean batch does not show that no fault is
+left: at the third batch's rate, about one in seven would be clean by chance. [A fix for stale names](names-and-the-roster.md#connections-that-outlive-dns)
+came after the fourth.
