@@ -25,8 +25,11 @@ use crate::key::{BucketKey, Key};
 use crate::version::{Version, heads_of};
 use crate::{Erasure, Safeguard};
 
-/// A rewrite lowers its horizon to strip no more than this, and so to stay under 64 MB.
-const MAX_VICTIMS: usize = 8_000_000;
+/// A rewrite lowers its horizon to strip no more than this, which take 128 MB. The rest costs another merge.
+const MAX_VICTIMS: usize = 16_000_000;
+/// Past this many, the list of victims gets all its room at once. Room that is not used is not resident, whereas the
+/// allocator keeps each outgrown list for a while, which would double the peak.
+const MANY_VICTIMS: usize = 500_000;
 /// A new page covers at most this many old ops, which the proof holds until it has seen the page.
 const MAX_OPS_PER_PAGE: usize = 1 << 16;
 
@@ -212,6 +215,8 @@ fn find_victims(
         let has_room = victims.len() < MAX_VICTIMS;
         if !has_room {
             (strip.horizon, tally.is_unfinished) = (last_killer, true);
+        } else if victims.len() > MANY_VICTIMS {
+            victims.reserve_exact(MAX_VICTIMS + MAX_OPS_PER_PAGE - victims.len());
         }
         Ok::<_, Error>(has_room)
     })?;
