@@ -178,6 +178,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [One node against PowerSync Service](against-the-peer.md) | Current |
 | [Every load against two releases](every-load-against-two-releases.md) | Current |
 | [Every run of that comparison](every-load-every-run.md) | Current |
+| [What compaction costs, and what it does not](what-compaction-costs.md) | Current |
 | [Looking for the worst shape](odd-shapes.md) | Figures of ad2855b |
 | [What the full fleet showed](the-fleet-at-full-size.md) | Figures of ad2855b |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |

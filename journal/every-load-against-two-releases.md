@@ -120,7 +120,7 @@ The profiles were taken on a busy machine, on builds a little before 26db54b.
 A first sync in the new scenarios also costs 15% to 45% more than in 5e751ae. That was not profiled.
 
 In `encrypted-vault` an unrelated tablet waits 120 to 150 ms once in every run, against 18 in both releases. No thread computes for that long. The
-suspect is a sync of the log that waits for the file system, such as behind the deletion of a merged run. That has not been shown.
+suspect is a sync of the log that waits for the file system, such as behind the deletion of a merged run. That [proved wrong](what-compaction-costs.md): it is the pace of a busy node.
 
 ## Figures that had not been measured since ad2855b
 
@@ -155,13 +155,14 @@ update-heavy bucket and 1.012 for a delete-heavy one, compacted or not.
 | --- | --- | --- | --- |
 | 29.6, 30.5, 31.9 | 48.4, 74.2, 64.3 | 29.8, 30.3, 30.1 | 4.85, 3.28, 3.15 |
 
-That is twice the wait, against a target of 1.25 times. ad2855b had 1.07 times, with the disk to itself.
+That is twice the wait, against a target of 1.25 times. ad2855b had 1.07 times, with the disk to itself. [The cause](what-compaction-costs.md) is the unlink of the old runs.
 
 ### The hot bucket
 
 `bucketsync-drill hot-bucket` ran once, at the lowest priority on a busy machine, in memory. 5,000 tablets paged through 20 million ops and 240 compactions, with no mismatch and no
 restarted download. The checksums at 2,001 past checkpoints were unchanged. The first compaction took 143 MB of memory and turned 2,419 MB into 123. Its 0.6 million ops/s says little at
-that priority, but is far below ad2855b's 7 million and the target of 2. Three tries on the quiet machine were stopped after 110 s with nothing printed, so its speed is still unknown.
+that priority, but is far below ad2855b's 7 million and the target of 2. Three tries on the quiet machine were stopped after 110 s with nothing printed, while the drill was still filling its store.
+[A later entry](what-compaction-costs.md) has its speed.
 
 ### A huge transaction
 
