@@ -60,3 +60,45 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
     rig.recorder.advance_under_fault().await.unwrap();
     finish(rig).await;
 }
+
+/// No majority can form meanwhile, so it never votes under that name.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down() {
+    let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
+    // The emptied node may have been the only other one with the last entries.
+    rig.recorder.start_folding();
+    let nodes = rig.cluster.nodes();
+    let addresses = Vec::from_iter(nodes.iter().map(Node::peer_address));
+    nodes.iter().for_each(Node::kill);
+    nodes[0].wipe().unwrap();
+    for (node, address) in nodes.iter().zip(addresses.iter().cycle().skip(1)) {
+        node.set_peer_address(*address);
+        node.start().unwrap();
+    }
+    wait_until("it to answer for another", async || nodes[1].log().contains("another process answers")).await;
+    rig.heal().await.unwrap();
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_that_two_names_led_to_keeps_only_its_own_although_the_cluster_is_down() {
+    let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
+    // The emptied node may have been the only other one with the last entries.
+    rig.recorder.start_folding();
+    let [empty, other, third] = rig.cluster.nodes() else { unreachable!() };
+    let address = other.peer_address();
+    rig.cluster.nodes().iter().for_each(Node::kill);
+    empty.wipe().unwrap();
+    empty.start().unwrap();
+    wait_until("it to find its name", async || {
+        empty.status().await.unwrap_or_default()["cluster"]["name"].to_string().contains(&empty.host_name())
+    })
+    .await;
+    other.set_peer_address(empty.peer_address());
+    rig.reconnect().unwrap();
+    other.set_peer_address(address);
+    [other, third].into_iter().for_each(|node| node.start().unwrap());
+    wait_until("it to answer for both", async || third.log().contains("are the same node")).await;
+    rig.heal().await.unwrap();
+    finish(rig).await;
+}
