@@ -245,3 +245,58 @@ kept running always coordinated first. It fails on that bug now that both are re
 The simulation's excuse now counts only voters, and does not cover what a sound voter that was present had applied. With the same
 planted bug, 5 or 6 of 200 seeds fail. With no such excuse 18 do, but 8 fail without the bug too. So it still finds about half of what
 it might. Our guess is that a voter which has just restarted counts as absent, and has applied less than its log holds.
+
+## After the work on a wave's cost
+
+A reviewer who had written none of it read the changes as they landed, and then checked the result. Release builds on one shared
+machine, with a load average of about 10 to 100. The two tests that plant bugs passed first, so the judge could still fail.
+
+| Commit | Seed | Voters | Rounds | Options | Checkpoints judged | Rows compared | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 430d94c | 160101 | 3 | 25 | `--together --fieldline 1000` | 12,386 | 2,700,754 | Sound |
+| 26db54b | 160103 | 3 | 60 | `--together --migrations --fieldline 1000` | 30,811 | 8,650,854 | Sound |
+| 3fe6658 | 160104 | 5 | 40 | `--together --fieldline 10000` | 34,138 | 5,621,567 | Sound |
+| fe1fb7c | 160105 | 3 | 100 | `--together --fieldline 2000` | 59,182 | 13,217,577 | Sound |
+| fe1fb7c | 160106 | 5 | 69 of 80 | `--together --migrations --replicas 2` | None | None | **Hung** |
+| 288a2b4 | 160106 | 5 | 80 | The same | 76,120 | 15,274,985 | Sound |
+| 288a2b4 | 160107 | 3 | 70 | `--together --fieldline 2000` | 41,337 | 10,192,221 | Sound |
+| 288a2b4 | 160108 | 3 | 100 | `--fieldline 5000` | 24,658 | 5,176,299 | Sound |
+| 288a2b4 | 160109 | 3 | 60 | `--migrations`, with one voter and the replica on 5e751ae | 11,245 | 3,132,353 | Sound |
+
+The hang came when a voter was emptied and all nodes swapped addresses. [Connections outlived DNS](names-and-the-roster.md#connections-that-outlive-dns),
+and the cluster never started again. The code at fault was older than these changes, so reading them could not have found it. Our first
+guess at a fix, that a recovering node should call its own name, was not enough: the node may have the right name and also answer to
+another. Each case now has a fault test that hung without its half of the fix.
+
+For a cluster of two releases, `--server` named a script that starts the older program on every other node.
+
+### The upgrade
+
+At 288a2b4, on directories that the released programs wrote for 2,000 Fieldline tablets. The checker recorded across each upgrade with no
+reset allowed. Twenty more tablets held 21,819 rows that did not change, and were compared with Postgres before and after.
+
+| From | How | Checkpoints judged | Ops that those tablets got again | Rows copied again |
+| --- | --- | --- | --- | --- |
+| ad2855b | One node, stopped | 3,108 | 0 | 0 |
+| ad2855b | Three voters and a replica, killed | 5,464 | 0 | 0 |
+| 5e751ae | One node, killed | 3,966 | 0 | 0 |
+| 5e751ae | Three voters and a replica, killed | 5,802 | 0 | 0 |
+| 5e751ae | The same, one at a time under 1,000 changes/s | 26,870 | 0 | 0 |
+
+`verify` passed after each. No bucket was renamed in 40 further upgrades and restarts beside writes that we do not sync, which we had
+feared might leave the slot ahead of the log. The quick start of ad2855b ran as written, and no command has lost an option.
+
+**Both upgrades from ad2855b broke `write_checkpoints`,** 6 and 100 times, and we left that. ad2855b sent its floor to clients that had
+never asked for a number. Such a client now gets none until it is [enrolled](write-checkpoints-that-nobody-recorded.md). Every breach
+that the judge printed was of that kind. No client awaits that number, and mending it would make every such tablet wait for the leader.
+
+### What the checker does not reach
+
+| Part | Check | Result |
+| --- | --- | --- |
+| TLS records | 14 kinds of OpenSSL client: each cipher in both versions, key updates in a download, padding, split hellos, a retried hello and resumption. Also Node, a handshake sent a byte at a time, and bad first bytes. | All rows came. Renegotiation gets a fatal alert, where rustls sends a warning. |
+| Parked writes, shared lookups, every wire | 4,000 tablets over TLS on one core, under 5,000 changes/s, with cuts and stalls | 127,377 checkpoints, and 1,223 tablets compared with Postgres. None was wrong. |
+| DDL on partitions | 2,160 random scripts of renames, swaps, truncations, reattachments and passing filters, on Postgres 14, 15 and 18, with the node running, paused or dead | Every tablet equalled Postgres. These ran on debug builds of fe62810 and 3c2c95c. |
+
+The row index's cache starts at 8 million keys, so it was only read. The two commits that split ingest's state were judged by these
+runs and by their stored form, and not line by line.
