@@ -116,6 +116,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [What a served row costs](what-a-row-costs.md) | Current |
 | [A tablet's CPU: four tries that gained little](a-tablets-cpu.md) | Continued in [a-tablet-in-a-wave](a-tablet-in-a-wave.md) |
 | [A tablet in a wave](a-tablet-in-a-wave.md) | Current |
+| [The wave on two cores](the-wave-on-two-cores.md) | Current |
 
 ## The wire and the device
 

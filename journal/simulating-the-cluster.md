@@ -162,9 +162,9 @@ is wrong by more than the time between two such cold starts orders them wrongly.
 
 A rank that ignores the last entry's index, planted before and after these changes, failed 14 and 17 of the first 400 seeds.
 
-## Seeds that still fail
+## Three more seeds
 
-After those fixes, 3 of the 50,008 seeds from 5000000 fail. Nobody has yet found whether the system or the judge is at fault.
+After those fixes, 3 of the 50,008 seeds from 5000000 failed. All three were the system's fault, and [are fixed](three-seeds-and-two-gaps.md).
 
 | Seed | The judge says |
 | --- | --- |

@@ -133,4 +133,4 @@ gets 6 s. After 15 s news no longer counts, or a coordinator that nobody can cal
 
 Each batch ran on the code that had the fixes for the one before, and no seed was set aside. One clean batch does not show that no fault is
 left: at the third batch's rate, about one in seven would be clean by chance. [A fix for stale names](names-and-the-roster.md#connections-that-outlive-dns)
-came after the fourth.
+came after the fourth. With it (288a2b4), the 50,000 cluster seeds from 10000000 and the 20,000 ingest seeds from 600000 all passed too.
