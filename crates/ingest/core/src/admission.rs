@@ -64,6 +64,10 @@ pub fn admit(
 
 /// Why the pending config cannot become active even once its tables are copied.
 pub fn find_obstacle(configs: &Configs, publication: Option<&Publication>, pending: &Plan) -> Option<String> {
+    // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
+    if configs.is_abandoned() {
+        return None;
+    }
     let Assessment { mut errors, missing, .. } = assess(configs, publication, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.
     if !configs.is_starting() {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bucketsync_postgres_api::Severity;
-use bucketsync_rules::Place;
+use bucketsync_rules::{Diagnostic, Place};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finding {
@@ -14,6 +14,16 @@ pub struct Finding {
     pub fix: String,
     /// A query reads a table that the source does not have, or does not publish.
     pub is_missing_table: bool,
+}
+
+impl From<Diagnostic> for Finding {
+    fn from(Diagnostic { severity, message, fix, place }: Diagnostic) -> Self {
+        let severity = match severity {
+            bucketsync_rules::Severity::Error => Severity::Error,
+            bucketsync_rules::Severity::Warning => Severity::Warning,
+        };
+        Self { severity, place: Some(place), problem: message, fix, is_missing_table: false }
+    }
 }
 
 impl fmt::Display for Finding {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_postgres_api::{Column, Precision, Table, TableName, ValueOptions};
-use bucketsync_rules::{BoundTable, Definition, Plan, Remedy, Star, TablePattern};
+use bucketsync_rules::{BoundTable, Definition, Fault, Plan, Remedy, SourceTable, Star, TablePattern};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
@@ -262,8 +262,17 @@ impl Rules {
         }
     }
 
-    /// Leaves out each definition that needs a column which the table lacks. With NULL in its place, a condition such
-    /// as `NOT private` would hand out rows.
+    /// What a deploy would refuse in each config. A definition is judged only by the config that it belongs to.
+    pub fn faults(&self, tables: &[SourceTable]) -> Vec<(&Target, Fault)> {
+        let all = self.layers().flat_map(|(layer, _)| {
+            let faults = layer.plan.faults(tables).into_iter();
+            faults.filter_map(|fault| Some((layer.targets[fault.definition].as_ref()?, fault)))
+        });
+        all.collect()
+    }
+
+    /// Leaves out each definition that does not fit the table's columns, or needs one which the table lacks. With NULL in
+    /// its place, a condition such as `NOT private` would hand out rows.
     pub fn bind(
         &self,
         table: &Table,
@@ -272,7 +281,8 @@ impl Rules {
     ) -> Vec<Binding> {
         let (mut bindings, renamed) = (Vec::new(), evolution.renamed(table));
         for Reading { layer, is_active, nth, name, readers } in self.readings(table) {
-            let wanted = readers.into_iter().filter(|(_, target)| wanted(target));
+            let is_faulty = |target: &Target| evolution.faulty_readers.contains(&target.id);
+            let wanted = readers.into_iter().filter(|(_, target)| wanted(target) && !is_faulty(target));
             let views =
                 wanted.map(|(definition, target)| (view(table, evolution, nth, target.id), definition));
             let mut views = views.into_group_map().into_iter().collect_vec();
@@ -311,7 +321,8 @@ impl Rules {
         all.into_iter()
     }
 
-    /// The readers of a table that none of its `bindings` covers, because it lacks a column that decides their rows.
+    /// The readers of a table that none of its `bindings` covers, because it lacks a column that decides their rows or
+    /// has one of a type that they do not fit.
     pub fn lapsed_readers(&self, table: &Table, bindings: &[Binding]) -> Vec<DefinitionId> {
         let bound: HashSet<_> = bindings.iter().flat_map(Binding::definitions).collect();
         self.readers(table.names()).map(|it| it.id).filter(|id| !bound.contains(id)).collect()

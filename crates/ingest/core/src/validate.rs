@@ -39,7 +39,8 @@ pub async fn validate(
 
 pub fn check_plan(plan: &Plan, publication: &Publication) -> Vec<Finding> {
     let names = unresolved(plan, publication).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
-    names.chain(review(plan, publication)).chain(bypassed_row_security(plan, publication)).collect()
+    let review = plan.review(&source_tables(&publication.tables)).into_iter().map(Finding::from);
+    names.chain(review).chain(bypassed_row_security(plan, publication)).collect()
 }
 
 /// Policies do not apply to what is synced. A table that has them, and that everyone is sent whole, is probably a leak.
@@ -54,17 +55,4 @@ fn bypassed_row_security(plan: &Plan, publication: &Publication) -> Vec<Finding>
         is_missing_table: false,
     };
     exposed.map(warn).unique_by(ToString::to_string).collect()
-}
-
-fn review(plan: &Plan, publication: &Publication) -> impl Iterator<Item = Finding> {
-    plan.review(&source_tables(&publication.tables)).into_iter().map(|found| Finding {
-        severity: match found.severity {
-            bucketsync_rules::Severity::Error => Severity::Error,
-            bucketsync_rules::Severity::Warning => Severity::Warning,
-        },
-        place: Some(found.place),
-        problem: found.message,
-        fix: found.fix,
-        is_missing_table: false,
-    })
 }

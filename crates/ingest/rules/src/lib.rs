@@ -40,7 +40,7 @@ mod rows;
 mod selection;
 mod upgrade;
 
-pub use compile::{ClientType, ColumnType, SourceColumn, SourceTable};
+pub use compile::{ClientType, ColumnType, Fault, SourceColumn, SourceTable};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};

@@ -8,12 +8,14 @@
 //! | The stream's relation messages and values | the shapes in which it was written | [`shape`], `Evolution` |
 //!
 //! The catalog is read ahead of the stream, so a question that it leaves open is noted in the table's [`Evolution`](crate::table::Evolution)
-//! until the stream has caught up. [`names`] finds what queries name and the source lacks, [`renames`] remembers what
+//! until the stream has caught up. [`names`] finds what queries name and the source lacks, [`faults`] what a
+//! deploy would refuse, [`renames`] remembers what
 //! columns were called, [`transient`] covers tables that neither witness shows, a [`Changeover`](crate::table::Changeover) covers writes that were
 //! open during a change, and [`Review`] puts it all into the [`SchemaState`] and the tables.
 
 mod columns;
 mod drift;
+mod faults;
 mod masks;
 pub mod names;
 pub mod partition_names;

@@ -14,7 +14,7 @@ use super::drift::{self, Comparison, Upkeep};
 use super::names::{Subject, Unresolved, unresolved};
 use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
-use super::{masks, partition_names, renames, transient};
+use super::{faults, masks, partition_names, renames, transient};
 use crate::record::DefinitionId;
 use crate::rules::Rules;
 use crate::stop::Result;
@@ -99,6 +99,7 @@ impl Review<'_> {
             outcome.changed.push(id);
         }
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
+        self.hold_faulty_definitions(state, tables, &mut outcome);
         self.end_changeovers(state, tables);
         state.seen_renames = Some(SeenRenames::of(self.publication));
         for (_, tracked) in tables.iter_mut() {
@@ -132,7 +133,7 @@ impl Review<'_> {
             &state.masked_columns,
         );
         for (id, why) in renames::without_id(tables, self.rules) {
-            state.unresolved.entry(id).or_insert(UnresolvedDefinition { why, tables: BTreeSet::new() });
+            state.hold(id, why);
         }
         let is_released = |id| were_held.contains_key(&id) && !state.unresolved.contains_key(&id);
         let mut lacking = BTreeMap::new();
@@ -151,6 +152,13 @@ impl Review<'_> {
         outcome
             .missing_tables
             .extend(renames::problems(tables, self.rules, |it| lacking.contains_key(&it.name)));
+    }
+
+    fn hold_faulty_definitions(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
+        let faults::Verdict { held, affected } = faults::review(tables, self.rules, self.publication);
+        held.into_iter().for_each(|(id, why)| state.hold(id, why));
+        outcome.changed.extend(&affected);
+        outcome.outdated.extend(affected);
     }
 
     /// A writer that is still open will commit above this description, and may have used a label's old name.

@@ -33,7 +33,7 @@ pub struct SchemaState {
     pub(super) seen_renames: Option<SeenRenames>,
 }
 
-/// Why a definition is held until its names resolve again, or a deploy replaces it.
+/// Why a definition is held until it fits the source again, or a deploy replaces it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnresolvedDefinition {
     pub(super) why: String,
@@ -80,6 +80,11 @@ impl SchemaState {
     /// The definitions that are held while a name in them does not resolve, each with the cause and the fix.
     pub fn unresolved(&self) -> impl Iterator<Item = (DefinitionId, &str)> {
         self.unresolved.iter().map(|(&id, it)| (id, it.why.as_str()))
+    }
+
+    /// Holds a definition until the next review, unless it has a reason to be held already.
+    pub(super) fn hold(&mut self, id: DefinitionId, why: String) {
+        self.unresolved.entry(id).or_insert(UnresolvedDefinition { why, tables: BTreeSet::new() });
     }
 
     pub fn is_unresolved(&self, id: DefinitionId) -> bool {

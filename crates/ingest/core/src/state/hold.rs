@@ -17,7 +17,7 @@ use crate::{Problem, ProblemKind};
 pub enum Hold {
     /// This release reads the definition otherwise than the one that deployed it. A deploy ends it.
     Suspended { why: String },
-    /// A table or a deciding column is out of reach. A migration or a deploy ends it.
+    /// A table or a deciding column is out of reach, or a deploy would refuse the query. A migration or a deploy ends it.
     Unresolved { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },

@@ -24,6 +24,9 @@ pub struct Evolution {
     /// The former names that a query still uses, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub renames: Vec<Rename>,
+    /// The definitions with a query that does not fit the table's columns. Their rows of it are not kept up.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub faulty_readers: BTreeSet<DefinitionId>,
     /// Partitions of which we hold no row.
     pub empty_partitions: BTreeSet<ObjectId>,
     /// New partitions, which may have lost rows unseen before the catalog showed them.

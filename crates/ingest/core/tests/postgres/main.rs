@@ -4,6 +4,7 @@ mod changeovers;
 mod columns;
 mod copies;
 mod deploys;
+mod faults;
 mod holds;
 mod identity;
 mod left_out;

@@ -87,6 +87,10 @@ impl<'a> Report<'a> {
         result.map_err(|problem| self.error(problem)).ok()
     }
 
+    pub fn take_errors(&mut self) -> IndexSet<Problem> {
+        std::mem::take(&mut self.errors)
+    }
+
     pub fn has_errors(&self) -> bool {
         !self.errors.is_empty()
     }

@@ -38,11 +38,10 @@ enum Verdict {
 pub fn check_expression(typed: &Typed, role: Role, span: &Span, report: &mut Report) {
     use Function as F;
     if let (Role::Condition, Some(column), Some(TEXT)) = (role, typed.of.column, typed.of.sort()) {
-        let verdict = Verdict::Might(
-            "and text is true only if it starts with a number other than 0",
-            "compare it with a value",
-        );
-        record(column, verdict, span, report);
+        // A flag that says 'true' or 'yes' counts as false, so `NOT flag` would pass every row.
+        let verdict = if typed.of.is(&ColumnType::Numeric) { Verdict::Might } else { Verdict::Never };
+        let what = "and text is true only if it starts with a number other than 0";
+        record(column, verdict(what, "compare it with a value"), span, report);
     }
     let Some(function) = typed.function() else { return };
     let mut compare = |how, a, b| check_comparison(how, a, b, span, report);

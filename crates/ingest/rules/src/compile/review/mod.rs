@@ -5,6 +5,7 @@
 //! is said of a column that is not known.
 
 mod differences;
+mod faults;
 mod missing_claims;
 mod mistakes;
 mod synced;
@@ -14,6 +15,7 @@ mod types;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+pub use self::faults::Fault;
 pub use self::synced::ClientType;
 pub use self::types::{ColumnType, SourceColumn, SourceTable};
 use self::types::{Type, Typed, Typing};
@@ -60,20 +62,54 @@ impl Queries {
     }
 
     fn review_into(&self, tables: &[SourceTable], report: &mut Report) {
+        let tables = Vec::from_iter(tables);
         for entry in &self.entries {
-            let mut parameters = BTreeMap::new();
-            // A config in the original dialect is already deployed, and must stay in service.
-            for split in entry.iter().filter(|split| split.query.dialect != Dialect::Original) {
-                let selected = review_query(split, &Typing::new(&split.query, tables, &parameters), report);
-                if split.query.language == Language::Parameters {
-                    for (name, found) in selected {
-                        let merged = parameters.get(name).map_or(found, |earlier: &Type| earlier.or(found));
-                        parameters.insert(name, merged);
-                    }
-                }
+            // A config in the original dialect is already deployed, and must still compile.
+            let queries = entry.iter().filter(|split| split.query.dialect != Dialect::Original);
+            review_queries(queries, &tables, report);
+        }
+    }
+}
+
+/// Reviews queries of one stream or bucket definition, with parameter queries first.
+fn review_queries<'q>(
+    queries: impl Iterator<Item = &'q Split>,
+    tables: &[&SourceTable],
+    report: &mut Report,
+) {
+    let mut parameters = BTreeMap::new();
+    for split in queries {
+        for tables in one_match_at_a_time(split, tables) {
+            review_query(split, &Typing::new(&split.query, &tables, &parameters), report);
+        }
+        let selected = review_query(split, &Typing::new(&split.query, tables, &parameters), report);
+        if split.query.language == Language::Parameters {
+            for (name, found) in selected {
+                let merged = parameters.get(name).map_or(found, |earlier: &Type| earlier.or(found));
+                parameters.insert(name, merged);
             }
         }
     }
+}
+
+/// Where a wildcard's tables give a column several types, it has none that could be found wrong. So this gives the query's
+/// tables once for each kind of table that a wildcard matches, without its other matches.
+fn one_match_at_a_time<'t>(split: &Split, tables: &[&'t SourceTable]) -> Vec<Vec<&'t SourceTable>> {
+    let mut choices = Vec::new();
+    for wildcard in faults::patterns(split).filter(|it| it.is_wildcard()) {
+        let is_read =
+            |table: &&SourceTable| faults::patterns(split).any(|it| it.matches(&table.schema, &table.name));
+        let (mut matches, others): (Vec<_>, Vec<_>) =
+            tables.iter().copied().filter(is_read).partition(|it| wildcard.matches(&it.schema, &it.name));
+        let mut kinds = HashSet::new();
+        matches.retain(|&table| {
+            kinds.insert(Vec::from_iter(table.columns.iter().map(|it| (&it.name, &it.type_name))))
+        });
+        if matches.len() > 1 {
+            choices.extend(matches.into_iter().map(|table| [&others[..], &[table]].concat()));
+        }
+    }
+    choices
 }
 
 /// What an expression's value is for.

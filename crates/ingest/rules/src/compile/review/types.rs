@@ -174,13 +174,14 @@ pub struct Typing<'t, 'p> {
 }
 
 impl<'t, 'p> Typing<'t, 'p> {
-    pub fn new(query: &Query, all: &'t [SourceTable], parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
+    pub fn new(query: &Query, all: &[&'t SourceTable], parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
         let mut typing =
             Self { tables: Vec::new(), elements: Vec::new(), parameters, not_null: HashSet::new() };
         for source in &query.sources.0 {
             let (tables, element) = match source {
                 Source::Table(table) => {
-                    let matching = all.iter().filter(|it| table.pattern.matches(&it.schema, &it.name));
+                    let matching =
+                        all.iter().copied().filter(|it| table.pattern.matches(&it.schema, &it.name));
                     (matching.collect(), Type::default())
                 }
                 Source::Each { array, .. } => {

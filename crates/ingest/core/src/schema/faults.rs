@@ -1,0 +1,48 @@
+//! What a deploy would refuse, when it arises in a config that has been deployed already.
+//!
+//! A column can get another type, and a table can come after its query. A condition may then pass every row, or all rows
+//! may have one id. The definition is held, and its rows of that table stay as they were until the error is gone.
+
+use std::collections::BTreeSet;
+
+use bucketsync_postgres_api::Publication;
+use bucketsync_row_index::TableId;
+
+use crate::finding::Finding;
+use crate::record::DefinitionId;
+use crate::rules::Rules;
+use crate::source_tables::source_tables;
+use crate::table::Urgency;
+use crate::tables::Tables;
+
+#[derive(Default)]
+pub(super) struct Verdict {
+    /// The active definitions to hold, each with the cause and the fix.
+    pub held: Vec<(DefinitionId, String)>,
+    /// The tables that are read otherwise as a result.
+    pub affected: Vec<TableId>,
+}
+
+pub(super) fn review(tables: &mut Tables, rules: &Rules, publication: &Publication) -> Verdict {
+    let (faults, mut verdict) = (rules.faults(&source_tables(&publication.tables)), Verdict::default());
+    for (id, table) in tables.iter_mut() {
+        let faulty = faults.iter().filter(|(_, fault)| {
+            table.names().any(|name| fault.tables.iter().any(|it| it.matches(&name.schema, &name.name)))
+        });
+        let faulty: BTreeSet<_> = faulty.map(|(target, _)| target.id).collect();
+        if faulty == table.evolution.faulty_readers {
+            continue;
+        }
+        for target in
+            (&table.evolution.faulty_readers - &faulty).into_iter().filter_map(|id| rules.target(id))
+        {
+            let urgency = if target.is_active { Urgency::Repair } else { Urgency::Extend };
+            table.require(urgency, "a query did not fit its columns for a while");
+        }
+        table.evolution.faulty_readers = faulty;
+        verdict.affected.push(id);
+    }
+    let active = faults.into_iter().filter(|(target, _)| target.is_active);
+    verdict.held.extend(active.map(|(target, fault)| (target.id, Finding::from(fault.error).to_string())));
+    verdict
+}
