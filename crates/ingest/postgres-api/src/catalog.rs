@@ -190,6 +190,9 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The columns that exist but are not streamed.
     pub unstreamed: Vec<(String, Unstreamed)>,
+    /// The number of each of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unstreamed_numbers: Vec<i16>,
     /// The highest column number that it has ever had.
     #[serde(default)]
     pub last_column: i16,
@@ -307,6 +310,21 @@ impl Table {
     /// The names that queries may read it under, nearest first.
     pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
         std::iter::once(&self.name).chain(&self.partition_of)
+    }
+
+    /// The name and number of every column, streamed or not.
+    pub fn numbered_columns(&self) -> impl Iterator<Item = (&str, i16)> + Clone {
+        let unstreamed = self.unstreamed.iter().zip(&self.unstreamed_numbers);
+        let unstreamed = unstreamed.map(|((name, _), &number)| (name.as_str(), number));
+        self.columns.iter().map(|it| (it.name.as_str(), it.number)).chain(unstreamed)
+    }
+
+    pub fn number_of(&self, name: &str) -> Option<i16> {
+        self.numbered_columns().find(|it| it.0 == name).map(|(_, number)| number)
+    }
+
+    pub fn name_of(&self, number: i16) -> Option<&str> {
+        self.numbered_columns().find(|it| it.1 == number).map(|(name, _)| name)
     }
 
     /// Whether the table may have been published otherwise at some time since the `earlier` description.

@@ -184,6 +184,7 @@ impl FakeTable {
             inherited_columns: Vec::new(),
             columns: self.columns.iter().map(column).collect(),
             unstreamed: Vec::new(),
+            unstreamed_numbers: Vec::new(),
             last_column: self.last_column,
             identity: if self.has_key {
                 ReplicaIdentity::Key(vec![0])

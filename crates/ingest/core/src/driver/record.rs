@@ -37,8 +37,13 @@ pub fn write_ceiling(record: &Record) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
 }
 
+/// A record travels with a dump, so its masks are of the database that its watermarks name.
 pub fn masks(record: &Record) -> Result<Vec<MaskedColumn>> {
-    Ok(record.get(MASKS_FIELD)?.unwrap_or_default())
+    let mut masks: Vec<MaskedColumn> = record.get(MASKS_FIELD)?.unwrap_or_default();
+    if let Some(found) = watermarks(record)? {
+        masks.iter_mut().for_each(|mask| mask.locate(found.origin.database));
+    }
+    Ok(masks)
 }
 
 pub async fn write_masks(connection: &dyn Connection, incarnation: u64, masks: &[MaskedColumn]) -> Result {

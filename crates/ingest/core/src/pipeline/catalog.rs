@@ -259,6 +259,7 @@ impl CatalogWatch {
         let review = Review {
             rules: &self.rules,
             publication: &publication,
+            database: writer.state().identity.recorded.logged_watermarks().origin.database,
             earlier: self.publication.as_deref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,

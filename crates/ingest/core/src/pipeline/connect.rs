@@ -56,6 +56,12 @@ impl Pipeline {
 
     /// Moves past all that the log may have lost.
     pub fn succeed(&mut self, succession: Succession) {
+        let (state, now) = (self.writer.state_mut(), succession.watermarks.origin);
+        if let Some(then) =
+            state.identity.recorded.watermarks.as_ref().filter(|it| it.origin.epoch != now.epoch)
+        {
+            state.schema.note_break(&mut state.tables, then.origin.database, now.database);
+        }
         let Aftermath { renames_buckets, lost_slot } = self.recorder.succeed(&mut self.writer, succession);
         if renames_buckets {
             self.deploys.rename_buckets(&mut self.writer);

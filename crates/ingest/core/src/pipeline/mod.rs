@@ -279,13 +279,14 @@ impl Pipeline {
     fn advance(&mut self) -> Result {
         let Self { writer, actions, recorder, write_checkpoints, markers, deploys, copies, .. } = self;
         if let Some(session) = &mut self.session {
+            if writer.is_reviewed {
+                actions.extend(self.masks.tend(writer, deploys.rules()).map(Action::WriteMasks));
+            }
             session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
             tend_eras(recorder, writer, actions)?;
             copies.tend(writer)?;
             if writer.is_reviewed {
                 deploys.tend(writer, recorder, &copies.failures().collect_vec())?;
-                let masks = self.masks.take_write(writer.state().schema.masked_columns());
-                actions.extend(masks.map(Action::WriteMasks));
                 actions.extend(deploys.take_census().map(Action::TakeCensus));
                 actions.extend(recorder.take_write().map(Action::WriteWatermarks));
                 session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);

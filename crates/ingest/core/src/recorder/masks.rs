@@ -1,16 +1,20 @@
 //! Keeps a copy of the [masked columns](MaskedColumn) in the source's record.
 //!
 //! Postgres keeps no former name of a column. Nodes that have lost their disks would take `'***' AS ssn` for a constant, and
-//! send the renamed column through `*`.
+//! send the renamed column through `*`. So a definition is held until the record has each column that it masks.
 
+use std::collections::BTreeSet;
+
+use crate::rules::Rules;
 use crate::schema::MaskedColumn;
 use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct RecordedMasks {
-    /// What the record has, or is being given.
+    /// What the record is known to have.
     recorded: Vec<MaskedColumn>,
-    is_writing: bool,
+    /// What it is being given.
+    writing: Option<Vec<MaskedColumn>>,
 }
 
 impl RecordedMasks {
@@ -21,18 +25,35 @@ impl RecordedMasks {
                 writer.state_mut().schema.add_masked_column(column.clone());
             }
         }
-        *self = Self { recorded, is_writing: false };
+        *self = Self { recorded, writing: None };
     }
 
-    /// The masks to write to the record, if it has others and no write is under way.
-    pub fn take_write(&mut self, known: &[MaskedColumn]) -> Option<Vec<MaskedColumn>> {
-        (!self.is_writing && self.recorded != known).then(|| {
-            (self.recorded, self.is_writing) = (known.to_vec(), true);
-            known.to_vec()
-        })
+    /// Holds and releases definitions, and must come between a review and the next entry. Returns the masks to write to the
+    /// record, if it has others and no write is under way.
+    pub fn tend(&mut self, writer: &mut Writer, rules: &Rules) -> Option<Vec<MaskedColumn>> {
+        let known = writer.state().schema.masked_columns();
+        let (mut waiting, mut write) = (BTreeSet::new(), None);
+        if self.recorded != known {
+            let recorded: BTreeSet<_> = self.recorded.iter().map(MaskedColumn::key).collect();
+            let unrecorded = known.iter().filter(|it| !recorded.contains(&it.key()));
+            let names: BTreeSet<_> = unrecorded.map(MaskedColumn::masked_as).collect();
+            let masking =
+                rules.definitions().filter(|(it, _)| it.masked_names().any(|(_, it)| names.contains(it)));
+            waiting.extend(masking.map(|(_, target)| target.id));
+            if self.writing.is_none() {
+                write = Some(known.to_vec());
+                self.writing.clone_from(&write);
+            }
+        }
+        if writer.state().schema.unrecorded_masks != waiting {
+            writer.state_mut().schema.unrecorded_masks = waiting;
+        }
+        write
     }
 
     pub fn note_written(&mut self) {
-        self.is_writing = false;
+        if let Some(written) = self.writing.take() {
+            self.recorded = written;
+        }
     }
 }

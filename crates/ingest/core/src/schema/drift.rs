@@ -43,6 +43,7 @@ impl Comparison<'_> {
         evolution.forget_replaced_columns(Some(then), now);
         evolution.note_renames(then, now);
         require(now.oid == then.oid, "it was dropped and created again")?;
+        require(!evolution.may_be_renumbered(then, now), "its columns are numbered otherwise")?;
         let nullable = self.added().filter(|column| !column.is_backfilled);
         evolution.sparse_columns.extend(nullable.map(|column| column.name.clone()));
 

@@ -2,64 +2,161 @@
 //!
 //! A rollback can bring back a query that masks a column under a name which it lost long ago, perhaps while no config
 //! read its table. `*` would then send it as it is.
+//!
+//! A column is followed by its table's OID and its own number, whatever either is called. In a table that takes that one's
+//! place, or in another database, it is found by name. Where that fails too, every column that it may be is hidden.
 
-use bucketsync_postgres_api::{ObjectId, TableName};
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_postgres_api::{ObjectId, Publication, Table, TableName};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Database;
 use crate::rules::Rules;
-use crate::table::{Rename, Tracked};
+use crate::table::Rename;
 use crate::tables::Tables;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MaskedColumn {
-    /// The [root](Tracked::root) of the tables that have the column.
+    /// The [root](crate::table::Tracked::root) of the tables that have the column.
     root: TableName,
     masked_as: String,
     /// The column's name at the last review.
     name: String,
     /// One table under that root, and the column's number in it.
     place: (ObjectId, i16),
+    /// Where those numbers hold. Earlier releases did not note it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    database: Option<(u64, ObjectId)>,
 }
 
 impl MaskedColumn {
     /// Whether both are the same mask of one column, perhaps as seen at different times.
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.root, &self.masked_as, self.place) == (&other.root, &other.masked_as, other.place)
+        self.key() == other.key() && self.database.zip(other.database).is_none_or(|(a, b)| a == b)
     }
 
-    pub(super) fn rename(&self) -> Option<(TableName, Vec<Rename>)> {
+    /// What stays the same through renames, within one database.
+    pub fn key(&self) -> (&str, (ObjectId, i16)) {
+        (&self.masked_as, self.place)
+    }
+
+    pub fn masked_as(&self) -> &str {
+        &self.masked_as
+    }
+
+    /// Says which database it was seen in, unless it knows.
+    pub fn locate(&mut self, database: Database) {
+        self.database.get_or_insert(identify(database));
+    }
+
+    pub fn rename(&self) -> Option<(TableName, Vec<Rename>)> {
         let rename = Rename { from: self.masked_as.clone(), to: self.name.clone(), is_followed: false };
         (self.name != self.masked_as).then(|| (self.root.clone(), vec![rename]))
     }
-
-    /// Finds it among the tables as they are now. Returns false if it has been dropped.
-    fn follow<'a>(&mut self, tables: impl Iterator<Item = &'a Tracked> + Clone) -> bool {
-        let mut relatives = tables.filter(|it| *it.root() == self.root).flat_map(|it| &it.description);
-        let (oid, number) = self.place;
-        if let Some(table) = relatives.clone().find(|it| it.oid == oid) {
-            let column = table.columns.iter().find(|it| it.number == number);
-            self.name = column.map_or(&self.name, |it| &it.name).clone();
-            return column.is_some() || table.unstreamed.iter().any(|(name, _)| *name == self.name);
-        }
-        let namesake = relatives
-            .find_map(|it| Some((it.oid, it.columns.iter().find(|it| it.name == self.name)?.number)));
-        self.place = namesake.unwrap_or(self.place);
-        true
-    }
 }
 
-/// Follows the known columns through renames, and adds those that the rules mask.
-pub(super) fn review(known: &mut Vec<MaskedColumn>, tables: &Tables, rules: &Rules) {
-    let tables = tables.values();
-    known.retain_mut(|column| column.follow(tables.clone()));
-    for (pattern, name) in rules.definitions().flat_map(|(definition, _)| definition.masked_names()) {
-        for table in tables.clone().filter(|it| it.names().any(|it| pattern.matches(&it.schema, &it.name))) {
-            let Some(description) = &table.description else { continue };
-            let Some(column) = description.columns.iter().find(|it| it.name == name) else { continue };
-            if !known.iter().any(|it| (&it.root, &*it.masked_as, &*it.name) == (table.root(), name, name)) {
-                let (root, place) = (table.root().clone(), (description.oid, column.number));
-                known.push(MaskedColumn { root, masked_as: name.into(), name: name.into(), place });
+/// A failover or a restore keeps both parts, and a dump does not.
+fn identify(database: Database) -> (u64, ObjectId) {
+    (database.wal_id.system_id, database.oid)
+}
+
+fn root(table: &Table) -> &TableName {
+    table.names().last().unwrap_or(&table.name)
+}
+
+pub(super) struct MaskReview<'a> {
+    database: (u64, ObjectId),
+    existing: &'a BTreeSet<ObjectId>,
+    by_oid: BTreeMap<ObjectId, &'a Table>,
+    by_root: BTreeMap<&'a TableName, Vec<&'a Table>>,
+    /// The last descriptions of the tables that another has replaced, or that have left.
+    departed: &'a [Table],
+}
+
+impl<'a> MaskReview<'a> {
+    pub fn new(tables: &'a Tables, departed: &'a [Table], now: &'a Publication, database: Database) -> Self {
+        let described = tables.values().flat_map(|it| &it.description);
+        let mut by_root = BTreeMap::<_, Vec<_>>::new();
+        described.clone().for_each(|table| by_root.entry(root(table)).or_default().push(table));
+        let by_oid = described.map(|it| (it.oid, it)).collect();
+        Self { database: identify(database), existing: &now.existing, by_oid, by_root, departed }
+    }
+
+    /// Follows the known columns through renames, and adds those that the rules mask.
+    pub fn apply(&self, known: &mut Vec<MaskedColumn>, rules: &Rules) {
+        let followed = known.iter().flat_map(|mask| self.follow(mask)).collect_vec();
+        let later_names: BTreeSet<_> = followed.iter().map(|it| (&*it.masked_as, &*it.name)).collect();
+        let mut found = Vec::new();
+        for (pattern, name) in rules.definitions().flat_map(|(definition, _)| definition.masked_names()) {
+            let tables = self.by_oid.values();
+            for table in tables.filter(|it| it.names().any(|it| pattern.matches(&it.schema, &it.name))) {
+                // A table that was made in the likeness of another has the column under its later name.
+                let later = later_names.iter().filter(|it| it.0 == name && table.number_of(name).is_none());
+                let names = later.map(|it| it.1).chain([name]);
+                found.extend(names.filter_map(|column| self.mask(table, name, column)));
             }
         }
+        // One is enough for all the partitions of a table.
+        let (mut kept, mut covered) = (Vec::new(), BTreeSet::new());
+        let (described, others): (Vec<_>, Vec<_>) =
+            followed.into_iter().partition(|it| self.table_of(it).is_some());
+        for mask in described.into_iter().chain(found).chain(others) {
+            let is_new = covered.insert((mask.root.clone(), mask.masked_as.clone(), mask.name.clone()));
+            let is_unread = self.table_of(&mask).is_none() && self.may_exist(&mask);
+            kept.extend((is_new || is_unread).then_some(mask));
+        }
+        *known = kept;
+    }
+
+    /// The column as it is now, and what takes its place in other tables under its former root.
+    fn follow(&self, mask: &MaskedColumn) -> Vec<MaskedColumn> {
+        let Some(table) = self.table_of(mask) else {
+            let mut all = self.successors(mask);
+            // A former name is worth keeping for a table that comes back.
+            all.extend((self.may_exist(mask) || mask.name != mask.masked_as).then(|| mask.clone()));
+            return all;
+        };
+        let column = table.name_of(mask.place.1).and_then(|name| self.mask(table, &mask.masked_as, name));
+        let is_in_place = *root(table) == mask.root && self.departed.iter().all(|it| it.oid != table.oid);
+        let successors = if is_in_place { Vec::new() } else { self.successors(mask) };
+        column.into_iter().chain(successors).collect()
+    }
+
+    fn successors(&self, mask: &MaskedColumn) -> Vec<MaskedColumn> {
+        let Some(relatives) = self.by_root.get(&mask.root) else { return Vec::new() };
+        if let Some(namesake) = relatives.iter().find_map(|it| self.mask(it, &mask.masked_as, &mask.name)) {
+            return vec![namesake];
+        }
+        // It may have been renamed on the way, to any name that is new.
+        let is_former = |it: &&Table| *root(it) == mask.root && it.number_of(&mask.name).is_some();
+        let Some(then) = self.departed.iter().find(is_former) else { return Vec::new() };
+        let table = relatives.iter().find(|it| it.name == then.name).unwrap_or(&relatives[0]);
+        let new = table.numbered_columns().filter(|(name, _)| then.number_of(name).is_none());
+        new.filter_map(|(name, _)| self.mask(table, &mask.masked_as, name)).collect()
+    }
+
+    fn is_here(&self, mask: &MaskedColumn) -> bool {
+        mask.database.is_none_or(|it| it == self.database)
+    }
+
+    fn table_of(&self, mask: &MaskedColumn) -> Option<&'a Table> {
+        self.by_oid.get(&mask.place.0).copied().filter(|_| self.is_here(mask))
+    }
+
+    fn may_exist(&self, mask: &MaskedColumn) -> bool {
+        self.is_here(mask) && self.existing.contains(&mask.place.0)
+    }
+
+    /// `None` if the table has no such column.
+    fn mask(&self, table: &Table, masked_as: &str, name: &str) -> Option<MaskedColumn> {
+        Some(MaskedColumn {
+            place: (table.oid, table.number_of(name)?),
+            root: root(table).clone(),
+            masked_as: masked_as.into(),
+            name: name.into(),
+            database: Some(self.database),
+        })
     }
 }

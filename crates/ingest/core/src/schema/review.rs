@@ -11,14 +11,16 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 
 use super::drift::{self, Comparison, Upkeep};
+use super::masks::MaskReview;
 use super::names::{Subject, Unresolved, unresolved};
 use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
-use super::{faults, masks, partition_names, renames, transient};
+use super::{faults, partition_names, renames, transient};
+use crate::identity::Database;
 use crate::record::DefinitionId;
 use crate::rules::Rules;
 use crate::stop::Result;
-use crate::table::{Changeover, NewLabels, OlderWriters, Tracked, Urgency};
+use crate::table::{Changeover, Evolution, NewLabels, OlderWriters, Tracked, Urgency};
 use crate::tables::Tables;
 
 const MISSING_TABLES_NAMED: usize = 100;
@@ -26,6 +28,7 @@ const MISSING_TABLES_NAMED: usize = 100;
 pub struct Review<'a> {
     pub rules: &'a Rules,
     pub publication: &'a Publication,
+    pub database: Database,
     /// The session's last description.
     pub earlier: Option<&'a Publication>,
     /// Whether probes have shown that no table has come and gone since then.
@@ -72,6 +75,7 @@ impl Review<'_> {
         let renamed = partition_names::follow(tables, &wanted, rules);
         outcome.changed.extend(&renamed);
         outcome.outdated.extend(renamed);
+        let (departed, pasts): (Vec<_>, Vec<_>) = departed_tables(tables, &wanted).unzip();
         self.park_tables(state, tables, &wanted, &mut outcome);
         for (id, tracked) in tables.iter_mut() {
             self.advance(tracked);
@@ -92,12 +96,21 @@ impl Review<'_> {
                     );
                 }
             }
+            tracked.evolution.lineage = None;
         }
         for (name, description) in wanted {
             let id = tables.track(name.clone(), Some(description.clone()), rules)?;
             tables.edit(id).changeover = Some(self.first_changeover(description));
+            // A table that has another name brings the former names of its columns with it.
+            if let Some(nth) = departed.iter().position(|then| then.oid == description.oid) {
+                let mut past = pasts[nth].clone();
+                past.note_renames(&departed[nth], description);
+                tables.edit(id).evolution.renames = past.renames;
+            }
             outcome.changed.push(id);
         }
+        MaskReview::new(tables, &departed, self.publication, self.database)
+            .apply(&mut state.masked_columns, rules);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.end_changeovers(state, tables);
@@ -124,7 +137,6 @@ impl Review<'_> {
         if self.rules.active_plan().is_some() {
             state.abandoned_renames.clear();
         }
-        masks::review(&mut state.masked_columns, tables, self.rules);
         let mut affected = renames::review(
             tables,
             self.rules,
@@ -361,6 +373,18 @@ impl Review<'_> {
         let heaps = tracked.description.iter().flat_map(|table| &table.heaps);
         tracked.evolution.empty_partitions = heaps.map(|heap| heap.oid).filter(is_empty).collect();
     }
+}
+
+/// What was known of the tables that are not sure to go on under the same name, with the same columns by number.
+fn departed_tables(
+    tables: &Tables,
+    wanted: &BTreeMap<&TableName, &Table>,
+) -> impl Iterator<Item = (Table, Evolution)> {
+    tables.with_parked().filter_map(|(_, Tracked { description, evolution, .. })| {
+        let then = description.as_ref()?;
+        let is_same = |now: &&Table| now.oid == then.oid && !evolution.may_be_renumbered(then, now);
+        (!wanted.get(&then.name).is_some_and(is_same)).then(|| (then.clone(), evolution.clone()))
+    })
 }
 
 /// Each name under which rows have been followed, with a relation that held them.

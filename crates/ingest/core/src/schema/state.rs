@@ -10,8 +10,9 @@ use super::renames;
 use super::successors::SeenRenames;
 use super::transient::TransientHold;
 use crate::configs::Takeover;
+use crate::identity::Database;
 use crate::record::DefinitionId;
-use crate::table::Rename;
+use crate::table::{Lineage, Rename};
 use crate::tables::Tables;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct SchemaState {
     pub(super) abandoned_renames: Vec<(TableName, Vec<Rename>)>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) masked_columns: Vec<MaskedColumn>,
+    /// The definitions that mask a column which the source's record does not list yet.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unrecorded_masks: BTreeSet<DefinitionId>,
     unseen: Vec<u32>,
     #[serde(default)]
     pub(super) restart_stream_at: Option<Position>,
@@ -116,6 +120,16 @@ impl SchemaState {
     /// The next review finds out what the column is called by now.
     pub fn add_masked_column(&mut self, column: MaskedColumn) {
         self.masked_columns.push(column);
+    }
+
+    /// The source does not simply continue the one that the tables were described in.
+    pub fn note_break(&mut self, tables: &mut Tables, then: Database, now: Database) {
+        self.masked_columns.iter_mut().for_each(|column| column.locate(then));
+        let is_related = (then.wal_id.system_id, then.oid) == (now.wal_id.system_id, now.oid);
+        let lineage = if is_related { Lineage::Branched } else { Lineage::Unrelated };
+        for (_, table) in tables.with_parked_mut() {
+            table.evolution.lineage = table.evolution.lineage.max(Some(lineage));
+        }
     }
 
     /// Keeps the former names of these tables' columns, since the tables are about to be abandoned.

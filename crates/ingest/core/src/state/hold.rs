@@ -23,6 +23,8 @@ pub enum Hold {
     Repair { table: TableId, why: String },
     /// A table may have joined the definition and left it again, at a place that the stream has yet to pass.
     Transient,
+    /// The definition masks a column that would be forgotten if the nodes lost their disks.
+    UnrecordedMask,
 }
 
 /// Each hold, with the active definitions that it holds.
@@ -39,6 +41,9 @@ impl Hold {
             Self::Suspended { why } | Self::Unresolved { why } | Self::Repair { why, .. } => why,
             Self::Transient => {
                 "the stream has yet to pass DDL that may have given a definition another table"
+            }
+            Self::UnrecordedMask => {
+                "a masked column is noted in our record in Postgres; look for a lock or a missing standby"
             }
         }
     }
@@ -68,6 +73,9 @@ impl State {
         }
         if let Some(transient) = self.schema.transient_hold() {
             hold(Hold::Transient, &mut transient.definitions.iter());
+        }
+        if !self.schema.unrecorded_masks.is_empty() {
+            hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());
         }
         held
     }

@@ -36,6 +36,18 @@ pub struct Evolution {
     /// Below this, a column that is read may have gone by another name.
     pub column_altered: Option<Position>,
     pub new_labels: Option<NewLabels>,
+    /// Set from a break in the source's history until the table is next described.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<Lineage>,
+}
+
+/// How the source is related to the one in which a table was last described, if it does not simply continue that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lineage {
+    /// It may have gone back, and given the numbers of its newest columns to others.
+    Branched,
+    /// It is another database, where the same numbers mean nothing. A dump closes the gaps between columns.
+    Unrelated,
 }
 
 /// A column that a query still knows by a former name.
@@ -123,19 +135,39 @@ impl Evolution {
             .then_some("a partition was written under another replica identity")
     }
 
+    /// Whether a column's number in `then` is sure to mean the same column in `now`.
+    fn keeps_number(&self, then: &Table, now: &Table, number: i16) -> bool {
+        let version = then.columns.iter().find(|it| it.number == number).and_then(|it| it.version);
+        // Both branches have a column that neither has touched, and so any that is as old.
+        let is_witness =
+            |it: &Column| (it.number > number || it.version == version) && now.columns.contains(it);
+        then.oid == now.oid
+            && match self.lineage {
+                None => true,
+                Some(Lineage::Branched) => then.columns.iter().any(is_witness),
+                Some(Lineage::Unrelated) => false,
+            }
+    }
+
+    /// Whether a number has another name now, and may stand for another column.
+    pub fn may_be_renumbered(&self, then: &Table, now: &Table) -> bool {
+        let mut moved = then.numbered_columns().filter(|&(name, number)| now.name_of(number) != Some(name));
+        self.lineage.is_some() && moved.any(|(_, number)| !self.keeps_number(then, now, number))
+    }
+
     pub fn note_renames(&mut self, then: &Table, now: &Table) {
+        let known = std::mem::take(&mut self.renames).into_iter();
         let has = |name: &String| now.columns.iter().any(|it| it.name == *name);
         let successor = |name: &String| {
-            let column = then.columns.iter().find(|it| it.name == *name).filter(|_| then.oid == now.oid);
-            let same = column.and_then(|column| now.columns.iter().find(|it| it.number == column.number));
-            let is_unstreamed = now.unstreamed.iter().any(|(it, _)| it == name);
-            let keeps_name = is_unstreamed || column.is_none() && has(name);
-            same.map(|it| it.name.clone()).or(keeps_name.then(|| name.clone()))
+            let successor = match then.number_of(name).filter(|&it| self.keeps_number(then, now, it)) {
+                Some(number) => now.name_of(number),
+                None => now.number_of(name).map(|_| name.as_str()),
+            };
+            successor.map(str::to_owned)
         };
         let names = then.columns.iter().map(|it| it.name.clone());
         let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
-        let known = std::mem::take(&mut self.renames).into_iter().chain(present);
-        let renames = known.filter_map(|Rename { from, to, is_followed }| {
+        let renames = known.chain(present).filter_map(|Rename { from, to, is_followed }| {
             let to = successor(&to).filter(|to| *to != from)?;
             Some(Rename { is_followed: is_followed && !has(&from), from, to })
         });

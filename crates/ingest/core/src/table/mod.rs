@@ -9,7 +9,7 @@ use bucketsync_postgres_api::{ObjectId, RowScope, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 pub use self::changeover::{Changeover, OlderWriters};
-pub use self::evolution::{Evolution, NewLabels, Rename};
+pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
 use crate::record::DefinitionId;
 
 /// A source table that a config reads.

@@ -8,6 +8,7 @@ mod faults;
 mod holds;
 mod identity;
 mod left_out;
+mod masks;
 mod migrations;
 mod named_objects;
 mod partitions;

@@ -487,6 +487,11 @@ impl<'c> PgCatalog<'c> {
             identity: self.identity(table, &leaves, &columns),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,
             primary_key: self.keys.get(&table.oid).and_then(|key| key.primary_key),
+            unstreamed_numbers: self
+                .columns(table.oid)
+                .filter(|column| unstreamed.iter().any(|(name, _)| *name == column.name))
+                .map(|column| column.number)
+                .collect(),
             columns,
             unstreamed,
             last_column: table.last_column,

@@ -1,0 +1,155 @@
+//! A masked column stays hidden, and a renamed one is not taken for another, wherever its table goes.
+
+use bucketsync_ingest::Request;
+use bucketsync_testkit::Postgres;
+
+use crate::support::Rig;
+
+const PEOPLE: &str = "
+    CREATE TABLE people (id int PRIMARY KEY, legacy text, name text, ssn text, nick text);
+    ALTER TABLE people DROP legacy; INSERT INTO people VALUES (1, 'ann', 'secret', 'a');";
+const MASKED: &str = "*, '***' AS ssn";
+const SERVED: &str = "id, name, nick, '***' AS ssn";
+const RENAME: &str = "ALTER TABLE people RENAME ssn TO tax_id";
+
+fn config(columns: &str, table: &str) -> String {
+    format!("config: {{edition: 3}}\nstreams:\n  people:\n    query: SELECT {columns} FROM {table}\n")
+}
+
+async fn start(schema: &str, config: &str) -> Rig {
+    let rig = Rig::start(schema, config).await;
+    rig.catch_up().await;
+    rig.at_every_checkpoint_held_or_not(|it| assert!(it.rows.values().all(|data| !data.contains("secret"))));
+    rig
+}
+
+async fn assert_serves(rig: &Rig, columns: &str, table: &str) {
+    let query = format!("SELECT '[]'::jsonb, to_jsonb(p) FROM (SELECT {columns} FROM {table}) p");
+    rig.assert_serves("people", &query).await;
+}
+
+/// Runs each step as a transaction, and waits for ingest to see it.
+async fn migrate(rig: &Rig, steps: &[&str]) {
+    for step in steps {
+        println!("{step}");
+        rig.sql(&format!("BEGIN; {step}; COMMIT"));
+        rig.write_checkpoint("migration", None).await;
+    }
+}
+
+#[tokio::test]
+async fn a_mask_follows_its_table_to_another_name() {
+    let both = format!("{RENAME}; ALTER TABLE people RENAME TO persons");
+    let attach = "CREATE TABLE everyone (LIKE people INCLUDING ALL) PARTITION BY RANGE (id);
+                  ALTER TABLE everyone ATTACH PARTITION people DEFAULT";
+    let cases: [(&[&str], &str); 3] = [
+        (&[&both], "persons"),
+        (&[RENAME, "CREATE SCHEMA hr; ALTER TABLE people SET SCHEMA hr"], "hr.people"),
+        (&[RENAME, attach], "everyone"),
+    ];
+    for (steps, table) in cases {
+        let rig = start(PEOPLE, &config(MASKED, "people")).await;
+        migrate(&rig, steps).await;
+        rig.deploy(&config(MASKED, table)).await;
+        assert_serves(&rig, SERVED, table).await;
+        rig.has_problem("which the query masks, is now tax_id").await;
+    }
+}
+
+#[tokio::test]
+async fn former_names_hold_in_every_table_of_a_wildcard() {
+    let rig = start(PEOPLE, &config("*, nick AS short, '***' AS ssn", r#""people%""#)).await;
+    migrate(
+        &rig,
+        &[RENAME, "ALTER TABLE people RENAME nick TO alias", "ALTER TABLE people RENAME TO people_1"],
+    )
+    .await;
+    assert_serves(&rig, "id, name, alias, alias AS short, '***' AS ssn", "people_1").await;
+
+    let next = "CREATE TABLE people_2 (LIKE people_1 INCLUDING ALL); INSERT INTO people_2 TABLE people_1";
+    migrate(&rig, &[next, "DROP TABLE people_1", "ALTER TABLE people_2 RENAME tax_id TO number"]).await;
+    assert_serves(&rig, "id, name, alias, '***' AS ssn", "people_2").await;
+}
+
+#[tokio::test]
+async fn a_mask_outlasts_a_rename_that_goes_with_a_swap_or_a_detach() {
+    let copy = "CREATE TABLE new (LIKE people INCLUDING ALL); INSERT INTO new TABLE people";
+    for away in ["DROP TABLE people", "ALTER TABLE people RENAME TO old"] {
+        let rig = start(PEOPLE, &config(MASKED, "people")).await;
+        migrate(&rig, &[&format!("{RENAME}; {copy}; {away}; ALTER TABLE new RENAME TO people")]).await;
+        assert_serves(&rig, SERVED, "people").await;
+    }
+
+    let partitioned =
+        "CREATE TABLE people (id int PRIMARY KEY, name text, ssn text, nick text) PARTITION BY RANGE (id);
+                       CREATE TABLE low PARTITION OF people FOR VALUES FROM (0) TO (10);
+                       CREATE TABLE high PARTITION OF people DEFAULT;
+                       INSERT INTO people VALUES (1, 'ann', 'secret'), (11, 'bob', 'secret')";
+    for partition in ["low", "high"] {
+        let rig = start(partitioned, &config(MASKED, "people")).await;
+        migrate(&rig, &[&format!("{RENAME}; ALTER TABLE people DETACH PARTITION {partition}")]).await;
+        assert_serves(&rig, SERVED, "people").await;
+        rig.deploy(&config(MASKED, partition)).await;
+        assert_serves(&rig, SERVED, partition).await;
+    }
+}
+
+#[tokio::test]
+async fn a_column_is_followed_while_it_is_not_published() {
+    let publish = "ALTER PUBLICATION powersync SET TABLE people";
+    let schema = format!("{PEOPLE} CREATE PUBLICATION powersync FOR TABLE people");
+    let rig = start(&schema, &config(MASKED, "people")).await;
+    if rig.sql("SELECT current_setting('server_version_num')::int >= 150000") == "t" {
+        migrate(&rig, &[&format!("{publish} (id, name)"), RENAME, publish]).await;
+        assert_serves(&rig, SERVED, "people").await;
+    }
+}
+
+#[tokio::test]
+async fn columns_are_matched_by_name_in_a_database_that_was_loaded_from_a_dump() {
+    let cases = [
+        (MASKED, "", SERVED),
+        (MASKED, RENAME, SERVED),
+        ("id, name", "ALTER TABLE people RENAME name TO full_name", "id, full_name AS name"),
+    ];
+    for (columns, migration, served) in cases {
+        let mut rig = start(PEOPLE, &config(columns, "people")).await;
+        migrate(&rig, &[migration]).await;
+        let oid = "SELECT 'people'::regclass::oid";
+        let (new, old_oid) = (Postgres::start().unwrap(), rig.sql(oid));
+        // As a dump does, this leaves no gap where `legacy` was.
+        new.sql(&format!(
+            "{} {migration}",
+            PEOPLE.replace("legacy text, ", "").replace("ALTER TABLE people DROP legacy;", "")
+        ))
+        .unwrap();
+        new.sql("CREATE PUBLICATION powersync FOR ALL TABLES").unwrap();
+        assert_eq!(new.sql(oid).unwrap(), old_oid);
+
+        rig.stop().await;
+        rig.source.connection.port = new.port();
+        let _old = std::mem::replace(&mut rig.postgres, new.into());
+        rig.lead();
+        rig.stopped_because("is not the database that tablets are synced from").await;
+        rig.insist(Request::Adopt).await;
+        assert_serves(&rig, served, "people").await;
+    }
+}
+
+#[tokio::test]
+async fn a_definition_is_held_until_the_record_has_the_column_that_it_masks() {
+    let config = format!("{}  ids:\n    query: SELECT id FROM people\n", config(MASKED, "people"));
+    let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config).await;
+    let lock = rig.postgres.client().await.unwrap();
+    lock.batch_execute("BEGIN; LOCK pg_largeobject").await.unwrap();
+    rig.sql("ALTER TABLE people ADD ssn text; INSERT INTO people (id, ssn) VALUES (2, 'secret')");
+    let is_served = async || (rig.disks.model.lock().published.served("ids").count() == 2).then_some(());
+    rig.until("the other definition to go on", is_served).await;
+    let is_held = |name| rig.disks.model.lock().published.is_held(name);
+    assert!(is_held("people"));
+    rig.has_problem("tablets that read `people` wait while a masked column is noted").await;
+    assert!(is_held("people") && !is_held("ids"));
+
+    drop(lock);
+    assert_serves(&rig, SERVED, "people").await;
+}
