@@ -44,6 +44,11 @@ impl Probe {
     pub fn absent(key: Key) -> Self {
         Self::found(key, Value::default(), EntryNumber::MAX)
     }
+
+    /// Takes back [`Self::absent`].
+    pub fn doubt_absence(&mut self) {
+        self.found.take_if(|(_, applied)| *applied == EntryNumber::MAX);
+    }
 }
 
 impl From<Key> for Probe {

@@ -78,6 +78,19 @@ pub struct Rows {
     pub outputs: Outputs,
 }
 
+impl Rows {
+    /// Has the ordered stage look up the rows that were taken for new, but may have come before.
+    pub fn doubt_absence(&mut self, mut may_repeat: impl FnMut(Key) -> bool) {
+        for (key, row) in &mut self.rows {
+            if may_repeat(*key)
+                && let Ok(row) = row
+            {
+                row.probe.doubt_absence();
+            }
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Preparer {
     pub index: Arc<RowIndex>,
@@ -113,7 +126,8 @@ impl Preparer {
         Changes { messages: prepared, outputs, layouts }
     }
 
-    /// `are_new` says that the only rows with a record are those that the stream has touched.
+    /// `are_new` says that the only rows with a record are those that the stream has touched, and those that this copy
+    /// has read before. The caller must [doubt](Rows::doubt_absence) the latter.
     pub fn rows(
         &self,
         tuples: Vec<Tuple>,

@@ -86,6 +86,10 @@ pub struct Publication {
     pub estimated_rows: BTreeMap<ObjectId, u64>,
     /// Some of the partitions among their heaps that had no rows.
     pub empty_heaps: BTreeSet<ObjectId>,
+    /// Those of `tables` that an unfinished transaction is republishing, or changing a type of. That holds up no writer,
+    /// and the stream follows it from its commit, which may be long before it is visible and is itself not streamed.
+    #[serde(default)]
+    pub unsettled: BTreeSet<ObjectId>,
     /// The tables that have row-level security, wanted or not.
     #[serde(default)]
     pub row_secured: BTreeSet<TableName>,
@@ -120,6 +124,10 @@ pub struct StaleRoutes {
     pub after_move: bool,
     /// The publication or a type changes while a transaction that has written the relation is open.
     pub after_open_write: bool,
+    /// Starting again is no remedy while a partition is [detaching](Table::detaching): the server would crash on working
+    /// out how to stream it. It does that for a publication of all tables.
+    #[serde(default)]
+    pub fails_while_detaching: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,6 +231,10 @@ pub struct Table {
     pub named_by: Option<u32>,
     /// Where the rows are: the table itself or, if it is partitioned, each leaf.
     pub heaps: Vec<Heap>,
+    /// The heaps that have begun to leave it, or to leave with it, by a concurrent detach. That waits for no writer, and
+    /// until it ends the sender may go on streaming their changes as those of their former root.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub detaching: BTreeSet<ObjectId>,
     /// Opaque. It changes when the table leaves the publication and joins again, or gets another row filter or column list.
     pub membership: String,
     /// The publication's options.

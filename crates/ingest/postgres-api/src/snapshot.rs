@@ -23,8 +23,8 @@ pub enum WhenAwaited {
     Keep,
 }
 
-/// It does not protect against DDL. A read fails if its table has been rewritten since it was described, and any other
-/// change is for the caller to notice.
+/// It does not protect against DDL. A read gives only rows of the described heaps, and none once they have been
+/// rewritten: it fails instead. Any other change is for the caller to notice.
 #[async_trait]
 pub trait Snapshot: Send + Sync {
     fn visibility(&self) -> &Visibility;

@@ -206,6 +206,7 @@ impl FakeTable {
                 logged: true,
                 born_attached: None,
             }],
+            detaching: Default::default(),
             membership: format!("{:?}", self.entry),
             options: Some(RowVersion { writer: 1, place: "(0,1)".into(), earlier_slots: Vec::new() }),
             column_versions: Some(format!(

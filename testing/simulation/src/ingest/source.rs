@@ -179,6 +179,7 @@ impl FakeServer {
             needs_dead_rows: self.dead_entries.is_some(),
             row_secured: Default::default(),
             empty_heaps: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
             unpublished: unpublished.collect(),
             partitioned: Vec::new(),
             parents: Vec::new(),

@@ -11,6 +11,7 @@
 //! | `host` | Blocking work, the wall clock and randomness |
 
 mod appender;
+mod arrivals;
 mod connect;
 mod feed;
 mod host;

@@ -1,6 +1,7 @@
 //! A reconciliation's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bucketsync_postgres_api::{
     Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited,
@@ -11,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{mpsc, oneshot};
 
+use super::arrivals::Arrivals;
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{RUN_KEYS, Seen, Sorted};
 use crate::Deposed;
@@ -110,7 +112,8 @@ impl Task {
         }
         let Some(seen) = seen else { return Ok(()) };
         let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
-        self.recount(id, &seen, is_whole, reading.passed.is_some()).await?;
+        let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_key());
+        self.recount(id, &seen, is_whole, has_key).await?;
         if job.is_counted { self.count_touched(id, &seen).await } else { Ok(()) }
     }
 
@@ -132,14 +135,18 @@ impl Task {
         seen: &mut Option<Seen>,
     ) -> Result {
         let (host, preparer, shared) = (self.host.clone(), self.preparer.clone(), layout.clone());
-        let snapshot = reading.snapshot;
+        let (mut arrivals, are_new) = (are_new.then(Arrivals::new), &AtomicBool::new(are_new));
         let prepared = copy.err_into::<Stop>().map_ok(move |tuples| {
             let (preparer, layout) = (preparer.clone(), shared.clone());
-            let are_new = are_new && snapshot.renewed_end().is_none();
+            let are_new = are_new.load(Ordering::Relaxed);
             blocking(&*host, move || Ok(preparer.rows(tuples, &layout, are_new)?))
         });
         let mut prepared = prepared.try_buffered(self.workers).boxed();
-        while let Some(rows) = prepared.try_next().await? {
+        while let Some(mut rows) = prepared.try_next().await? {
+            if let Some(arrivals) = &mut arrivals {
+                rows.doubt_absence(|key| !arrivals.insert(key));
+                are_new.store(!arrivals.is_full(), Ordering::Relaxed);
+            }
             if let Some(mut taken) = seen.take() {
                 let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
                 let extend = move || taken.extend(keys.into_iter()).map(|()| taken).map_err(scratch_failed);
@@ -152,14 +159,13 @@ impl Task {
     }
 
     /// Walks the table's records beside the keys seen. A record that the copy has only just written may not be in the
-    /// index yet, and says that there is one row. If the snapshot `is_renewed`, the table has a key, and a row that was
-    /// seen twice is still one.
-    async fn recount(&self, table: TableId, seen: &Sorted, removes_unseen: bool, is_renewed: bool) -> Result {
+    /// index yet, and says that there is one row. If the table `has_key`, a row that was seen twice is still one.
+    async fn recount(&self, table: TableId, seen: &Sorted, removes_unseen: bool, has_key: bool) -> Result {
         let records = self.preparer.index.records(table).map(|entry| -> Result<_> {
             let (key, bytes) = entry?;
             Ok((key, RowRecord::decode(&bytes)?.copies))
         });
-        let seen = counts(seen)?.map_ok(move |(key, count)| (key, if is_renewed { 1 } else { count }));
+        let seen = counts(seen)?.map_ok(move |(key, count)| (key, if has_key { 1 } else { count }));
         let recounts = records.merge_join_by(seen, |record, seen| key_of(record).cmp(&key_of(seen)));
         let recounts = recounts.map(move |pair| {
             Ok(match pair {

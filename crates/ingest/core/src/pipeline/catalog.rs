@@ -272,7 +272,7 @@ impl CatalogWatch {
         outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
         outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
         let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);
-        self.awaited = changeovers.map(|it| it.writers.clone()).collect();
+        self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, writer.is_reviewed, self.is_continuous) = (Some(publication.into()), true, true);
         Ok(())
     }

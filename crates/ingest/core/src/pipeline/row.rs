@@ -124,7 +124,7 @@ impl RowWriter {
             copies.touch(key, Write::Delete(old.tuple()));
             let bytes = writer.get(*probe)?;
             let stored = RowRecord::decode(&bytes)?;
-            if stored.copies > 1 {
+            if stored.copies > 1 && !layout.has_key() {
                 writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
             } else {
                 writer.remove(rules, table, key, &stored);

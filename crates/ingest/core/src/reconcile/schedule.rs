@@ -73,9 +73,16 @@ impl Copies {
         let wait = |(id, table, changeover): (TableId, &Tracked, &Changeover)| {
             let since = self.waits.get(&id).map_or(writer.now.instant, |wait| wait.since);
             let why = (writer.now.instant >= since + LONG_WAIT).then(|| {
+                if !changeover.detaching.is_empty() {
+                    return format!(
+                        "{} cannot be copied until DETACH PARTITION ... CONCURRENTLY ends; if that was interrupted, \
+                         run it again with FINALIZE in place of CONCURRENTLY",
+                        table.name
+                    );
+                }
                 format!(
-                    "{} cannot be copied until the transactions end that wrote it before its publication or its types \
-                     changed ({}); see backend_xid in pg_stat_activity, and pg_prepared_xacts",
+                    "{} cannot be copied until the transactions end that wrote it before its publication, its types or \
+                     its partitions changed ({}); see backend_xid in pg_stat_activity, and pg_prepared_xacts",
                     table.name,
                     changeover.writers.iter().take(3).join(", ")
                 )

@@ -3,6 +3,8 @@
 //! A table can be attached and detached again, or take a name that a query reads and give it back. Both descriptions are
 //! then right, but a checkpoint between them would lack its rows. Nothing has to be copied: the definitions that could
 //! have read it are held until the stream has passed the second description.
+//!
+//! The readers of an [unsettled](Publication::unsettled) table are held likewise, until a description shows the outcome.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +22,15 @@ pub struct TransientHold {
     pub definitions: BTreeSet<DefinitionId>,
 }
 
+/// The end of a hold that only a later description can end.
+const UNSETTLED: Position = Position(u64::MAX);
+
+impl TransientHold {
+    pub fn is_unsettled(&self) -> bool {
+        self.until == UNSETTLED
+    }
+}
+
 /// The hold that is due after a review, given the hold and the tables before it. Without an `earlier` description that probes have
 /// confirmed ever since, any table may have come and gone.
 pub fn hold(
@@ -34,11 +45,15 @@ pub fn hold(
     if earlier.is_none_or(|earlier| has_moved_a_table(tables, earlier, now)) {
         exposed.extend(open_definitions(tables, rules, now));
     }
+    let unsettled = now.tables.iter().filter(|table| now.unsettled.contains(&table.oid));
+    let mut unsettled = rules.readers(unsettled.flat_map(Table::names)).map(|reader| reader.id).peekable();
+    let end = if unsettled.peek().is_some() { UNSETTLED } else { now.as_of };
+    exposed.extend(unsettled);
     let Some(TransientHold { until, definitions }) = held else {
-        return (!exposed.is_empty()).then_some(TransientHold { until: now.as_of, definitions: exposed });
+        return (!exposed.is_empty()).then_some(TransientHold { until: end, definitions: exposed });
     };
     // After a failover, the description may be at a lower position.
-    let until = if exposed.is_empty() { now.as_of.min(*until) } else { now.as_of };
+    let until = if exposed.is_empty() { now.as_of.min(*until) } else { end };
     Some(TransientHold { until, definitions: &exposed | definitions })
 }
 

@@ -25,6 +25,8 @@ pub enum Hold {
     Transient,
     /// The definition masks a column that would be forgotten if the nodes lost their disks.
     UnrecordedMask,
+    /// The stream may already follow DDL that the catalog does not show yet.
+    Unsettled,
 }
 
 /// Each hold, with the active definitions that it holds.
@@ -44,6 +46,9 @@ impl Hold {
             }
             Self::UnrecordedMask => {
                 "a masked column is noted in our record in Postgres; look for a lock or a missing standby"
+            }
+            Self::Unsettled => {
+                "a transaction that changes their tables' publication or types is open, or waits for a synchronous standby"
             }
         }
     }
@@ -72,7 +77,8 @@ impl State {
             }
         }
         if let Some(transient) = self.schema.transient_hold() {
-            hold(Hold::Transient, &mut transient.definitions.iter());
+            let why = if transient.is_unsettled() { Hold::Unsettled } else { Hold::Transient };
+            hold(why, &mut transient.definitions.iter());
         }
         if !self.schema.unrecorded_masks.is_empty() {
             hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());

@@ -3,11 +3,12 @@
 //! A change to the publication or to a type takes no lock against writers. What an open transaction has written by then
 //! is decoded by the old catalog, so it may be left out or printed wrongly, and no snapshot sees it until it commits.
 //! The sender may also go on as before ([`StaleRoutes`]). So the table's next copy waits for those writers, and then
-//! for a new stream if one is needed. Other tables wait for neither.
+//! for a new stream if one is needed. Other tables wait for neither. The first half of a concurrent detach is such a
+//! change too.
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{Column, Publication, StaleRoutes, Table};
+use bucketsync_postgres_api::{Column, ObjectId, Publication, StaleRoutes, Table};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct Changeover {
     pub writers: BTreeSet<u32>,
     /// Whether the stream has to start again once they have ended.
     pub restarts_stream: bool,
+    /// The partitions whose detach has to end, where a new stream is no remedy.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub detaching: BTreeSet<ObjectId>,
 }
 
 /// The open transactions that may be older than the last change to the way any table is streamed.
@@ -51,15 +55,27 @@ impl Changeover {
         let is_unaffected = earlier.is_some_and(|earlier| {
             earlier.decoding_version == now.decoding_version && !earlier.existing.contains(&table.oid)
         });
-        Self {
-            writers: older.of(table, now),
-            restarts_stream: now.stale_routes.after_attach && table.is_in_partition_tree()
-                || !is_unaffected && may_be_stale(table, now.stale_routes),
-        }
+        let mut changeover = Self::of_detach(&table.detaching, now).unwrap_or_default();
+        changeover.writers.extend(older.of(table, now));
+        changeover.restarts_stream |= now.stale_routes.after_attach && table.is_in_partition_tree()
+            || !is_unaffected && may_be_stale(table, now.stale_routes);
+        changeover
     }
 
-    /// The changeover between two descriptions, or `None` if the table is streamed as it was. DDL on the table itself
-    /// needs none, since it has waited for the table's writers.
+    fn of_detach(heaps: &BTreeSet<ObjectId>, now: &Publication) -> Option<Self> {
+        let writers = now.writers.iter().filter(|(_, written)| !written.is_disjoint(heaps));
+        (!heaps.is_empty()).then(|| match now.stale_routes.fails_while_detaching {
+            true => Self { detaching: heaps.clone(), ..Self::default() },
+            false => Self {
+                writers: writers.map(|(&xid, _)| xid).collect(),
+                restarts_stream: true,
+                ..Self::default()
+            },
+        })
+    }
+
+    /// The changeover between two descriptions, or `None` if the table is streamed as it was. Other DDL on the table
+    /// itself needs none, since it has waited for the table's writers.
     pub fn between(then: &Table, table: &Table, older: &OlderWriters, now: &Publication) -> Option<Self> {
         let types = |column: &Column| column.type_versions.clone();
         let objects = |table: &Table| {
@@ -76,23 +92,32 @@ impl Changeover {
             || options(then) != options(table)
             || objects(then) != objects(table)
             || then.columns.iter().flat_map(types).ne(table.columns.iter().flat_map(types));
-        is_changed.then(|| Self {
+        let changed = is_changed.then(|| Self {
             writers: older.of(table, now),
             restarts_stream: now.stale_routes.after_open_write
                 || now.stale_routes.after_attach && table.was_attached_since(then)
                 || is_republished && may_be_stale(table, now.stale_routes),
-        })
+            ..Self::default()
+        });
+        changed.into_iter().chain(Self::of_detach(&(&table.detaching - &then.detaching), now)).reduce(
+            |mut changeover, other| {
+                changeover.merge(other);
+                changeover
+            },
+        )
     }
 
     pub fn merge(&mut self, other: Self) {
         self.writers.extend(other.writers);
         self.restarts_stream |= other.restarts_stream;
+        self.detaching.extend(other.detaching);
     }
 
-    /// Forgets the writers that have ended, and returns whether that is all of them.
+    /// Forgets the writers and detaches that have ended, and returns whether that is all of them.
     pub fn is_over(&mut self, now: &Publication) -> bool {
         self.writers.retain(|xid| now.writers.contains_key(xid));
-        self.writers.is_empty()
+        self.detaching.retain(|heap| now.tables.iter().any(|table| table.detaching.contains(heap)));
+        self.writers.is_empty() && self.detaching.is_empty()
     }
 }
 

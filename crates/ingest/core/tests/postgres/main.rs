@@ -3,6 +3,7 @@
 mod changeovers;
 mod columns;
 mod copies;
+mod copy_ddl;
 mod deploys;
 mod faults;
 mod holds;

@@ -170,7 +170,10 @@ async fn a_filter_that_was_seen_uncommitted_is_noticed_again_when_its_transactio
     let mut rig = story.start(Postgres::builder()).await;
     let migration = rig.postgres.client().await.unwrap();
     migration.batch_execute(&format!("BEGIN; {}", story.ddl[0])).await.unwrap();
-    rig.catch_up().await;
+    rig.write_checkpoint("seen", None).await;
+    // This is shown once the copy that the entry called for has ended.
+    let is_only_unsettled = |why: &String| why.contains("publication or types");
+    rig.status_until("the copy", |status| status.held_because.iter().any(is_only_unsettled)).await;
     migration.batch_execute(&format!("{WRITES} {} COMMIT", story.ddl[1])).await.unwrap();
     story.judge(&mut rig, async |_| ()).await;
 }

@@ -6,12 +6,12 @@ use bucketsync_postgres_api::ObjectsDigest;
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 
-use super::dead_rows;
 use super::passing_entries::{Counts, PassingEntries, Targets};
 use super::rows::{AttributeRows, Findings, PgCatalog, PublicationRow};
 use super::types::Types;
 use super::writers::Writers;
-use crate::{Error, Lsn, Oid, Publication, Result, Source, Visibility, Wanted};
+use super::{dead_rows, unsettled};
+use crate::{Error, Heap, Lsn, Oid, Publication, Result, Source, Visibility, Wanted};
 
 impl Source {
     /// The publication and all its tables, or `None` if it does not exist.
@@ -31,6 +31,8 @@ pub struct CatalogReader {
     has_targets: bool,
     /// The objects that the last description listed, by the type whose values name them.
     objects: BTreeMap<Oid, ObjectsDigest>,
+    /// The transactions whose [edits](unsettled) it saw.
+    editors: BTreeSet<u32>,
 }
 
 impl CatalogReader {
@@ -43,6 +45,7 @@ impl CatalogReader {
             passing_entries: PassingEntries::default(),
             has_targets: false,
             objects: BTreeMap::new(),
+            editors: BTreeSet::new(),
         }
     }
 
@@ -53,6 +56,10 @@ impl CatalogReader {
 
     pub(super) fn objects(&self) -> &BTreeMap<Oid, ObjectsDigest> {
         &self.objects
+    }
+
+    pub(super) fn editors(&self) -> &BTreeSet<u32> {
+        &self.editors
     }
 
     /// `None` if no passing entry would matter.
@@ -93,6 +100,7 @@ impl CatalogReader {
             }
             detailed.extend(selection.relations);
         };
+        self.editors = rows.unsettled.iter().map(|edit| edit.writer).collect();
         self.hierarchies.clone_from(&selection.hierarchies);
         self.attributes.retain(|oid, _| selection.relations.contains(oid));
         let catalog = PgCatalog::new(&rows, &self.attributes);
@@ -117,6 +125,7 @@ impl CatalogReader {
             empty_heaps,
             passed,
             passing_version,
+            has_editors: self.passing_entries.has_editors(),
             detached,
             needs_dead_rows: self.has_targets || !roots.is_empty(),
             writers,
@@ -126,23 +135,38 @@ impl CatalogReader {
         Ok(Some(catalog.publication(&self.publication, selection, findings)))
     }
 
-    /// Those of these relations that have no pages. Measuring one needs its lock, so any that is locked is left out.
-    async fn empty_among(&self, heaps: Vec<Oid>) -> Result<BTreeSet<Oid>> {
+    /// Those of these partitions that have no pages. Measuring one needs its lock, so any that is locked is left out.
+    ///
+    /// A size follows no snapshot. So a later statement leaves out those that have been truncated or detached since they
+    /// were described, either of which takes rows away with nothing streamed.
+    async fn empty_among(&self, heaps: Vec<Heap>) -> Result<BTreeSet<Oid>> {
         if heaps.is_empty() {
             return Ok(BTreeSet::new());
         }
+        let oids = format!("'{{{}}}'::oid[]", heaps.iter().map(|heap| heap.oid).join(","));
         let sql = format!(
             "SET LOCAL lock_timeout = 20;
-             SELECT heap FROM unnest('{{{}}}'::oid[]) heap
+             SELECT heap FROM unnest({oids}) heap
              WHERE CASE WHEN heap IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
-                        ELSE pg_relation_size(heap) = 0 END",
-            heaps.iter().join(",")
+                        ELSE pg_relation_size(heap) = 0 END"
         );
-        match self.source.query(&sql).await {
-            Ok(rows) => rows.iter().map(|row| row.get(0)).collect(),
-            Err(Error::Server { .. } | Error::Config(_)) => Ok(BTreeSet::new()),
-            Err(error) => Err(error),
-        }
+        let empty: BTreeSet<Oid> = match self.source.query(&sql).await {
+            Ok(rows) => rows.iter().map(|row| row.get(0)).try_collect()?,
+            Err(Error::Server { .. } | Error::Config(_)) => return Ok(BTreeSet::new()),
+            Err(error) => return Err(error),
+        };
+        let sql = format!(
+            "WITH RECURSIVE paths (heap, filenode, top, attachment) AS (
+                 SELECT oid, relfilenode, oid, '' FROM pg_class WHERE oid = ANY ({oids})
+                 UNION ALL SELECT heap, filenode, inhparent, '/' || link.xmin::text || attachment
+                           FROM paths JOIN pg_inherits link ON inhrelid = top)
+             SELECT heap, filenode, attachment FROM paths"
+        );
+        let rows = self.source.query(&sql).await?;
+        let present = rows.iter().map(|row| Ok((row.get(0)?, row.get(1)?, row.get(2)?)));
+        let present = present.collect::<Result<BTreeSet<(Oid, Oid, String)>>>()?;
+        let unchanged = heaps.into_iter().map(|it| (it.oid, it.filenode, it.attachment));
+        Ok(unchanged.filter(|it| empty.contains(&it.0) && present.contains(it)).map(|it| it.0).collect())
     }
 
     fn describe_sql(&self, relations: &BTreeSet<Oid>) -> String {
@@ -164,6 +188,7 @@ impl CatalogReader {
             .replace("$entry", entry)
             .replace("$schemas", schemas)
             .replace("$generated", generated)
+            .replace("$unsettled", &unsettled::edits(self.source.version, "true"))
             .replace("$relations", &format!("'{{{}}}'::oid[]", relations.iter().join(",")))
             .replace("$versions", &format!("'{{{}}}'::int8[]", relations.iter().map(known).join(",")))
             .replace("$name", &escape_literal(&self.publication))

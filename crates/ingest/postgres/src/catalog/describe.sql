@@ -30,10 +30,13 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
             LEFT JOIN pg_publication_rel r ON r.prrelid = c.oid AND r.prpubid = p.oid
             WHERE c.relkind IN ('r', 'p', 'f', 'v', 'm') AND c.relpersistence <> 't' AND c.oid >= 16384) it) AS relations,
-       -- A partition whose concurrent detach has begun is no longer read through its parent.
        (SELECT coalesce(json_agg(it ORDER BY child, inhseqno), '[]') FROM (
-            SELECT inhrelid::int8 AS child, inhparent::int8 AS parent, inhseqno, xmin::text AS version
-            FROM pg_inherits WHERE NOT inhdetachpending) it) AS links,
+            SELECT inhrelid::int8 AS child, inhparent::int8 AS parent, inhseqno, xmin::text AS version,
+                   inhdetachpending AS is_detaching
+            FROM pg_inherits) it) AS links,
+       (SELECT coalesce(json_agg(it), '[]') FROM (
+            SELECT kind, object::int8, writer::text::int8 FROM ($unsettled) edits
+            WHERE publication IS NULL OR publication = p.oid) it) AS unsettled,
        -- Only for the relations whose columns are not as the caller knows them.
        (SELECT coalesce(json_agg(it), '[]') FROM (
             SELECT relation::int8, version, (SELECT json_agg(attribute ORDER BY number) FROM (

@@ -9,6 +9,7 @@ mod passing_tables;
 mod probe;
 mod rows;
 mod types;
+mod unsettled;
 mod writers;
 
 pub use self::describe::CatalogReader;

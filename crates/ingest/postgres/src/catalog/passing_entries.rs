@@ -69,6 +69,11 @@ impl PassingEntries {
         format!("{} {}", dead.join(" "), self.editors.iter().join(","))
     }
 
+    /// Whether a dead entry may yet come into force.
+    pub fn has_editors(&self) -> bool {
+        !self.editors.is_empty()
+    }
+
     /// One round trip, unless the dead entries have changed.
     pub async fn count(&self, source: &Source) -> Result<Counts> {
         let (tables, schemas) =

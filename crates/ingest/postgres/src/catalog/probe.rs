@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 use futures::future::OptionFuture;
 use tokio_postgres::Statement;
 
-use super::CatalogReader;
 use super::hierarchy::Hierarchies;
-use super::named_objects;
 use super::passing_tables::{self, PassingTables};
+use super::{CatalogReader, named_objects, unsettled};
 use crate::{CatalogScope, CatalogVersion, Result, Source, Visibility, net};
 
 /// The hash is of the `xmin` of every catalog row that `describe.sql` and `types.rs` read, bar those that cannot
@@ -23,7 +22,8 @@ const PROBE: &str = "
                UNION ALL SELECT xmin FROM pg_namespace
                UNION ALL SELECT xmin FROM pg_enum
                UNION ALL SELECT xmin FROM pg_publication
-               UNION ALL SELECT xmin FROM pg_publication_rel $schemas), 0),
+               UNION ALL SELECT xmin FROM pg_publication_rel $schemas
+               UNION ALL SELECT writer FROM ($unsettled) edits), 0),
            pg_snapshot_xmax(pg_current_snapshot())::text::int8,
            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
            extract(epoch FROM clock_timestamp() - statement_timestamp())::float8";
@@ -44,7 +44,8 @@ impl Source {
     pub async fn catalog_probe(&self) -> Result<CatalogProbe> {
         let has_schemas = self.version >= 15_00_00;
         let schemas = if has_schemas { "UNION ALL SELECT xmin FROM pg_publication_namespace" } else { "" };
-        let sql = PROBE.replace("$schemas", schemas);
+        let unsettled = unsettled::edits(self.version, "c.oid = ANY ($1)");
+        let sql = PROBE.replace("$schemas", schemas).replace("$unsettled", &unsettled);
         let prepare = net::within(self.timeout, async { Ok(self.client.prepare(&sql).await?) });
         let (_, statement) = tokio::try_join!(self.query(SETTINGS), prepare)?;
         let (hierarchies, passing_tables) = Default::default();
@@ -86,8 +87,8 @@ impl CatalogProbe {
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);
         let passing_tables = hierarchy + passing_tables.version(source, dead_tables, &visibility).await?;
         let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
-        // The last description may have listed an object that came after one probe and went before the next.
-        let objects = (objects, catalog.objects());
+        // The last description may have listed an object or an edit that came after one probe and went before the next.
+        let objects = (objects, catalog.objects(), catalog.editors());
         let parts = (row.try_get::<_, i64>(0)?, passing_tables, passing_entries, objects);
         Ok(CatalogVersion {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,

@@ -8,6 +8,7 @@ use serde::Deserialize;
 
 use super::passing_entries::Targets;
 use super::types::Types;
+use super::unsettled::{Edit, Edited};
 use super::writers::Writers;
 use crate::{
     Column, Exclusion, Heap, Lsn, Oid, Publication, ReplicaIdentity, RowVersion, StaleRoutes, Table,
@@ -25,6 +26,7 @@ pub(super) struct PublicationRow {
     omitted_actions: Vec<String>,
     relations: Vec<RelationRow>,
     links: Vec<LinkRow>,
+    pub unsettled: Vec<Edit>,
     pub attributes: Vec<AttributeRows>,
     keys: Vec<KeyRow>,
 }
@@ -83,6 +85,8 @@ struct LinkRow {
     child: Oid,
     parent: Oid,
     version: String,
+    /// A partition whose concurrent detach has begun is no longer read through its parent.
+    is_detaching: bool,
 }
 
 #[derive(Deserialize)]
@@ -124,6 +128,7 @@ pub(super) struct PgCatalog<'c> {
     relations: BTreeMap<Oid, &'c RelationRow>,
     parents: HashMap<Oid, Vec<&'c LinkRow>>,
     children: HashMap<Oid, Vec<&'c LinkRow>>,
+    detaching: Vec<&'c LinkRow>,
     attributes: &'c HashMap<Oid, AttributeRows>,
     keys: HashMap<Oid, &'c KeyRow>,
 }
@@ -149,6 +154,8 @@ pub(super) struct Findings {
     /// The [targets](PgCatalog::entry_targets) that have a dead entry, and the version of all dead entries.
     pub passed: Targets,
     pub passing_version: String,
+    /// Whether a transaction that has changed a publication was unfinished.
+    pub has_editors: bool,
     /// The [roots](PgCatalog::routing_roots) that have a dead link to a parent.
     pub detached: BTreeSet<Oid>,
     pub needs_dead_rows: bool,
@@ -189,7 +196,10 @@ impl<'c> PgCatalog<'c> {
         let is_of_tables =
             |link: &&LinkRow| [link.child, link.parent].iter().all(|it| relations.contains_key(it));
         let links = publication.links.iter().filter(is_of_tables);
+        let detaching = links.clone().filter(|link| link.is_detaching).collect();
+        let links = links.filter(|link| !link.is_detaching);
         Self {
+            detaching,
             parents: links.clone().into_group_map_by(|link| link.child),
             children: links.into_group_map_by(|link| link.parent),
             keys: publication.keys.iter().map(|key| (key.relation, key)).collect(),
@@ -239,13 +249,13 @@ impl<'c> PgCatalog<'c> {
     }
 
     /// The leaves of partitioned tables that may well be empty.
-    pub fn partitions_without_statistics(&self, selection: &Selection) -> Vec<Oid> {
+    pub fn partitions_without_statistics(&self, selection: &Selection) -> Vec<Heap> {
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
         let leaves =
             tables.filter(|table| table.kind == Kind::Partitioned).flat_map(|table| self.leaves(table));
         leaves
             .filter(|(leaf, _)| leaf.is_logged_heap() && leaf.estimated_rows == 0)
-            .map(|(it, _)| it.oid)
+            .map(|leaf| self.heap(&leaf))
             .collect()
     }
 
@@ -288,12 +298,35 @@ impl<'c> PgCatalog<'c> {
         has_dead_entry.then(|| version.to_owned())
     }
 
+    /// As in [`Publication::unsettled`], for the rows that an edit replaces.
+    fn is_edited(&self, table: &Table) -> bool {
+        let ancestry = || self.ancestry(self.relations[&table.oid]).map(|(it, _)| it);
+        self.publication.unsettled.iter().any(|&Edit { kind, object, .. }| match kind {
+            Edited::Options => true,
+            Edited::Entry | Edited::Schema => ancestry().any(|it| it.oid == object),
+            Edited::SchemaEntry => ancestry().any(|it| it.schema_oid == object),
+            Edited::Type => table.columns.iter().any(|it| it.type_versions.contains_key(&object)),
+        })
+    }
+
+    /// As in [`Table::detaching`].
+    fn detaching(&self, table: &RelationRow) -> BTreeSet<Oid> {
+        let is_within = |relation, top| self.ancestry(relation).any(|(it, _)| it.oid == top);
+        let links = self.detaching.iter().filter(|_| self.publication.via_partition_root);
+        let leaving = links.filter_map(|link| match is_within(table, link.child) {
+            true => Some(table),
+            false => is_within(self.relations[&link.parent], table.oid).then(|| self.relations[&link.child]),
+        });
+        leaving.flat_map(|it| self.leaves(it)).map(|(leaf, _)| leaf.oid).collect()
+    }
+
     pub fn publication(&self, name: &str, selection: Selection, findings: Findings) -> Publication {
         let Findings {
             types,
             empty_heaps,
             passed,
             passing_version,
+            has_editors,
             detached,
             needs_dead_rows,
             writers,
@@ -306,6 +339,8 @@ impl<'c> PgCatalog<'c> {
             ..self.table(table, &types)
         };
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
+        let described = tables.clone().map(describe).collect_vec();
+        let is_unsettled = |it: &&Table| self.is_edited(it) || has_editors && it.passing_entries.is_some();
         // Any table may become a parent's child, which shows only in the rows of its columns.
         let heirs = self.relations.values().filter(|it| !selection.parents.is_empty() && !it.is_partition);
         let mut watched = selection.relations;
@@ -319,6 +354,7 @@ impl<'c> PgCatalog<'c> {
             stale_routes: StaleRoutes {
                 after_attach: server_version < 15_00_00,
                 after_move: self.relations.values().any(|it| it.schema_entry.is_some()),
+                fails_while_detaching: self.publication.has_all_tables,
                 // Mended in the releases of May 2025.
                 after_open_write: matches!(
                     server_version,
@@ -327,7 +363,8 @@ impl<'c> PgCatalog<'c> {
             },
             decoding_version: writers.decoding_version,
             writers: writers.by_transaction,
-            tables: tables.clone().map(describe).collect(),
+            unsettled: described.iter().filter(is_unsettled).map(|it| it.oid).collect(),
+            tables: described,
             needs_dead_rows,
             estimated_rows: tables.map(|table| (table.oid, rows(table))).collect(),
             empty_heaps,
@@ -507,6 +544,7 @@ impl<'c> PgCatalog<'c> {
             named_by: table.marks[1]
                 .filter(|_| table.kind == Kind::Partitioned && table.filtered_by().is_some()),
             heaps: leaves.iter().map(|leaf| self.heap(leaf)).collect(),
+            detaching: self.detaching(table),
             membership: membership.chain(inheritance).join("/"),
             options: Some(self.publication.options.clone()),
             column_versions: is_listed_heap.then(|| self.attributes(table.oid).map(|it| it.writer).join(",")),

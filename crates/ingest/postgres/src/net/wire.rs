@@ -46,7 +46,6 @@ impl Frame {
     pub const NOTICE: u8 = b'N';
     pub const PARAMETER: u8 = b'S';
     pub const READY: u8 = b'Z';
-    pub const ROW_DESCRIPTION: u8 = b'T';
 }
 
 impl Connection {

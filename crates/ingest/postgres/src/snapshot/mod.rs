@@ -5,9 +5,11 @@
 //!
 //! The holder also [watches](watch) for sessions that wait for us, and makes way for them.
 //!
-//! A snapshot does not protect against DDL. A piece fails with [`Error::TableChanged`] if its table has been
-//! rewritten since it was described. Any other change is for the caller to notice.
+//! A snapshot does not protect against DDL. A piece fails with [`Error::TableChanged`], before its first row, if its
+//! table has been rewritten or replaced since it was described, or a column renamed. It never gives the rows of a
+//! partition that was not described. Any other change is for the caller to notice.
 
+mod guard;
 mod matching;
 mod plan;
 mod reader;

@@ -3,8 +3,11 @@
 //! | The role has `SELECT` on | Pieces |
 //! | --- | --- |
 //! | the relation that holds the rows | ranges of its pages |
-//! | a table that it is a partition of | ranges of pages, read through that table |
+//! | a table that it is a partition or child of | ranges of pages, read through that table |
 //! | only some columns of either | one scan, since a row's address is a column too |
+//!
+//! So is the relation that holds a row. Without that, a partition is told from others by its bounds, and a child
+//! cannot be read through its parent at all.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,8 +16,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use itertools::Itertools;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
+use super::guard::{self, Guard};
 use super::matching;
 use super::reader::Reader;
+use crate::net::Row;
 use crate::{Error, Heap, Oid, Result, RowScope, Selection, Source, Table, TableName};
 
 /// 8 MB of 8 kB pages: small enough to balance the connections, and large enough that planning does not show.
@@ -25,12 +30,31 @@ const KEYS_PER_PIECE: usize = 200;
 
 /// Rows that come in the same order whenever they are read under one snapshot, so that a read can be resumed.
 pub(super) struct Piece {
-    /// The query from `FROM` on.
-    pub rows: String,
+    source: Arc<Rows>,
+    condition: String,
     /// Settings that leave the planner one way to run it.
     pub settings: &'static str,
-    /// A query that gives a row if the pages are no longer those that were described.
-    pub check: Arc<str>,
+}
+
+/// What the pieces of one [`ScanTarget`] share.
+#[derive(Default)]
+struct Rows {
+    /// `FROM` and `WHERE`.
+    clauses: String,
+    /// As [`Guard::condition`].
+    guard: String,
+}
+
+impl Piece {
+    /// The query from `FROM` on.
+    pub fn rows(&self) -> String {
+        format!("{} AND {} AND {}", self.source.clauses, self.source.guard, self.condition)
+    }
+
+    /// A statement that gives no row, and fails if the guard does. A query that scans nothing never evaluates its own.
+    pub fn check(&self) -> String {
+        format!("SELECT WHERE NOT ({})", self.source.guard)
+    }
 }
 
 pub(super) struct Pieces {
@@ -64,7 +88,7 @@ struct ScanTarget<'a> {
     oid: Oid,
     grant: Privilege,
     heaps: Vec<&'a Heap>,
-    condition: String,
+    source: Arc<Rows>,
 }
 
 pub(super) async fn pieces(
@@ -74,14 +98,17 @@ pub(super) async fn pieces(
 ) -> Result<Pieces> {
     let Selection { table, needed, extent } = *selection;
     let columns = table.columns.iter().map(|column| &column.name).zip(needed);
-    let mut routes =
-        routes(table, extent, columns.clone().filter_map(|(name, &it)| it.then_some(name)), reader).await?;
+    let needed = columns.clone().filter_map(|(name, &it)| it.then_some(name)).collect_vec();
+    let mut routes = routes(table, extent, &needed, reader).await?;
+    let mut filter = "true".to_owned();
     if let Some(entry) = table.filtered_by {
         // Printing it takes the table's lock, which a description of the catalog must not wait for.
         let sql = format!("SELECT pg_get_expr(prqual, prrelid) FROM pg_publication_rel WHERE oid = {entry}");
         let rows = reader.query(&table.name, &sql).await?;
-        let filter: String = rows.first().ok_or_else(|| Error::TableChanged(table.name.clone()))?.get(0)?;
-        routes.iter_mut().for_each(|route| route.condition = format!("({}) AND ({filter})", route.condition));
+        filter = rows.first().ok_or_else(|| Error::TableChanged(table.name.clone()))?.get(0)?;
+    }
+    for route in &mut routes {
+        route.source = route.rows(table, &filter, reader).await?.into();
     }
     let mut pieces = Vec::new();
     if let RowScope::Keys(keys) = extent {
@@ -96,25 +123,27 @@ pub(super) async fn pieces(
                 terms.push(catalog.key_condition(table, key, &values).await?);
             }
             let condition = format!("({}) ORDER BY {order}", terms.join(" OR "));
-            pieces.extend(routes.iter().map(|route| route.piece(&condition, "", route.check())));
+            pieces.extend(routes.iter().map(|route| route.piece(&condition, "")));
         }
     } else if let Some(condition) = matching::condition(table, extent) {
         page_counts(table, &routes, reader).await?;
-        pieces.extend(routes.iter().map(|route| route.piece(&condition, "", route.check())));
+        pieces.extend(routes.iter().map(|route| route.piece(&condition, "")));
     } else {
         let pages = page_counts(table, &routes, reader).await?;
         pieces.extend(routes.iter().flat_map(|route| route.scans(&pages)));
     }
-    let reads_all = routes.iter().all(|route| route.grant == Privilege::Table);
-    let columns =
-        columns.map(|(name, &is_needed)| (is_needed || reads_all).then(|| escape_identifier(name))).collect();
+    let is_readable =
+        |name| routes.iter().all(|it| it.grant == Privilege::Table && has_column(table, it.relation, name));
+    let columns = columns
+        .map(|(name, &is_needed)| (is_needed || is_readable(name)).then(|| escape_identifier(name)))
+        .collect();
     Ok(Pieces { table: table.name.clone(), columns, pieces, taken: AtomicUsize::new(0) })
 }
 
 async fn routes<'a>(
     table: &'a Table,
     extent: &RowScope,
-    columns: impl Iterator<Item = &'a String>,
+    columns: &[&String],
     reader: &mut Reader,
 ) -> Result<Vec<ScanTarget<'a>>> {
     let is_read =
@@ -122,10 +151,19 @@ async fn routes<'a>(
     let heaps = table.heaps.iter().filter(is_read).collect_vec();
     let above = || std::iter::once(&table.name).chain(&table.partition_of);
     let names = heaps.iter().map(|heap| &heap.name).chain(above()).unique().collect_vec();
-    let grants = grants(&names, columns, reader).await?;
+    let grants = grants(&names, columns.iter().copied(), reader).await?;
     let route = |relation: &'a TableName, heaps| {
         let &(oid, grant) = grants.get(relation)?;
-        Some(ScanTarget { relation, oid, grant, heaps, condition: "true".into() })
+        let is_parent = *relation != table.name && !table.is_in_partition_tree();
+        let shows_child =
+            grant == Privilege::Table && columns.iter().all(|it| has_column(table, relation, it));
+        (!is_parent || shows_child).then(|| ScanTarget {
+            relation,
+            oid,
+            grant,
+            heaps,
+            source: Arc::default(),
+        })
     };
     let changed = || Error::TableChanged(table.name.clone());
 
@@ -144,14 +182,13 @@ async fn routes<'a>(
     if heaps.len() == table.heaps.len() && routes.iter().any(is_through_table) {
         return Ok(vec![route(&table.name, heaps).ok_or_else(changed)?]);
     }
-    for route in routes.iter_mut().filter(|route| !route.is_direct()) {
-        let heap = route.heaps[0].oid;
-        let sql = format!("SELECT coalesce(pg_get_partition_constraintdef({heap}), 'true')");
-        let bounds: String = reader.query(&table.name, &sql).await?.first().ok_or_else(changed)?.get(0)?;
-        route.condition =
-            if route.grant == Privilege::Table { format!("tableoid = {heap} AND {bounds}") } else { bounds };
-    }
     Ok(routes)
+}
+
+/// A child may have columns that its parent lacks.
+fn has_column(table: &Table, relation: &TableName, column: &String) -> bool {
+    let mut parents = table.partition_of.iter().zip(&table.inherited_columns);
+    parents.find(|(name, _)| *name == relation).is_none_or(|(_, columns)| columns.contains(column))
 }
 
 /// The OID of each of these relations that exists, and what we may read of it.
@@ -201,7 +238,7 @@ async fn page_counts(
         oid_array(heaps.clone().map(|heap| heap.oid))
     );
     let rows = reader.query(&table.name, &sql).await?;
-    let count = |(row, heap): (&crate::net::Row, &&Heap)| match row.optional(1)? {
+    let count = |(row, heap): (&Row, &&Heap)| match row.optional(1)? {
         Some(pages) if row.optional(2)? == Some(heap.filenode) => Ok((row.get(0)?, pages)),
         _ => Err(Error::TableChanged(table.name.clone())),
     };
@@ -213,12 +250,42 @@ impl ScanTarget<'_> {
         self.heaps.iter().any(|heap| heap.name == *self.relation)
     }
 
+    /// The rows of its heaps that pass the `filter`, and none of a partition or child that joins the relation later.
+    async fn rows(&self, table: &Table, filter: &str, reader: &mut Reader) -> Result<Rows> {
+        let heaps = self.heaps.iter().map(|heap| heap.oid).collect_vec();
+        let oid = if self.is_direct() { heaps[0] } else { self.oid };
+        let mut guard = Guard::new(table, (self.relation, oid), &self.heaps);
+        let mut terms = vec![filter.to_owned()];
+        if !self.is_direct() {
+            let is_whole = self.oid == table.oid && heaps.len() == table.heaps.len();
+            if self.grant == Privilege::Table {
+                terms.push(format!("tableoid = ANY ({})", oid_array(heaps.iter().copied())));
+            } else if is_whole {
+                guard = guard.with_leaves(oid, &heaps);
+            } else {
+                let leaves = reader.query(&table.name, &guard::leaves_of(oid)).await?;
+                let leaves: Vec<_> = leaves.iter().map(|row| row.get(0)).try_collect()?;
+                if !leaves.contains(&heaps[0]) {
+                    return Err(Error::TableChanged(table.name.clone()));
+                }
+                guard = guard.with_leaves(oid, &leaves);
+            }
+            if !is_whole {
+                let sql = format!("SELECT coalesce(pg_get_partition_constraintdef({}), 'true')", heaps[0]);
+                terms.push(Row::first(&reader.query(&table.name, &sql).await?)?.get(0)?);
+            }
+        }
+        // A table's children are streamed under their own names.
+        let (only, relation) = (if self.is_direct() { "ONLY" } else { "" }, self.relation.quoted());
+        let clauses = format!("FROM {only} {relation} WHERE ({})", terms.join(") AND ("));
+        Ok(Rows { clauses, guard: guard.condition() })
+    }
+
     fn scans(&self, pages: &HashMap<Oid, u64>) -> Vec<Piece> {
         const IN_ORDER: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off;";
         const BY_PAGES: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_seqscan = off;";
-        let check = self.check();
         if self.grant != Privilege::Table {
-            return vec![self.piece("true", IN_ORDER, check)];
+            return vec![self.piece("true", IN_ORDER)];
         }
         let pages = self.heaps.iter().map(|heap| pages[&heap.oid]);
         // An empty table is read too, so that a lack of rights shows now and not at some later copy.
@@ -226,29 +293,13 @@ impl ScanTarget<'_> {
         let step = (RANGE_PAGES * most / total).max(LEAST_RANGE_PAGES);
         let ranges = (0..most).step_by(step as usize).map(|first| {
             let last = (first + step).min(u32::MAX.into());
-            self.piece(&format!("ctid >= '({first},0)' AND ctid < '({last},0)'"), BY_PAGES, check.clone())
+            self.piece(&format!("ctid >= '({first},0)' AND ctid < '({last},0)'"), BY_PAGES)
         });
         ranges.collect()
     }
 
-    /// `ONLY`, because a table's children are streamed under their own names.
-    fn piece(&self, condition: &str, settings: &'static str, check: Arc<str>) -> Piece {
-        let (only, relation) = (if self.is_direct() { "ONLY" } else { "" }, self.relation.quoted());
-        let rows = format!("FROM {only} {relation} WHERE ({}) AND {condition}", self.condition);
-        Piece { rows, settings, check }
-    }
-
-    /// Both functions see the catalog as it is now, whatever the snapshot.
-    fn check(&self) -> Arc<str> {
-        let oid = if self.is_direct() { self.heaps[0].oid } else { self.oid };
-        let sql = format!(
-            "SELECT FROM unnest({}, {}) described (heap, filenode)
-             WHERE pg_relation_filenode(heap) IS DISTINCT FROM filenode OR to_regclass({})::oid <> {oid} LIMIT 1",
-            oid_array(self.heaps.iter().map(|heap| heap.oid)),
-            oid_array(self.heaps.iter().map(|heap| heap.filenode)),
-            escape_literal(&self.relation.quoted()),
-        );
-        sql.into()
+    fn piece(&self, condition: &str, settings: &'static str) -> Piece {
+        Piece { source: self.source.clone(), condition: condition.into(), settings }
     }
 }
 

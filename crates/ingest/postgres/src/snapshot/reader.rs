@@ -168,6 +168,9 @@ impl Reader {
                 match outcome {
                     Some(Ok(())) => break,
                     Some(Err(error)) if is_locked(&error) || is_overtaken => {}
+                    Some(Err(error)) if error.is_unknown_name() => {
+                        return Err(Error::TableChanged(pieces.table.clone()));
+                    }
                     Some(Err(error)) => return Err(error),
                     None => self.hang_up(),
                 }
@@ -195,12 +198,10 @@ impl Reader {
         };
         loop {
             let offset = deliver(Vec::new()).await?;
-            self.select(piece, &format!("SELECT {columns} {} OFFSET {offset}", piece.rows)).await?;
-            let (mut chunk, mut bytes, mut results, mut has_changed) = (Vec::new(), 0, 0, false);
+            self.select(piece, &format!("SELECT {columns} {} OFFSET {offset}", piece.rows())).await?;
+            let (mut chunk, mut bytes) = (Vec::new(), 0);
             let outcome = loop {
                 match self.frame().await {
-                    Ok(Some(Frame { tag: Frame::ROW_DESCRIPTION, .. })) => results += 1,
-                    Ok(Some(Frame { tag: Frame::DATA_ROW, .. })) if results > 1 => has_changed = true,
                     Ok(Some(Frame { tag: Frame::DATA_ROW, body })) => {
                         bytes += body.len() + size_of::<Tuple>();
                         chunk.push(Tuple::queried(body));
@@ -215,14 +216,10 @@ impl Reader {
                 }
             };
             match outcome {
-                Ok(()) if has_changed => return Err(Error::TableChanged(pieces.table.clone())),
                 Ok(()) => return deliver(chunk).await.map(drop),
                 Err(error) if error.is_unprintable() => {
                     let offset = deliver(chunk).await?;
                     deliver(vec![self.salvage(pieces, piece, offset).await?.ok_or(error)?]).await?;
-                }
-                Err(error) if error.is_unknown_name() => {
-                    return Err(Error::TableChanged(pieces.table.clone()));
                 }
                 Err(error) => return Err(error),
             }
@@ -241,7 +238,7 @@ impl Reader {
                 "SELECT CASE WHEN octet_length(printed) <= {LONGEST_VALUE_BYTES} THEN printed END, printed IS NULL
                  FROM (SELECT CASE WHEN num_nulls(stored) = 0 THEN format('%s', stored) END
                        FROM (SELECT {column} {} OFFSET {offset} LIMIT 1) one (stored) OFFSET 0) one (printed)",
-                piece.rows
+                piece.rows()
             );
             self.select(piece, &sql).await?;
             let mut first = None;
@@ -271,8 +268,9 @@ impl Reader {
         Ok(Some(Tuple::from_fields(fields)))
     }
 
-    /// Starts a query under the snapshot. The piece's check follows it, while its locks are still held.
-    async fn select(&mut self, Piece { settings, check, .. }: &Piece, query: &str) -> Result<()> {
+    /// Starts a query under the snapshot.
+    async fn select(&mut self, piece: &Piece, query: &str) -> Result<()> {
+        let (settings, check) = (piece.settings, piece.check());
         let snapshot = escape_literal(&self.snapshot);
         let begin =
             format!("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT {snapshot}");

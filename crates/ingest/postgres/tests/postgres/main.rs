@@ -6,6 +6,7 @@ mod record;
 mod search_path;
 mod slots;
 mod snapshot;
+mod snapshot_ddl;
 mod stream;
 mod support;
 mod validate;
