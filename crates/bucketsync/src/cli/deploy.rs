@@ -50,13 +50,16 @@ pub struct Rollback {
 impl Rollback {
     pub async fn run(self) -> Result<()> {
         let history: ConfigHistory = self.rollout.remote.connect()?.get("config", &()).await?;
-        let ConfigVersion { version, config, .. } = match self.version {
+        let ConfigVersion { version, config, is_unfinished, .. } = match self.version {
             Some(version) => find(&history, version)?,
             None => history.previous().context("there is no earlier sync config to go back to")?,
         };
         let origin = format!("sync config {version}");
         eprintln!("Going back to the text of {origin}.");
-        self.rollout.run(&origin, DeployRequest { config: config.clone(), before_migration: false }).await
+        // One that never became active may have been waiting for its migration.
+        self.rollout
+            .run(&origin, DeployRequest { config: config.clone(), before_migration: *is_unfinished })
+            .await
     }
 }
 
@@ -188,6 +191,7 @@ fn describe_history(history: &ConfigHistory) -> String {
             _ if history.active == Some(each.version) => "active".into(),
             _ if history.pending == Some(each.version) => "being deployed".into(),
             Some(until) => format!("on standby until {}", time(until)),
+            None if each.is_unfinished => "never active".into(),
             None => "replaced".into(),
         };
         let first = history.versions.iter().rfind(|it| it.config == each.config && it.version < each.version);

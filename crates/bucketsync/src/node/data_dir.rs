@@ -33,7 +33,7 @@ pub enum Part {
     Snapshots,
     /// Locked while a node runs. It holds the layout's version.
     Lock,
-    /// A hash of the sync config file that this node last offered to the cluster.
+    /// A hash of the sync config file that this node last offered to the cluster, and the version in the reply.
     OfferedConfig,
 }
 
@@ -130,12 +130,15 @@ impl DataDir {
         self.path_of(Part::Index)
     }
 
-    pub fn offered_config(&self) -> Option<u64> {
-        fs::read_to_string(self.path_of(Part::OfferedConfig)).ok()?.parse().ok()
+    /// The file's hash, and the version in the cluster's reply.
+    pub fn offered_config(&self) -> (Option<u64>, Option<u64>) {
+        let text = fs::read_to_string(self.path_of(Part::OfferedConfig)).unwrap_or_default();
+        let mut numbers = text.split(' ').map(|number| number.parse().ok());
+        (numbers.next().flatten(), numbers.next().flatten())
     }
 
-    pub fn set_offered_config(&self, hash: u64) -> io::Result<()> {
-        self.replace(Part::OfferedConfig, &hash.to_string())
+    pub fn set_offered_config(&self, hash: u64, version: u64) -> io::Result<()> {
+        self.replace(Part::OfferedConfig, &format!("{hash} {version}"))
     }
 
     /// What an earlier run found, if the node has not been refilled since.

@@ -129,12 +129,12 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
 /// that an edited file is deployed while an old one, on a node that merely restarts, is not.
 pub async fn offer_config(node: &Node) -> Result<()> {
     let Some(file) = &node.config.sync_config else { return Ok(()) };
-    let request =
-        Request::OfferConfig { config: file.text.clone(), previous: node.data_dir.offered_config() };
+    let (previous, previous_version) = node.data_dir.offered_config();
+    let request = Request::OfferConfig { config: file.text.clone(), previous, previous_version };
     loop {
         match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
             Ok(Ok(Reply::Deploy(reply))) => {
-                let saved = node.data_dir.set_offered_config(config_hash(&file.text));
+                let saved = node.data_dir.set_offered_config(config_hash(&file.text), reply.version);
                 info!(
                     deploying = reply.started,
                     version = reply.version,

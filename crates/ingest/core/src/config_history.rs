@@ -1,11 +1,12 @@
-//! The sync configs that have been active. Each is stored once, apart from the state, which is written often.
+//! The sync configs that were deployed. They are stored apart from the state, which is written often.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bucketsync_row_index::{Changes, Key};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::configs::Configs;
+use crate::configs::{Configs, config_hash};
 use crate::json::{decode, encode};
 use crate::{IndexError, RowIndex};
 
@@ -19,6 +20,9 @@ pub struct ConfigVersion {
     /// Until when its buckets are kept up for a rollback, if they are.
     pub standby_until_unix_ms: Option<u64>,
     pub config: String,
+    /// Whether it is pending, or was replaced while it was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unfinished: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,19 +35,20 @@ pub struct ConfigHistory {
 
 impl ConfigHistory {
     pub(crate) fn load(index: &RowIndex, configs: Configs) -> Result<Self, IndexError> {
-        let stored = index.range(Key::CONFIGS).map(|entry| decode(&entry?.1));
-        let mut versions = stored.collect::<Result<Vec<ConfigVersion>, _>>()?;
+        let mut versions = stored_versions(index).collect::<Result<Vec<_>, _>>()?;
         for catalog in configs.active.iter().chain(&configs.pending) {
             if versions.iter().all(|it| it.version != catalog.version) {
                 versions.push(ConfigVersion::of(catalog, None));
             }
         }
+        let [active, pending] = [&configs.active, &configs.pending].map(|it| Some(it.as_ref()?.version));
         for each in &mut versions {
+            let version = Some(each.version);
+            each.is_unfinished = version == pending || each.is_unfinished && version != active;
             let standby = configs.standbys().find(|it| it.catalog.version == each.version);
             each.standby_until_unix_ms = standby.map(|it| it.until_unix_ms);
         }
         versions.sort_by_key(|it| std::cmp::Reverse(it.version));
-        let [active, pending] = [configs.active, configs.pending].map(|catalog| Some(catalog?.version));
         Ok(Self { active, pending, versions })
     }
 
@@ -51,39 +56,95 @@ impl ConfigHistory {
         self.versions.iter().find(|it| it.version == version)
     }
 
-    /// What undoes the last deploy, finished or not: the latest config whose text is not the newest one's.
+    /// What undoes the last deploy, finished or not. That is the config that served before it, unless all that it did was to
+    /// call off an unfinished deploy.
     pub fn previous(&self) -> Option<&ConfigVersion> {
-        let newest = self.versions.first()?;
-        self.versions.iter().find(|it| it.config != newest.config)
+        let (newest, earlier) = self.versions.split_first()?;
+        let mut called_off = None;
+        for each in earlier {
+            match (each.is_unfinished, each.config == newest.config) {
+                (true, true) => {}
+                (true, false) => called_off = called_off.or(Some(each)),
+                (false, true) if called_off.is_none() => {}
+                (false, true) => return called_off,
+                (false, false) => return Some(each),
+            }
+        }
+        called_off
     }
 }
 
 impl ConfigVersion {
     fn of(catalog: &bucketsync_model::Catalog, activated_unix_ms: Option<u64>) -> Self {
         let (version, config) = (catalog.version, catalog.config.clone());
-        Self { version, activated_unix_ms, standby_until_unix_ms: None, config }
+        Self { version, activated_unix_ms, standby_until_unix_ms: None, config, is_unfinished: false }
     }
 }
 
+/// Oldest first.
+fn stored_versions(index: &RowIndex) -> impl Iterator<Item = Result<ConfigVersion, IndexError>> {
+    index.range(Key::CONFIGS).map(|entry| decode(&entry?.1))
+}
+
+/// The hashes of the stored versions' texts.
+pub fn hashes(index: &RowIndex) -> Result<Vec<u64>, IndexError> {
+    stored_versions(index).map(|it| Ok(config_hash(&it?.config))).collect()
+}
+
 pub struct HistoryWriter {
-    /// The keys of the stored versions, oldest first.
-    stored: VecDeque<Key>,
+    /// Whether each stored version is stored as unfinished.
+    stored: BTreeMap<u64, bool>,
 }
 
 impl HistoryWriter {
     pub fn open(index: &RowIndex) -> Result<Self, IndexError> {
-        let keys = index.range(Key::CONFIGS).map(|entry| entry.map(|(key, _)| key));
-        Ok(Self { stored: keys.collect::<Result<_, _>>()? })
+        let stored = stored_versions(index).map(|it| it.map(|it| (it.version, it.is_unfinished)));
+        Ok(Self { stored: stored.collect::<Result<_, _>>()? })
     }
 
     pub fn write(&mut self, configs: &Configs, changes: &mut Changes) {
-        let is_new = |version| !self.stored.contains(&Key::config(version));
-        let Some(active) = configs.active.as_ref().filter(|it| is_new(it.version)) else { return };
-        let key = Key::config(active.version);
-        changes.put(key, &encode(&ConfigVersion::of(active, configs.activated_unix_ms)));
-        self.stored.push_back(key);
-        for oldest in self.stored.drain(..self.stored.len().saturating_sub(VERSIONS_KEPT)) {
-            changes.put(oldest, &[]);
+        for (catalog, is_unfinished) in [(&configs.active, false), (&configs.pending, true)] {
+            let Some(catalog) = catalog else { continue };
+            if self.stored.insert(catalog.version, is_unfinished) != Some(is_unfinished) {
+                let activated_unix_ms = configs.activated_unix_ms.filter(|_| !is_unfinished);
+                let version =
+                    ConfigVersion { is_unfinished, ..ConfigVersion::of(catalog, activated_unix_ms) };
+                changes.put(Key::config(catalog.version), &encode(&version));
+            }
         }
+        // However many deploys are called off, a rollback needs the config that served before the active one.
+        let finished = self.stored.iter().filter(|(_, is_unfinished)| !**is_unfinished);
+        let needed = finished.map(|(&version, _)| version).rev().take(2).collect_vec();
+        let spare = self.stored.keys().copied().filter(|version| !needed.contains(version));
+        for oldest in spare.take(self.stored.len().saturating_sub(VERSIONS_KEPT)).collect_vec() {
+            self.stored.remove(&oldest);
+            changes.put(Key::config(oldest), &[]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is a version's text, oldest first. A capital is an unfinished deploy.
+    fn previous(texts: &str) -> Option<u64> {
+        let versions = (1..).zip(texts.chars()).map(|(version, text)| ConfigVersion {
+            version,
+            activated_unix_ms: None,
+            standby_until_unix_ms: None,
+            config: text.to_lowercase().to_string(),
+            is_unfinished: text.is_uppercase(),
+        });
+        let versions = versions.collect_vec().into_iter().rev().collect();
+        ConfigHistory { versions, ..ConfigHistory::default() }.previous().map(|it| it.version)
+    }
+
+    #[test]
+    fn a_rollback_goes_to_a_config_that_never_served_only_to_undo_its_own_rollback() {
+        assert_eq!(["a", "aa"].map(previous), [None, None]);
+        assert_eq!(["abc", "abC", "abCd", "abCD", "abcc"].map(previous), [Some(2); 5]);
+        assert_eq!(["abCb", "abCbb", "abcb"].map(previous), [Some(3); 3]);
+        assert_eq!(previous("abCbC"), Some(4));
     }
 }

@@ -13,6 +13,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::config_files::ConfigFiles;
 use crate::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
@@ -20,7 +21,6 @@ pub fn config_hash(config: &str) -> u64 {
     xxh3_64(config.as_bytes())
 }
 
-const FILES_REMEMBERED: usize = 256;
 /// Two, so that a hasty second deploy does not cost the way back to the last good config.
 const MAX_STANDBYS: usize = 2;
 const TAKEOVERS_REMEMBERED: usize = 256;
@@ -53,8 +53,8 @@ pub struct Configs {
     pub retired: Vec<String>,
     last_definition: DefinitionId,
     last_version: u64,
-    /// The hashes of the config files that nodes have started with and we acted on, oldest first.
-    files: Vec<u64>,
+    #[serde(flatten)]
+    pub files: ConfigFiles,
 }
 
 /// A config that was replaced. Its buckets are served to nobody but kept up, so that going back to it needs no copy, and
@@ -86,25 +86,6 @@ impl Configs {
         let served: BTreeSet<_> = self.active.iter().flat_map(|it| it.prefixes.values()).collect();
         let active = self.definitions.iter().filter(|(_, prefix)| served.contains(prefix));
         active.map(|(&id, prefix)| (id, prefix.as_str())).collect()
-    }
-
-    /// Whether a node's file is news to the cluster, as opposed to an edit that another node has brought
-    /// already, and that may since have been overtaken.
-    pub fn is_news(&self, file: u64, previous: Option<u64>) -> bool {
-        let Some(previous) = previous.filter(|&previous| previous != file) else {
-            return self.newest().is_none();
-        };
-        // An edit of the latest file is news even if it goes back to an earlier one.
-        !self.files.contains(&file) || self.files.last() == Some(&previous)
-    }
-
-    pub fn note_file(&mut self, file: u64) {
-        self.files.push(file);
-        self.files.drain(..self.files.len().saturating_sub(FILES_REMEMBERED));
-    }
-
-    pub fn files(&self) -> &[u64] {
-        &self.files
     }
 
     /// Numbers later configs above this version.
@@ -153,6 +134,21 @@ impl Configs {
             *prefix = self.add_definition(definition_name(prefix), rng);
         }
         self.pending = Some(pending);
+    }
+
+    /// Gives every definition of the active and the pending config new buckets, and ends all standbys and rebuilds. Returns
+    /// the new definition of each old one.
+    pub fn rename_all(&mut self, now_ms: u64, rng: &mut impl Rng) -> BTreeMap<DefinitionId, DefinitionId> {
+        self.rebuilds.clear();
+        self.keep_standbys(0);
+        let mut renamed = BTreeMap::new();
+        for (id, old) in self.definitions.clone() {
+            let new = self.add_definition(definition_name(&old), rng);
+            self.active.iter_mut().chain(&mut self.pending).for_each(|it| replace_prefix(it, &old, &new));
+            renamed.insert(id, self.last_definition);
+        }
+        self.finish_rebuilds(&[], now_ms);
+        renamed
     }
 
     pub fn start_rebuild(&mut self, definition: DefinitionId, rng: &mut impl Rng) {
@@ -207,10 +203,14 @@ impl Configs {
         self.definitions.get(&definition).is_some_and(|prefix| prefixes.any(|it| it == prefix))
     }
 
+    /// Whether the pending config came as a node's file.
+    pub fn is_from_file(&self) -> bool {
+        self.pending.as_ref().is_some_and(|pending| self.files.has_deployed(config_hash(&pending.config)))
+    }
+
     /// Whether the pending config is one that the cluster starts with: a node's file, or one that is built afresh.
     pub fn is_starting(&self) -> bool {
-        let is_from_file = |pending: &Catalog| self.files.last() == Some(&config_hash(&pending.config));
-        self.is_abandoned() || self.active.is_none() && self.pending.as_ref().is_some_and(is_from_file)
+        self.is_abandoned() || self.active.is_none() && self.is_from_file()
     }
 
     /// Makes the pending config the active one, and returns it. The replaced one goes on standby if given a time.
@@ -322,26 +322,4 @@ fn replace_prefix(catalog: &mut Catalog, old: &str, new: &str) {
 
 pub fn definition_name(prefix: &str) -> &str {
     prefix.rsplit_once('#').map_or(prefix, |(name, _)| name)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_file_is_news_once_however_many_nodes_bring_it() {
-        let mut configs = Configs::default();
-        assert!(configs.is_news(1, None), "the first file of all");
-        configs.active = Some(Catalog::default());
-        configs.note_file(1);
-        assert!(!configs.is_news(9, None), "a new node with some other file");
-        assert!(!configs.is_news(1, Some(1)), "a plain restart");
-
-        assert!(configs.is_news(2, Some(1)), "an edit");
-        configs.note_file(2);
-        assert!(!configs.is_news(2, Some(1)), "the same edit on the next node");
-        configs.note_file(3);
-        assert!(!configs.is_news(2, Some(1)), "and on a late node, after a further edit");
-        assert!(configs.is_news(2, Some(3)), "but undoing that further edit is news");
-    }
 }

@@ -30,6 +30,7 @@
 mod admission;
 mod census;
 mod clock;
+mod config_files;
 mod config_history;
 mod configs;
 mod deploy;

@@ -31,6 +31,9 @@ pub enum Request {
         config: String,
         /// The [`config_hash`] of the file at that node's previous start, if it had one.
         previous: Option<u64>,
+        /// The version in the reply to that start's offer.
+        #[serde(default)]
+        previous_version: Option<u64>,
     },
     /// Compares every row with a snapshot of the source. Answered with [`Reply::Verify`] when done.
     Verify { repair: bool },

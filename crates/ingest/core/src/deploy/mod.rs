@@ -29,6 +29,7 @@ use tokio::time::Instant;
 use self::takeover::Takeovers;
 use crate::admission::{self, IfMissing, admit, compile};
 use crate::census::{Census, Count};
+use crate::config_files::Offer;
 use crate::recorder::Recorder;
 use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
@@ -165,6 +166,10 @@ impl Deploys {
         let find_obstacle =
             |plan| admission::find_obstacle(&writer.state().configs, Some(&publication), plan);
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
+        let configs = &writer.state().configs;
+        if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
+            writer.state_mut().configs.files.note_wait();
+        }
         self.takeovers.note_review(writer, &self.rules);
         self.may_need_rebuilds = true;
         self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &publication);
@@ -252,7 +257,10 @@ impl Deploys {
             Request::DeployBeforeMigration { config } => {
                 self.deploy(writer, &config, IfMissing::Wait, responder)
             }
-            Request::OfferConfig { config, previous } => self.offer(writer, &config, previous, responder),
+            Request::OfferConfig { config, previous, previous_version } => {
+                let offer = Offer { file: config_hash(&config), previous, previous_version };
+                self.offer(writer, &config, offer, responder)
+            }
             other => unreachable!("{other:?} brings no config"),
         }
     }
@@ -262,18 +270,20 @@ impl Deploys {
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
             state.identity.torn_down = None;
+            state.configs.files.note_deploy(config_hash(config), None);
             state.identity.recorded.accept_config(config, incarnation);
         }
         answer(writer, outcome, responder);
     }
 
-    fn offer(&mut self, writer: &mut Writer, config: &str, previous: Option<u64>, responder: Responder) {
-        let (configs, file) = (&writer.state().configs, config_hash(config));
-        let is_news = configs.is_news(file, previous);
-        if !is_news || !writer.state().identity.recorded.admits_file(file) {
+    fn offer(&mut self, writer: &mut Writer, config: &str, offer: Offer, responder: Responder) {
+        let (configs, file) = (&writer.state().configs, offer.file);
+        let is_news = configs.newest().is_none() || configs.files.is_edit(offer);
+        // After a restore, any other file may be older than the config that was lost.
+        if !writer.state().identity.recorded.required_config.map_or(is_news, |lost| lost.hash == file) {
             let version = configs.newest().map_or(0, |newest| newest.version);
             if is_news {
-                writer.state_mut().configs.note_file(file);
+                writer.state_mut().configs.files.note(file);
             }
             return answer(
                 writer,
@@ -282,8 +292,11 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, IfMissing::Wait);
-        if outcome.is_ok() {
-            writer.state_mut().configs.note_file(file);
+        let files = &mut writer.state_mut().configs.files;
+        match &outcome {
+            Ok(reply) if reply.started => files.note_deploy(file, Some(reply.version)),
+            Ok(_) => files.note(file),
+            Err(_) => files.note_refusal(file),
         }
         answer(writer, outcome, responder);
     }
@@ -333,15 +346,23 @@ impl Deploys {
         });
     }
 
-    /// Builds the newest config again under new bucket names. Nothing is published until that is done.
+    /// Builds every bucket again under a new name. The same config stays active, and the same one pending. A definition is
+    /// held until its tables have been copied, and one that was held stays so.
     pub fn rename_buckets(&mut self, writer: &mut Writer) {
+        const REASON: &str = "every bucket gets a new name";
+        tracing::warn!("nothing proves which op ids tablets have seen, so {REASON}");
+        let now_ms = writer.now.unix_ms();
         let state = writer.state_mut();
-        let Some(newest) = state.configs.newest().cloned() else { return };
-        tracing::warn!("nothing proves which op ids tablets have seen, so every bucket gets a new name");
-        state.abandon_configs();
-        let plan = Plan::compile_stored(&newest).expect("it has compiled in this process");
-        state.configs.propose(&newest.config, &plan, &[], &mut self.rng);
+        let renamed = state.configs.rename_all(now_ms, &mut self.rng);
+        state.rename_definitions(&renamed);
         self.recompile(writer);
+        for (_, table) in writer.state_mut().tables.iter_mut() {
+            table.require(self.rules.urgency_of_fault(table), REASON);
+        }
+        if let Some(catalog) = writer.state().configs.active.clone() {
+            self.announce(writer, catalog.version);
+            writer.event(Event::Activate(catalog));
+        }
         self.show(writer.state(), None);
     }
 

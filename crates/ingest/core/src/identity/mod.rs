@@ -109,11 +109,6 @@ impl Recorded {
         self.required_config.is_some()
     }
 
-    /// Whether a node's config file may be deployed. After a restore it may be older than the config that was lost.
-    pub fn admits_file(&self, hash: u64) -> bool {
-        self.required_config.is_none_or(|required| required.hash == hash)
-    }
-
     /// An operator has deployed this config by hand, which is the word that a lost deploy waits for, even if the
     /// loss has yet to be noticed.
     pub fn accept_config(&mut self, config: &str, incarnation: u64) {

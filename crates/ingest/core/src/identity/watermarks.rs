@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::afford;
 use super::source::Origin;
+use crate::config_files::{TEXTS_REMEMBERED, remember};
 use crate::config_hash;
 use crate::configs::Configs;
 
-const FILES_REMEMBERED: usize = 16;
 /// The clock's floor for ids rises at 64,000 a second, which is under half of an era in an hour.
 const IDS_PER_MS: u64 = 64;
 /// However wrong the clock is, one cold start skips no more eras than this.
@@ -40,7 +40,7 @@ pub struct Watermarks {
     /// How often every bucket has been renamed.
     pub renamings: u64,
     pub config: ConfigMark,
-    /// The hashes of the latest config files that nodes started with and the cluster acted on.
+    /// The hashes of the latest texts that were deployed, or that a deploy has overtaken.
     pub files: Vec<u64>,
 }
 
@@ -71,11 +71,7 @@ impl Watermarks {
         if let Some(newest) = configs.newest() {
             self.config = self.config.advanced(newest, configs.pending.is_none());
         }
-        for file in configs.files().iter().rev().take(FILES_REMEMBERED).rev() {
-            self.files.retain(|other| other != file);
-            self.files.push(*file);
-        }
-        self.files.drain(..self.files.len().saturating_sub(FILES_REMEMBERED));
+        configs.files.known().iter().for_each(|&file| remember(&mut self.files, file));
     }
 }
 
@@ -139,8 +135,9 @@ impl Successor<'_> {
                 (others.map_or(OpId::ZERO, |other| other.id_ceiling).max(self.last_id), self.era_opened_ms)
             }
         };
+        let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
         let required_config =
-            found.filter(|_| is_cold_start).map_or(self.required_config, |found| self.required_config(found));
+            theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark));
         let renamings = copies().map(|it| it.renamings).max().unwrap_or(0) + u64::from(is_in_doubt);
         let watermarks = Watermarks {
             serial: copies().map(|it| it.serial).max().unwrap_or(0),
@@ -151,7 +148,11 @@ impl Successor<'_> {
             id_ceiling: copies().map(|it| it.id_ceiling).fold(next_id.next_block(), OpId::max),
             era_opened_ms,
             renamings,
-            config: copies().map(|it| it.config).max().unwrap_or_default(),
+            config: copies()
+                .map(|it| it.config)
+                .chain(theirs.map(|(_, mark)| mark))
+                .max()
+                .unwrap_or_default(),
             files: copies().max_by_key(|it| it.serial).map(|it| it.files.clone()).unwrap_or_default(),
         };
         let renames_buckets =
@@ -197,12 +198,29 @@ impl Successor<'_> {
         (ceiling.max(by_clock.next_block()), self.now_ms - age % length)
     }
 
-    /// The config that must be active before anything is published, given the source's mark.
-    fn required_config(&self, found: &Watermarks) -> Option<ConfigMark> {
-        let (theirs, configs) = (found.config, self.configs);
+    /// The latest deploy that the log accounts for.
+    fn own_mark(&self) -> ConfigMark {
         // Release 0.1 kept no mark.
-        let inferred = configs.active.as_ref().map(|active| ConfigMark::default().advanced(active, true));
-        let ours = self.known_config.or(inferred).unwrap_or_default();
+        let inferred =
+            self.configs.active.as_ref().map(|active| ConfigMark::default().advanced(active, true));
+        self.known_config.or(inferred).unwrap_or_default()
+    }
+
+    /// The source's mark, in the log's numbers. Another history may have begun again at 1, so its versions say nothing of
+    /// the order, and its deploy counts as the later one.
+    fn comparable_mark(&self, found: &Watermarks) -> ConfigMark {
+        let (theirs, ours) = (found.config, self.own_mark());
+        if self.is_founder || found.history == self.history || theirs == ConfigMark::default() {
+            return theirs;
+        }
+        let version =
+            if theirs.hash == ours.hash { ours.version } else { theirs.version.max(ours.version + 1) };
+        ConfigMark { version, ..theirs }
+    }
+
+    /// The config that must be active before anything is published, given the source's mark.
+    fn required_config(&self, found: &Watermarks, theirs: ConfigMark) -> Option<ConfigMark> {
+        let (ours, configs) = (self.own_mark(), self.configs);
         if (theirs.version, theirs.hash) == (ours.version, ours.hash) {
             // The log has that deploy, but may have lost the switch to it. Its newest config is that one or a later.
             let has_lost_switch = theirs.is_active && !theirs.is_of(configs.active.as_ref());
@@ -212,8 +230,9 @@ impl Successor<'_> {
         }
         let is_lost = if self.is_founder && found.history != self.history {
             // A file that the last cluster never saw is an edit, and is deployed as it would have been there.
-            let is_old_file = |hash| found.files.contains(&hash) && configs.files().contains(&hash);
-            configs.newest().is_some_and(|newest| is_old_file(config_hash(&newest.config)))
+            let may_be_old = |hash| found.files.contains(&hash) || found.files.len() >= TEXTS_REMEMBERED;
+            configs.is_from_file()
+                && configs.newest().is_some_and(|newest| may_be_old(config_hash(&newest.config)))
                 && !theirs.is_of(configs.newest())
         } else {
             theirs.version >= ours.version

@@ -226,6 +226,7 @@ impl Recorder {
             writer.state_mut().identity.recorded.loss.note_cold_start(last_id, next_id);
         }
         let state = writer.state_mut();
+        state.configs.files.note_earlier(&watermarks.files);
         (state.identity.era_opened_ms, state.identity.recorded.watermarks) =
             (watermarks.era_opened_ms, Some(watermarks));
         (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);

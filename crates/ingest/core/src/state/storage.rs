@@ -1,6 +1,6 @@
 //! How the [`State`] is kept in the row index.
 //!
-//! Its parts share one JSON object, with their fields side by side. Each table, and each config that has been active, has
+//! Its parts share one JSON object, with their fields side by side. Each table, and each config that was deployed, has
 //! a key of its own.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bucketsync_row_index::{Changes, Key, TableId};
 
 use super::State;
-use crate::config_history::HistoryWriter;
+use crate::config_history::{self, HistoryWriter};
 use crate::json::{decode, encode};
 use crate::table::Tracked;
 use crate::{IndexError, RowIndex};
@@ -18,6 +18,8 @@ impl State {
     pub fn load(index: &RowIndex) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
         state.tables.restore(load_tables(index)?);
+        // Earlier releases did not note the texts that a command had deployed.
+        state.configs.files.note_earlier(&config_history::hashes(index)?);
         Ok(Some(state))
     }
 

@@ -1,6 +1,6 @@
 //! Changing the sync config while serving.
 
-use bucketsync_ingest::{Refusal, Reply, Request, config_hash};
+use bucketsync_ingest::{Refusal, Request};
 
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items, large};
 
@@ -216,8 +216,7 @@ async fn a_nodes_file_is_deployed_when_it_is_edited_and_never_undoes_a_later_dep
     let mut rig = Rig::new(ITEMS);
     let [first, edited, deployed] = ["first", "edited", "deployed"].map(|it| format!("# {it}\n{BY_LIST}"));
     let offer = async |rig: &Rig, config: &str, previous: Option<&str>| {
-        let request = Request::OfferConfig { config: config.into(), previous: previous.map(config_hash) };
-        let Reply::Deploy(reply) = rig.insist(request).await else { panic!() };
+        let reply = rig.offer(config, previous).await;
         (reply.started, reply.version)
     };
     assert_eq!(offer(&rig, &first, None).await, (true, 1));

@@ -166,7 +166,7 @@ async fn a_config_with_an_unknown_column_is_refused_or_waits_for_its_migration()
 #[tokio::test]
 async fn a_first_config_file_with_an_unknown_column_serves_its_other_definitions() {
     let rig = Rig::new(&format!("{NOTES} {DOCS}"));
-    rig.insist(Request::OfferConfig { config: GUARDED.replace("private", "privte"), previous: None }).await;
+    rig.offer(&GUARDED.replace("private", "privte"), None).await;
     rig.active(1).await;
     assert_notes_go_on(&rig).await;
     rig.has_problem("column privte of public.docs").await;

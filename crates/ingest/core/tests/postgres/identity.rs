@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_ingest::{OWNER_FIELD, ProblemKind, Refusal, Request, Status, config_hash};
+use bucketsync_ingest::{OWNER_FIELD, ProblemKind, Refusal, Request, Status};
 use bucketsync_model::{Era, OpId};
 use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
@@ -12,33 +12,33 @@ use bytes::Bytes;
 
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
-const NOT_OURS: &str = "is not the database that tablets are synced from";
-const LOST_CONFIG: &str = "these nodes have lost it";
-const NARROW: &str = "bucket_definitions: {narrow: {data: [SELECT id FROM items WHERE id = 1]}}";
+pub const NOT_OURS: &str = "is not the database that tablets are synced from";
+pub const LOST_CONFIG: &str = "these nodes have lost it";
+pub const NARROW: &str = "bucket_definitions: {narrow: {data: [SELECT id FROM items WHERE id = 1]}}";
 
-type Backup = Vec<(Bytes, Bytes)>;
+pub type Backup = Vec<(Bytes, Bytes)>;
 
-async fn start() -> Rig {
+pub async fn start() -> Rig {
     let rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 10)), BY_LIST).await;
     rig.catch_up().await;
     rig
 }
 
-fn back_up(rig: &Rig) -> Backup {
+pub fn back_up(rig: &Rig) -> Backup {
     rig.disks.entries.lock().clone()
 }
 
 /// A cold start on these disks. The last leader must have stopped.
-fn start_on(rig: &mut Rig, backup: &Backup) {
+pub fn start_on(rig: &mut Rig, backup: &Backup) {
     (rig.disks, rig.incarnation) = (Disks::holding(backup), rig.incarnation + 1);
     rig.lead();
 }
 
-fn checkpoint(rig: &Rig) -> OpId {
+pub fn checkpoint(rig: &Rig) -> OpId {
     rig.disks.model.lock().published.checkpoint
 }
 
-fn names(rig: &Rig) -> String {
+pub fn names(rig: &Rig) -> String {
     rig.disks.model.lock().published.prefix("by_list").unwrap().to_owned()
 }
 
@@ -46,7 +46,7 @@ fn lost_before(rig: &Rig) -> Option<OpId> {
     rig.disks.model.lock().published.lost_before
 }
 
-fn is_serving(rig: &Rig) -> bool {
+pub fn is_serving(rig: &Rig) -> bool {
     rig.disks.model.lock().published.confirmed_incarnation == Some(rig.incarnation)
 }
 
@@ -57,23 +57,19 @@ fn promoted_copy(rig: &Rig) -> Postgres {
 }
 
 /// Crashes the source, and starts `successor` at its address.
-fn replace_source(rig: &mut Rig, mut successor: Postgres) {
+pub fn replace_source(rig: &mut Rig, mut successor: Postgres) {
     rig.postgres_mut().crash().unwrap();
     std::mem::swap(rig.postgres_mut(), &mut successor);
     rig.postgres_mut().take_address_of(successor).unwrap();
 }
 
 /// The next leader's settings name `other`. Returns the server that was the source.
-async fn repoint(rig: &mut Rig, mut other: Postgres) -> Postgres {
+pub async fn repoint(rig: &mut Rig, mut other: Postgres) -> Postgres {
     rig.stop().await;
     rig.source.connection.port = other.port();
     std::mem::swap(rig.postgres_mut(), &mut other);
     rig.lead();
     other
-}
-
-async fn offer(rig: &Rig, config: &str, previous: Option<&str>) {
-    rig.insist(Request::OfferConfig { config: config.into(), previous: previous.map(config_hash) }).await;
 }
 
 #[tokio::test]
@@ -281,7 +277,7 @@ async fn a_restore_serves_nobody_until_a_lost_deploy_is_made_again_even_after_a_
         start_on(&mut rig, &backup);
         rig.at_every_checkpoint(|it| assert_eq!(it.prefix("by_list"), None));
         rig.stopped_because(LOST_CONFIG).await;
-        offer(&rig, &format!("{BY_LIST} # an edit that the deploy overtook"), Some(BY_LIST)).await;
+        rig.offer(&format!("{BY_LIST} # an edit that the deploy overtook"), Some(BY_LIST)).await;
         rig.change_leader().await;
         rig.stopped_because(LOST_CONFIG).await;
         assert!(!is_serving(&rig));
@@ -350,20 +346,20 @@ async fn a_deploy_whose_mark_only_the_source_has_is_not_taken_for_a_lost_one() {
 #[tokio::test]
 async fn an_emptied_node_goes_on_with_an_edited_file_but_not_with_one_that_a_deploy_overtook() {
     let mut rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 10)));
-    offer(&rig, BY_LIST, None).await;
+    rig.offer(BY_LIST, None).await;
     rig.active(1).await;
     rig.deploy(NARROW).await;
     rig.stop().await;
     let seen = checkpoint(&rig);
 
     start_on(&mut rig, &Vec::new());
-    offer(&rig, BY_LIST, None).await;
+    rig.offer(BY_LIST, None).await;
     rig.stopped_because(LOST_CONFIG).await;
     rig.stop().await;
     assert_eq!(checkpoint(&rig), OpId::ZERO);
 
     start_on(&mut rig, &Vec::new());
-    offer(&rig, &format!("{BY_LIST} # edited"), None).await;
+    rig.offer(&format!("{BY_LIST} # edited"), None).await;
     rig.active(1).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert!(checkpoint(&rig) > seen);

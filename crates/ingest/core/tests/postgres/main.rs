@@ -17,6 +17,7 @@ mod passing;
 mod positions;
 mod random;
 mod random_migrations;
+mod restarts;
 mod rows;
 mod schema;
 mod silent_ddl;

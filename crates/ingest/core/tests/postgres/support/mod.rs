@@ -242,6 +242,14 @@ impl Rig {
         reply
     }
 
+    /// As a node does that starts with this file, and last started with `previous`.
+    pub async fn offer(&self, config: &str, previous: Option<&str>) -> DeployReply {
+        let (config, previous) = (config.into(), previous.map(bucketsync_ingest::config_hash));
+        let request = Request::OfferConfig { config, previous, previous_version: None };
+        let Reply::Deploy(reply) = self.insist(request).await else { panic!() };
+        reply
+    }
+
     pub async fn deploy(&self, config: &str) {
         self.active(self.begin_deploy(config).await.version).await;
     }

@@ -1,0 +1,132 @@
+//! Tells a node's config file that was edited from one that is merely old.
+//!
+//! A node offers its file at every start. The file may be any text that was ever deployed, since operators deploy that
+//! very file and save the active config to it. So a text that the cluster knows is no edit, with one exception: the
+//! files alone have been changed, and are changed back.
+
+use serde::{Deserialize, Serialize};
+
+/// How many texts are told apart from edits.
+pub const TEXTS_REMEMBERED: usize = 256;
+
+/// A node's file, as its [hash](crate::config_hash).
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub file: u64,
+    /// The file of the node's previous start, and the version that was the newest once it had offered that.
+    pub previous: Option<u64>,
+    pub previous_version: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ConfigFiles {
+    /// The hashes of the texts that were deployed, or that a deploy has overtaken, oldest first.
+    #[serde(rename = "files")] // Its stored name.
+    known: Vec<u64>,
+    /// Files that were refused. They are tried again at each start, until a deploy overtakes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    refused_files: Vec<u64>,
+    /// The hash and the version of the last deploy, if a node's file made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    file_deploy: Option<(u64, u64)>,
+}
+
+impl ConfigFiles {
+    pub fn known(&self) -> &[u64] {
+        &self.known
+    }
+
+    pub fn is_edit(&self, Offer { file, previous, previous_version }: Offer) -> bool {
+        // A node that was away may go from the same text to one that has since been undone.
+        let undoes = |(hash, version)| previous == Some(hash) && previous_version >= Some(version);
+        previous.is_some_and(|previous| previous != file)
+            && (!self.known.contains(&file) || self.file_deploy.is_some_and(undoes))
+    }
+
+    /// Whether the last deploy was of this text, and by a node's file.
+    pub fn has_deployed(&self, hash: u64) -> bool {
+        self.file_deploy.is_some_and(|(file, _)| file == hash)
+    }
+
+    /// `file_version` is its version, if a node's file made it.
+    pub fn note_deploy(&mut self, hash: u64, file_version: Option<u64>) {
+        for overtaken in std::mem::take(&mut self.refused_files) {
+            self.note(overtaken);
+        }
+        self.note(hash);
+        self.file_deploy = file_version.map(|version| (hash, version));
+    }
+
+    pub fn note_refusal(&mut self, file: u64) {
+        remember(&mut self.refused_files, file);
+    }
+
+    /// The last deploy waits for a migration. A file that goes back to the active config may then be a saved copy of it.
+    pub fn note_wait(&mut self) {
+        self.file_deploy = None;
+    }
+
+    pub fn note(&mut self, hash: u64) {
+        remember(&mut self.known, hash);
+    }
+
+    /// Adds texts that were deployed before all those that are known.
+    pub fn note_earlier(&mut self, hashes: &[u64]) {
+        for hash in hashes.iter().rev() {
+            if self.known.len() < TEXTS_REMEMBERED && !self.known.contains(hash) {
+                self.known.insert(0, *hash);
+            }
+        }
+    }
+}
+
+/// Makes this the latest of the hashes.
+pub fn remember(hashes: &mut Vec<u64>, hash: u64) {
+    hashes.retain(|other| *other != hash);
+    hashes.push(hash);
+    hashes.drain(..hashes.len().saturating_sub(TEXTS_REMEMBERED));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(file: u64, previous: u64, previous_version: u64) -> Offer {
+        Offer { file, previous: Some(previous), previous_version: Some(previous_version) }
+    }
+
+    #[test]
+    fn a_file_is_an_edit_once_however_many_nodes_bring_it() {
+        let mut files = ConfigFiles::default();
+        files.note_deploy(10, Some(1));
+        assert!(!files.is_edit(Offer { file: 90, previous: None, previous_version: None }), "a new node");
+        assert!(!files.is_edit(offer(10, 10, 1)), "a plain restart");
+
+        assert!(files.is_edit(offer(20, 10, 1)), "an edit");
+        files.note_deploy(20, Some(2));
+        assert!(!files.is_edit(offer(20, 10, 1)), "the same edit on the next node");
+        files.note_deploy(30, Some(3));
+        assert!(!files.is_edit(offer(20, 10, 1)), "and on a late node, after a further edit");
+        assert!(files.is_edit(offer(20, 30, 3)), "but undoing that further edit is one");
+    }
+
+    #[test]
+    fn an_edit_that_was_undone_is_made_again_only_by_a_node_that_saw_it_undone() {
+        let mut files = ConfigFiles::default();
+        for (version, file) in [(1, 10), (2, 20), (3, 10)] {
+            files.note_deploy(file, Some(version));
+        }
+        assert!(!files.is_edit(offer(20, 10, 1)));
+        assert!(files.is_edit(offer(20, 10, 3)));
+    }
+
+    #[test]
+    fn a_refused_file_is_tried_again_until_a_deploy_overtakes_it() {
+        let mut files = ConfigFiles::default();
+        files.note_deploy(10, Some(1));
+        files.note_refusal(20);
+        assert!(files.is_edit(offer(20, 10, 1)));
+        files.note_deploy(30, None);
+        assert!(!files.is_edit(offer(20, 10, 1)));
+    }
+}

@@ -1,0 +1,144 @@
+//! No restart, restore or old file changes which sync config is active.
+
+use bucketsync_ingest::{ConfigHistory, Reply, Request, Status};
+
+use crate::identity::{LOST_CONFIG, NARROW, back_up, is_serving, names, start, start_on};
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+
+const WIDE: &str = "bucket_definitions: {wide: {data: [SELECT * FROM items]}}";
+const AFTER_RENAME: &str = "bucket_definitions: {renamed: {data: [SELECT * FROM things]}}";
+const AFTER_NEW_COLUMN: &str = "bucket_definitions: {open: {data: [SELECT id FROM items WHERE NOT private]}}";
+
+async fn start_from_file() -> Rig {
+    let rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 10)));
+    rig.active(rig.offer(BY_LIST, None).await.version).await;
+    rig
+}
+
+async fn history(rig: &Rig) -> ConfigHistory {
+    let Reply::Configs(history) = rig.insist(Request::Configs).await else { panic!() };
+    history
+}
+
+async fn deploy_before_migration(rig: &Rig, config: &str) -> u64 {
+    let request = Request::DeployBeforeMigration { config: config.into() };
+    let Reply::Deploy(reply) = rig.insist(request).await else { panic!() };
+    reply.version
+}
+
+/// Postgres and the nodes all start again, so every bucket gets a new name.
+async fn reboot(rig: &mut Rig) {
+    rig.stop().await;
+    rig.postgres_mut().restart().unwrap();
+    rig.incarnation += 1;
+    rig.lead();
+}
+
+#[tokio::test]
+async fn a_file_with_a_text_that_a_command_deployed_is_no_edit() {
+    let mut rig = start_from_file().await;
+    rig.deploy(WIDE).await;
+    rig.deploy(BY_LIST).await;
+    assert!(!rig.offer(WIDE, Some(BY_LIST)).await.started, "it was rolled back");
+
+    rig.deploy(NARROW).await;
+    let waiting = deploy_before_migration(&rig, AFTER_NEW_COLUMN).await;
+    rig.change_leader().await;
+    assert!(!rig.offer(NARROW, Some(WIDE)).await.started, "it is a saved copy of the active config");
+    assert_eq!(history(&rig).await.pending, Some(waiting));
+}
+
+#[tokio::test]
+async fn restored_or_emptied_disks_know_the_texts_that_commands_deployed() {
+    let mut rig = start_from_file().await;
+    let backup = back_up(&rig);
+    rig.deploy(WIDE).await;
+    rig.deploy(NARROW).await;
+    for disks in [backup, Vec::new()] {
+        rig.stop().await;
+        start_on(&mut rig, &disks);
+        rig.at_every_checkpoint(|it| assert_eq!(it.prefix("wide"), None));
+        if disks.is_empty() {
+            rig.offer(WIDE, None).await;
+        }
+        rig.stopped_because(LOST_CONFIG).await;
+        rig.active(rig.offer(NARROW, Some(BY_LIST)).await.version).await;
+        rig.assert_serves("narrow", "SELECT '[]'::jsonb, '{\"id\": 1}'::jsonb").await;
+        assert!(!rig.offer(WIDE, Some(BY_LIST)).await.started);
+    }
+}
+
+#[tokio::test]
+async fn a_second_rollback_brings_back_the_unfinished_deploy_that_the_first_called_off() {
+    let rig = Rig::start(ITEMS, WIDE).await;
+    rig.deploy(BY_LIST).await;
+    deploy_before_migration(&rig, AFTER_NEW_COLUMN).await;
+    assert_eq!(history(&rig).await.previous().unwrap().config, BY_LIST);
+    rig.deploy(BY_LIST).await;
+    assert_eq!(history(&rig).await.previous().unwrap().config, AFTER_NEW_COLUMN);
+}
+
+#[tokio::test]
+async fn disks_from_before_a_rebuild_do_not_undo_its_deploys_although_its_versions_are_lower() {
+    let mut rig = start().await;
+    for nth in 2..5 {
+        rig.deploy(&format!("{BY_LIST} # {nth}")).await;
+    }
+    rig.stop().await;
+    let backup = back_up(&rig);
+    rig.sql("SELECT lo_unlink(oid) FROM pg_largeobject_metadata");
+    start_on(&mut rig, &Vec::new());
+    rig.deploy(NARROW).await;
+    // The first restore must not make the second look current.
+    for _ in 0..2 {
+        rig.stop().await;
+        start_on(&mut rig, &backup);
+        rig.at_every_checkpoint(|it| assert_eq!(it.prefix("by_list"), None));
+        rig.stopped_because(LOST_CONFIG).await;
+    }
+    rig.deploy(NARROW).await;
+    rig.catch_up().await;
+    assert!(is_serving(&rig));
+}
+
+#[tokio::test]
+async fn a_deploy_goes_on_waiting_for_its_migration_when_every_bucket_gets_a_new_name() {
+    for (config, migration, definition, rows) in [
+        (AFTER_RENAME, "ALTER TABLE items RENAME TO things", "renamed", "to_jsonb(t) FROM things t"),
+        (
+            AFTER_NEW_COLUMN,
+            "ALTER TABLE items ADD private bool DEFAULT false",
+            "open",
+            "jsonb_build_object('id', id) FROM items",
+        ),
+    ] {
+        let mut rig = start().await;
+        let (before, version) = (names(&rig), deploy_before_migration(&rig, config).await);
+        reboot(&mut rig).await;
+        rig.catch_up().await;
+        assert_eq!(history(&rig).await.pending, Some(version));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        assert_ne!(names(&rig), before);
+
+        rig.sql(migration);
+        rig.active(version).await;
+        rig.assert_serves(definition, &format!("SELECT '[]'::jsonb, {rows}")).await;
+    }
+}
+
+#[tokio::test]
+async fn the_readers_of_a_renamed_table_stay_held_when_every_bucket_gets_a_new_name() {
+    let mut rig = start().await;
+    rig.sql("ALTER TABLE items RENAME TO things");
+    let is_held = |status: &Status| status.problems.iter().any(|it| it.message.contains("`by_list` wait"));
+    rig.status_until("the hold", is_held).await;
+    let before = names(&rig);
+    reboot(&mut rig).await;
+    rig.write_checkpoint("client", None).await;
+    assert_ne!(names(&rig), before);
+    assert!(rig.disks.model.lock().published.is_held("by_list"));
+
+    rig.at_every_checkpoint(|it| assert_eq!(it.served("by_list").count(), 10));
+    rig.sql("ALTER TABLE things RENAME TO items");
+    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+}
