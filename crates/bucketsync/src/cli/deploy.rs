@@ -52,7 +52,7 @@ impl Rollback {
         let history: ConfigHistory = self.rollout.remote.connect()?.get("config", &()).await?;
         let ConfigVersion { version, config, is_unfinished, .. } = match self.version {
             Some(version) => find(&history, version)?,
-            None => history.previous().context("there is no earlier sync config to go back to")?,
+            None => current(&history)?.previous().context("there is no earlier sync config to go back to")?,
         };
         let origin = format!("sync config {version}");
         eprintln!("Going back to the text of {origin}.");
@@ -173,11 +173,26 @@ impl Config {
         if self.history {
             return self.remote.print(&history, describe_history);
         }
-        let found = find(&history, self.version.or(history.active).context("no sync config is active yet")?)?;
+        let version = match self.version {
+            Some(version) => version,
+            None => current(&history)?.active.context("no sync config is active yet")?,
+        };
+        let found = find(&history, version)?;
         match self.remote.json {
             true => self.remote.print(found, |_| String::new()),
             false => print_verbatim(&found.config),
         }
+    }
+}
+
+/// Fails if the history stops short of the last deploy.
+fn current(history: &ConfigHistory) -> Result<&ConfigHistory> {
+    match history.lost {
+        None => Ok(history),
+        Some(lost) => bail!(
+            "these nodes have lost sync config {lost}, as after a restore; deploy it again, or name a version that \
+             `config --history` lists"
+        ),
     }
 }
 

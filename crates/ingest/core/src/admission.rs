@@ -65,7 +65,7 @@ pub fn admit(
 /// Why the pending config cannot become active even once its tables are copied.
 pub fn find_obstacle(configs: &Configs, publication: Option<&Publication>, pending: &Plan) -> Option<String> {
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
-    if configs.is_abandoned() {
+    if configs.is_resuming() {
         return None;
     }
     let Assessment { mut errors, missing, .. } = assess(configs, publication, pending);
@@ -82,6 +82,7 @@ fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> 
     let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
     let active: BTreeSet<_> = active.copied().collect();
     let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
+    let replaces = kept < active.len() || configs.has_lost_predecessor();
 
     // What is missing from an active definition is no worse after the switch.
     let (mut names, mut blocking) = (BTreeSet::new(), BTreeSet::new());
@@ -93,8 +94,8 @@ fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> 
         // A misspelt table in an edited definition would take that definition's rows off every tablet.
         let blocks = match &name.subject {
             Subject::Column | Subject::Output(_) => true,
-            Subject::Table(_) => kept < active.len(),
-            Subject::Unpublished(tables) => kept < active.len() && tables.iter().any(is_whole_table),
+            Subject::Table(_) => replaces,
+            Subject::Unpublished(tables) => replaces && tables.iter().any(is_whole_table),
         };
         if blocks && !active.contains(&definition.fingerprint) {
             blocking.insert(name.finding.to_string());

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::configs::{Configs, config_hash};
 use crate::json::{decode, encode};
+use crate::state::State;
 use crate::{IndexError, RowIndex};
 
 const VERSIONS_KEPT: usize = 20;
@@ -29,12 +30,20 @@ pub struct ConfigVersion {
 pub struct ConfigHistory {
     pub active: Option<u64>,
     pub pending: Option<u64>,
+    /// A later deploy than any of these, which the nodes have lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<u64>,
     /// The versions that are kept, newest first. The active and the pending one are among them.
     pub versions: Vec<ConfigVersion>,
 }
 
 impl ConfigHistory {
-    pub(crate) fn load(index: &RowIndex, configs: Configs) -> Result<Self, IndexError> {
+    pub(crate) fn load(index: &RowIndex, State { configs, identity, .. }: State) -> Result<Self, IndexError> {
+        let lost = identity
+            .recorded
+            .required_config
+            .filter(|it| !it.is_of(configs.active.as_ref()))
+            .map(|it| it.version);
         let mut versions = stored_versions(index).collect::<Result<Vec<_>, _>>()?;
         for catalog in configs.active.iter().chain(&configs.pending) {
             if versions.iter().all(|it| it.version != catalog.version) {
@@ -49,7 +58,7 @@ impl ConfigHistory {
             each.standby_until_unix_ms = standby.map(|it| it.until_unix_ms);
         }
         versions.sort_by_key(|it| std::cmp::Reverse(it.version));
-        Ok(Self { active, pending, versions })
+        Ok(Self { active, pending, lost, versions })
     }
 
     pub fn get(&self, version: u64) -> Option<&ConfigVersion> {
@@ -57,9 +66,9 @@ impl ConfigHistory {
     }
 
     /// What undoes the last deploy, finished or not. That is the config that served before it, unless all that it did was to
-    /// call off an unfinished deploy.
+    /// call off an unfinished deploy. It is unknown while a deploy is lost, as others may have been lost before that.
     pub fn previous(&self) -> Option<&ConfigVersion> {
-        let (newest, earlier) = self.versions.split_first()?;
+        let (newest, earlier) = self.versions.split_first().filter(|_| self.lost.is_none())?;
         let mut called_off = None;
         for each in earlier {
             match (each.is_unfinished, each.config == newest.config) {

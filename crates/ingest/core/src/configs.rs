@@ -51,10 +51,20 @@ pub struct Configs {
     pub definitions: BTreeMap<DefinitionId, String>,
     /// Prefixes whose buckets have yet to be dropped.
     pub retired: Vec<String>,
+    /// While no config is active: the one by which tablets have rows all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    predecessor: Option<Predecessor>,
     last_definition: DefinitionId,
     last_version: u64,
     #[serde(flatten)]
     pub files: ConfigFiles,
+}
+
+/// A config whose buckets are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Predecessor {
+    /// Of its text, if that is known.
+    hash: Option<u64>,
 }
 
 /// A config that was replaced. Its buckets are served to nobody but kept up, so that going back to it needs no copy, and
@@ -208,9 +218,25 @@ impl Configs {
         self.pending.as_ref().is_some_and(|pending| self.files.has_deployed(config_hash(&pending.config)))
     }
 
-    /// Whether the pending config is one that the cluster starts with: a node's file, or one that is built afresh.
+    /// Whether the pending config is the first of all, as a node's file or in place of one. It takes no row from a tablet.
     pub fn is_starting(&self) -> bool {
-        self.is_abandoned() || self.active.is_none() && self.is_from_file()
+        self.active.is_none() && self.predecessor.is_none() && (self.is_abandoned() || self.is_from_file())
+    }
+
+    /// Whether the pending config is the one by which tablets have their rows, though its buckets are lost.
+    pub fn is_resuming(&self) -> bool {
+        let pending = self.pending.as_ref().map(|pending| config_hash(&pending.config));
+        self.has_lost_predecessor() && self.predecessor == Some(Predecessor { hash: pending })
+    }
+
+    /// No config is active, but tablets have rows by an earlier one. `hash` is of its text, if that is known.
+    pub fn note_predecessor(&mut self, hash: Option<u64>) {
+        self.predecessor = Some(Predecessor { hash });
+    }
+
+    /// Whether tablets have rows by a config that is not known here.
+    pub fn has_lost_predecessor(&self) -> bool {
+        self.active.is_none() && self.predecessor.is_some()
     }
 
     /// Makes the pending config the active one, and returns it. The replaced one goes on standby if given a time.
@@ -246,6 +272,7 @@ impl Configs {
         });
         standbys.truncate(MAX_STANDBYS);
         (self.active, self.activated_unix_ms) = (Some(active.clone()), Some(now_ms));
+        self.predecessor = None;
         self.set_standbys(standbys);
         Some(active)
     }
@@ -269,7 +296,10 @@ impl Configs {
 
     /// Gives up on every config. Nodes go on serving the active one's last checkpoint.
     pub fn abandon(&mut self) {
-        (self.active, self.pending) = (None, None);
+        if let Some(active) = self.active.take() {
+            self.note_predecessor(Some(config_hash(&active.config)));
+        }
+        self.pending = None;
         self.keep_standbys(0);
     }
 

@@ -22,7 +22,6 @@ use std::time::Duration;
 use bucketsync_model::Event;
 use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
-use bucketsync_rules::Plan;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 

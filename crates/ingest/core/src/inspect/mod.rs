@@ -54,7 +54,7 @@ impl Inspector {
     }
 
     pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
-        self.read(|index| ConfigHistory::load(index, State::load(index)?.unwrap_or_default().configs)).await
+        self.read(|index| ConfigHistory::load(index, State::load(index)?.unwrap_or_default())).await
     }
 
     async fn state(&self) -> Result<State, Refusal> {

@@ -203,6 +203,14 @@ impl Recorder {
         };
         let succession = leader.succeed(facts.watermarks.as_ref());
         ensure_ids_are_left(succession.next_id)?;
+        // It goes by what is found first, since the succession's watermarks will be of this history.
+        if let Some(found) = &facts.watermarks
+            && succession.is_founding
+            && found.history != succession.watermarks.history
+            && found.config != ConfigMark::default()
+        {
+            writer.state_mut().configs.note_predecessor(found.config.is_active.then_some(found.config.hash));
+        }
         account_for(writer, succession.watermarks.config, succession.required_config);
         Ok(succession)
     }

@@ -142,3 +142,40 @@ async fn the_readers_of_a_renamed_table_stay_held_when_every_bucket_gets_a_new_n
     rig.sql("ALTER TABLE things RENAME TO items");
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
 }
+
+#[tokio::test]
+async fn a_rollback_does_not_count_from_a_config_that_a_lost_deploy_had_replaced() {
+    let mut rig = Rig::start(ITEMS, WIDE).await;
+    rig.deploy(BY_LIST).await;
+    let backup = back_up(&rig);
+    rig.deploy(NARROW).await;
+    rig.stop().await;
+    start_on(&mut rig, &backup);
+    rig.stopped_because(LOST_CONFIG).await;
+    assert_eq!(history(&rig).await.previous(), None);
+}
+
+#[tokio::test]
+async fn the_deploy_after_the_loss_of_every_disk_waits_for_what_it_names_unless_it_was_active() {
+    let mut rig = start_from_file().await;
+    let active = format!("{BY_LIST}  soon: {{data: [SELECT * FROM soon]}}");
+    rig.deploy(&active).await;
+    rig.stop().await;
+    start_on(&mut rig, &Vec::new());
+    rig.at_every_checkpoint(|it| {
+        assert!(it.catalog.is_none() || it.served("by_list").count() == 10, "{:?}", it.catalog)
+    });
+    rig.offer(BY_LIST, None).await;
+    rig.stopped_because(LOST_CONFIG).await;
+    rig.stop().await;
+    for (config, missing) in [(AFTER_RENAME, "things"), (AFTER_NEW_COLUMN, "private")] {
+        rig.lead();
+        deploy_before_migration(&rig, config).await;
+        let error = |status: &Status| status.deploy.as_ref()?.error.clone();
+        rig.status_until("the deploy to wait", |it| error(it).is_some_and(|why| why.contains(missing))).await;
+        rig.stop().await;
+    }
+    rig.lead();
+    rig.deploy(&active).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
