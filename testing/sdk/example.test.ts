@@ -126,6 +126,22 @@ test('an entry that is typed while the example opens is kept, and it then opens 
   await expect.poll(titles).toContain('Early bird');
 });
 
+test('entries that are typed while the example opens stay apart, and outlast a reload', async () => {
+  const { testbed, node, siteLink, page, status } = await startExample();
+  node.kill('SIGSTOP');
+  await page.goto(siteLink.url);
+  for (const titles of [['early one', 'early two'], ['early three']]) {
+    await page.reload();
+    await expect.poll(() => page.getByRole('button', { name: 'Add' }).isEnabled()).toBe(true);
+    for (const title of titles) await page.getByLabel('New inspection').pressSequentially(`${title}\n`);
+  }
+  node.kill('SIGCONT');
+  await expect.poll(status).toBe('Up to date');
+  await expect
+    .poll(() => testbed.sql("SELECT title FROM inspections WHERE title LIKE 'early%' ORDER BY 1"))
+    .toEqual(['early one', 'early three', 'early two'].map((title) => ({ title })));
+});
+
 test('a write that Postgres refuses blocks nothing, and a node that hangs is noticed', async () => {
   const { testbed, node, siteLink, page, titles, status } = await startExample();
   await testbed.sql("ALTER TABLE inspections ADD CONSTRAINT polite CHECK (title <> 'Darn')");

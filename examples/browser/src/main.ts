@@ -29,20 +29,34 @@ if ('serviceWorker' in navigator) void navigator.serviceWorker.register('/servic
 const opening = openDatabase();
 opening.catch((error: Error) => (problem.textContent = `The database cannot be opened: ${error.message}`));
 
-// An entry stays in the field until the database can take it.
+// The database may take a while to open. Until it has an entry, `localStorage` keeps it, through a reload too.
+const UNSAVED = 'unsaved ';
+
+async function save(key: string) {
+  const db = await opening;
+  const [id, title] = [key.slice(UNSAVED.length), localStorage.getItem(key)];
+  if (title === null) return;
+  try {
+    // Another tab may have saved it already.
+    await db.execute(
+      `INSERT INTO inspections (id, title, done)
+       SELECT ?, ?, 0 WHERE NOT EXISTS (SELECT 1 FROM inspections WHERE id = ?)`,
+      [id, title, id],
+    );
+    localStorage.removeItem(key);
+  } catch (error) {
+    problem.textContent = `"${title}" is not saved yet. Reload to try again: ${(error as Error).message}`;
+  }
+}
+
 form.onsubmit = async (event) => {
   event.preventDefault();
-  const db = await opening;
-  const title = input.value;
-  if (!title) return;
+  const key = UNSAVED + crypto.randomUUID();
+  localStorage.setItem(key, input.value);
   form.reset();
-  try {
-    await db.execute('INSERT INTO inspections (id, title, done) VALUES (uuid(), ?, 0)', [title]);
-  } catch (error) {
-    input.value ||= title;
-    problem.textContent = `"${title}" was not saved: ${(error as Error).message}`;
-  }
+  await save(key);
 };
+for (const key of Object.keys(localStorage)) if (key.startsWith(UNSAVED)) void save(key);
 form.querySelector('button')!.disabled = false;
 
 const db = await opening;

@@ -1,0 +1,15 @@
+# The browser example merged two entries into one wrong row
+
+**Found by** an independent test of the status page and the example in Chromium, by a model.
+
+**How it showed.** While the page said "Opening…", typing "one", Enter, "two", Enter gave Postgres the single row "onetwo". An entry was lost
+if the field was cleared or the page reloaded.
+
+**Cause.** The field was the only store for an entry, and was read after the database had opened.
+
+**Fix.** Submitting moves the entry to `localStorage` at once, under the id that its row will have. It is removed when the database has it,
+and each load saves what is left. The id makes a second tab's attempt harmless.
+
+**Cost.** Entries do not show in the list until the database opens, as before.
+
+**Test.** "entries that are typed while the example opens stay apart", in `example.test.ts`.
