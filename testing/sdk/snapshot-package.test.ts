@@ -1,14 +1,19 @@
 // The package in Node, with schemas and faults that the app of the other tests does not have.
 
 import { execFile } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
 import { createServer, type RequestListener } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { basename, join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { Readable } from 'node:stream';
+import { text } from 'node:stream/consumers';
+import type { ReadableStream } from 'node:stream/web';
 import { promisify } from 'node:util';
-import { column, PowerSyncDatabase, Schema, Table } from '@powersync/node';
+import { column, PowerSyncDatabase, Schema, SyncStreamConnectionMethod, Table } from '@powersync/node';
 import { downloadSnapshot, type NodeSnapshotOptions } from 'bucketsync-snapshot/node';
 import { expect, onTestFinished, test } from 'vitest';
 import { NODE_OVER_HTTP } from './support/clients.ts';
@@ -77,9 +82,63 @@ test.for(['with', 'without'])('a raw table is filled at the first checkpoint, %s
   await expect.poll(() => db.getAll(TITLES)).toEqual(await titles());
 });
 
+test.for(['with', 'without'])(
+  'a raw table is full once its priority has synced, %s a schema',
+  async (given) => {
+    const { download, open, titles, connector, credentials } = await setUp();
+    const schema = new Schema({ lists });
+    schema.withRawTables({ todos: { schema: {} } });
+    await download({ schema: given === 'with' ? schema : NO_SCHEMA });
+    // The node's first checkpoint, as far as a completion of every priority that it has.
+    const { endpoint } = credentials;
+    credentials.endpoint = await startServer((request, response) => {
+      const headers = { authorization: request.headers.authorization! };
+      void (async () => {
+        const reply = await fetch(`${endpoint}${request.url}`, {
+          method: 'POST',
+          headers,
+          body: await text(request),
+        });
+        const body = Readable.fromWeb(reply.body as ReadableStream);
+        for await (const line of createInterface(body)) {
+          response.write(
+            `${line.replace(/"checkpoint_complete":\{/, '"partial_checkpoint_complete":{"priority":3,')}\n`,
+          );
+          if (line.includes('checkpoint_complete')) break;
+        }
+      })();
+    });
+    const db = open(schema);
+    await db.execute('CREATE TABLE todos (id TEXT PRIMARY KEY, title TEXT)');
+    await db.connect(connector, { connectionMethod: SyncStreamConnectionMethod.HTTP });
+    await expect.poll(() => db.getAll(TITLES)).toEqual(await titles());
+  },
+);
+
+test('a row that is deleted after a snapshot with a raw table leaves the other tables too', async () => {
+  const { download, open, connector, list } = await setUp();
+  const schema = new Schema({ todos: new Table({ title: column.text }) });
+  schema.withRawTables({ lists: { schema: {} } });
+  await download({ schema });
+  await testbed.sql(`DELETE FROM todos WHERE list_id = '${list}'`);
+  const db = open(schema);
+  await db.execute('CREATE TABLE lists (id TEXT PRIMARY KEY, name TEXT)');
+  expect(await db.getAll(TITLES)).not.toEqual([]);
+  await db.connect(connector);
+  await expect.poll(() => db.getAll(TITLES)).toEqual([]);
+});
+
+test("it removes none of the app's own files", async () => {
+  const { download, path, files } = await setUp();
+  const suffixes = ['.bucketsync-draft-notes', `.snapshot-${randomUUID()}`, '.snapshot-2027-01-06'];
+  await Promise.all(['', ...suffixes].map((suffix) => writeFile(path + suffix, 'theirs')));
+  expect(await download()).toEqual({ status: 'exists' });
+  expect((await files()).sort()).toEqual(['', ...suffixes].map((suffix) => `db${suffix}`).sort());
+});
+
 test('it reports progress, and removes the draft of a process that was killed', async () => {
   const { download, path, files } = await setUp();
-  await writeFile(`${path}.snapshot-left`, 'half');
+  await writeFile(`${path}.bucketsync-draft-${randomUUID()}`, 'half');
   const progress: number[][] = [];
   const result = await download({ onProgress: (...figures) => progress.push(figures) });
   const bytes = (await readFile(path)).length;

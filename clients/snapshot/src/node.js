@@ -11,6 +11,7 @@ import { download } from './download.js';
 
 /** SQLite would apply a journal that was left behind to any file that takes its database's name. */
 const SUFFIXES = ['', '-wal', '-journal'];
+const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/;
 
 /** @type {typeof import('./node-api.js').downloadSnapshot} */
 export const downloadSnapshot = (options) =>
@@ -44,10 +45,9 @@ const post = (url, { headers, body, signal }) =>
  */
 async function begin(path) {
   const [folder, name] = [dirname(path), basename(path)];
-  const [names, draftPrefix] = [await readdir(folder), `${name}.snapshot-`];
-  for (const left of names.filter((other) => other.startsWith(draftPrefix))) {
-    await rm(join(folder, left), { force: true });
-  }
+  const [names, draftPrefix] = [await readdir(folder), `${name}.bucketsync-draft-`];
+  const drafts = names.filter((it) => it.startsWith(draftPrefix) && UUID.test(it.slice(draftPrefix.length)));
+  for (const left of drafts) await rm(join(folder, left), { force: true });
   if (name === ':memory:') throw new Error('a database in memory has no file to start from');
   if (SUFFIXES.some((suffix) => names.includes(name + suffix))) return undefined;
 

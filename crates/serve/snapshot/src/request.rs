@@ -70,6 +70,11 @@ pub(crate) enum TableKind {
 }
 
 impl TableKind {
+    /// Whether the app may not see the rows until a checkpoint publishes them.
+    pub fn is_unpublished(self) -> bool {
+        matches!(self, Self::Raw | Self::Unknown)
+    }
+
     pub fn of(table: &str, schema: Option<&ClientSchema>) -> Self {
         match schema {
             None => Self::Unknown,

@@ -60,20 +60,25 @@ impl Skeleton {
         connection
             .execute("INSERT INTO ps_kv VALUES ('client_id', ?)", [uuid::Uuid::new_v4().to_string()])?;
 
+        let tables: Vec<_> = tables.map(|name| (name, TableKind::of(name, schema))).collect();
+        // A partial checkpoint publishes only the ops above a bucket's applied mark, so the mark goes below them all if
+        // some rows are still unpublished. It is not 0, at which the client takes a REMOVE to have no row to delete.
+        let has_unpublished = tables.iter().any(|(_, kind)| kind.is_unpublished());
+
         // A client checks only a bucket's total. So the rows have checksums of 0, as if one MOVE had carried them all.
         let mut insert = connection.prepare(
             "INSERT INTO ps_buckets (name, last_op, last_applied_op, add_checksum, count_at_last)
-             VALUES (?1, ?2, ?2, ?3, ?4)",
+             VALUES (?, ?, ?, ?, ?)",
         )?;
         for (name, head) in buckets {
             let (position, count) =
                 (head.last_op.wire().0.cast_signed(), head.fresh_op_count().cast_signed());
-            insert.execute(params![name, position, head.checksum.0, count])?;
+            let applied = if has_unpublished { 1 } else { position };
+            insert.execute(params![name, position, applied, head.checksum.0, count])?;
         }
 
         drop(insert);
 
-        let tables: Vec<_> = tables.map(|name| (name, TableKind::of(name, schema))).collect();
         for (name, _) in tables.iter().filter(|(_, kind)| *kind == TableKind::View) {
             let name = name.replace('"', "\"\"");
             connection.execute(
@@ -112,7 +117,7 @@ impl Roots {
             name: name.into(),
             own: (kind == TableKind::View).then(|| indexed(&format!("ps_data__{name}"))),
             is_untyped: matches!(kind, TableKind::Untyped | TableKind::Unknown),
-            is_updated: matches!(kind, TableKind::Raw | TableKind::Unknown),
+            is_updated: kind.is_unpublished(),
         };
         Ok(Self {
             oplog: roots["ps_oplog"],

@@ -124,9 +124,11 @@ impl<'a> Sorter<'a> {
         let file = self.file.take().map_or_else(|| tempfile::tempfile_in(self.scratch), Ok)?;
         let mut run = BufWriter::with_capacity(FILE_BUFFER_BYTES, self.file.insert(file));
         for entry in self.entries.drain(..) {
-            let frame = Self::frame(&self.frames, entry).bytes;
-            run.write_all([entry.group, frame.len() as u32].map(u32::to_le_bytes).as_flattened())?;
-            run.write_all(frame)?;
+            let Frame { bytes, key, value } = Self::frame(&self.frames, entry);
+            let words =
+                [entry.group, (bytes.len() - value.len()) as u32, key.len() as u32, value.len() as u32];
+            run.write_all(words.map(u32::to_le_bytes).as_flattened())?;
+            run.write_all(bytes)?;
         }
         self.frames.clear();
         self.run_ends.push(run.stream_position()?);
@@ -154,11 +156,14 @@ impl<'a> Sorter<'a> {
         for (age, end) in ends.into_iter().enumerate() {
             let run = Run { file: &file, at: std::mem::replace(&mut start, end), end };
             let run = BufReader::with_capacity(FILE_BUFFER_BYTES, run);
-            let mut head = Box::new(NextRecord { run, age, start: (0, 0), frame: Vec::new() });
+            let mut head =
+                Box::new(NextRecord { run, age, start: (0, 0), front: Vec::new(), key_len: 0, value_len: 0 });
             heads.extend(head.advance(&ranks)?.then_some(head));
         }
+        let mut frame = Vec::new();
         while let Some(mut head) = heads.peek_mut() {
-            visit(head.start.0 as usize, Frame::at_start_of(&head.frame))?;
+            head.read_frame(&mut frame)?;
+            visit(head.start.0 as usize, Frame::at_start_of(&frame))?;
             if !head.advance(&ranks)? {
                 PeekMut::pop(head);
             }
@@ -189,7 +194,10 @@ struct NextRecord<'a> {
     age: usize,
     /// Its group's rank, and its key's prefix.
     start: (u32, u64),
-    frame: Vec<u8>,
+    /// Its frame up to the value. Values stay on the disk until their turn, since each may be as long as a run.
+    front: Vec<u8>,
+    key_len: usize,
+    value_len: usize,
 }
 
 impl NextRecord<'_> {
@@ -198,17 +206,25 @@ impl NextRecord<'_> {
         if self.run.fill_buf()?.is_empty() {
             return Ok(false);
         }
-        let mut words = [[0; 4]; 2];
+        let mut words = [[0; 4]; 4];
         self.run.read_exact(words.as_flattened_mut())?;
-        let [group, len] = words.map(|word| u32::from_le_bytes(word) as usize);
-        self.frame.resize(len, 0);
-        self.run.read_exact(&mut self.frame)?;
+        let [group, front_len, key_len, value_len] = words.map(|word| u32::from_le_bytes(word) as usize);
+        (self.key_len, self.value_len) = (key_len, value_len);
+        self.front.resize(front_len, 0);
+        self.run.read_exact(&mut self.front)?;
         self.start = (ranks[group], prefix_of(self.key()));
         Ok(true)
     }
 
+    fn read_frame(&mut self, frame: &mut Vec<u8>) -> io::Result<()> {
+        frame.resize(self.front.len() + self.value_len, 0);
+        let (front, value) = frame.split_at_mut(self.front.len());
+        front.copy_from_slice(&self.front);
+        self.run.read_exact(value)
+    }
+
     fn key(&self) -> &[u8] {
-        Frame::at_start_of(&self.frame).key
+        &self.front[self.front.len() - self.key_len..]
     }
 }
 
