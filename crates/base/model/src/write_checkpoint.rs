@@ -15,6 +15,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::OpId;
 use crate::codec::Malformed;
 
 pub const WRITE_CHECKPOINT_PREFIX: &str = "!write";
@@ -57,6 +58,9 @@ pub enum WriteRequest {
     /// The client has a stream open, and may await a number of which we have no record. It is assigned one, unless it
     /// has a record after all.
     Enroll,
+    /// The client may have chosen a higher number than its record, which this op wrote, in a history that is lost. It is
+    /// assigned one, unless it has chosen again since. Each [`WriteRequest::Choose`] writes the record anew to show that.
+    Renew(OpId),
 }
 
 /// The write checkpoint that is stored for one client.
@@ -81,7 +85,12 @@ impl WriteCheckpoint {
             (WriteRequest::Assign, Some(Self::Assigned(number))) if number > floor.number() => {
                 Self::Chosen((number + 1).min(LAST_WRITE_CHECKPOINT))
             }
-            (WriteRequest::Assign | WriteRequest::Enroll, _) => Self::Assigned(floor.number()),
+            (WriteRequest::Renew(_), Some(record)) => {
+                Self::Assigned(record.carried(floor).max(floor.number()))
+            }
+            (WriteRequest::Assign | WriteRequest::Enroll | WriteRequest::Renew(_), _) => {
+                Self::Assigned(floor.number())
+            }
         }
     }
 
@@ -131,6 +140,7 @@ mod tests {
         let request = prop_oneof![
             Just(WriteRequest::Assign),
             Just(WriteRequest::Enroll),
+            Just(WriteRequest::Renew(OpId(1))),
             number.prop_map(WriteRequest::Choose)
         ];
         // With each comes a reading of a clock that jumps both ways.
@@ -157,6 +167,7 @@ mod tests {
                         let enrolled = WriteCheckpoint::after(Some(after), WriteRequest::Enroll, floor.next(1 << 50));
                         prop_assert_eq!(enrolled.carried(floor.next(1 << 50)), reply);
                     }
+                    WriteRequest::Renew(_) => prop_assert!(reply >= floor.number()),
                     WriteRequest::Enroll => {}
                 }
                 prop_assert_eq!(after.to_string().parse(), Ok(after));

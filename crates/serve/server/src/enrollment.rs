@@ -5,16 +5,16 @@
 //! higher one once it has all that the source has committed. It does nothing if the client has chosen a number first,
 //! so no time in this file bears on safety.
 //!
-//! No tablet's checkpoint waits for that, since most clients without a record have never written anything.
+//! Most clients without a record have never written anything, so only those whose request gives a reason wait for that.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{WriteRequest, bucket_prefix, write_checkpoint_bucket};
+use bucketsync_model::{Era, OpId, WriteRequest, bucket_prefix, write_checkpoint_bucket};
 use bucketsync_store::{Store, TabletPosition};
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::refusal::Refusal;
@@ -26,6 +26,8 @@ const AT_ONCE: usize = 64;
 /// While the node is short of CPU or the log is late, it asks for fewer, and pauses between them.
 const AT_ONCE_WHEN_PRESSED: usize = 8;
 const PAUSE_WHEN_PRESSED: Duration = Duration::from_millis(500);
+/// How long a returning tablet's first checkpoint waits for its number.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Enrolls a client in the background, for as long as its stream is open.
 pub type Enrollment = Option<AbortOnDropHandle<()>>;
@@ -56,33 +58,57 @@ impl Enrollments {
     }
 }
 
-/// A client that holds only foreign buckets may be back from another service. Its record would then release it before we
-/// have its last write, so it waits here for the source. So does one whose record a restore may have lost, or its number
-/// would be taken back for a while. Called after the read barrier, and before the session opens.
+/// Renews the number of a returning client whose record is in doubt. Called after the read barrier, and before the
+/// session opens.
 pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamRequest) -> Result<(), Refusal> {
     let (store, StreamRequest { client_id, buckets, .. }) = (shared.hub.store(), request);
-    let catalog = store.catalog();
-    let is_ours = |BucketPosition { name, .. }: &BucketPosition| {
-        catalog
-            .iter()
-            .flat_map(|catalog| catalog.prefixes.values())
-            .any(|prefix| prefix == bucket_prefix(name))
+    let Some(past) = Past::of(buckets, store) else { return Ok(()) };
+    let renew = async |request| {
+        let recorded = shared.backend.write_checkpoint(user_id.into(), client_id.clone(), request);
+        shared.availability.ask(recorded).await?;
+        shared.availability.ask(shared.backend.read_barrier()).await
     };
-    let Some(newest) = buckets.iter().map(|it| it.after).max() else { return Ok(()) };
-    let is_back = !buckets.iter().any(is_ours);
-    let may_be_forgotten = TabletPosition::predates_loss(newest, &store.snapshot());
-    if !is_back && !may_be_forgotten {
-        return Ok(());
+    let request = match (past, record_op(store, user_id, client_id).await) {
+        // Its record would release it before we have its last write, so it may not go on without the source.
+        (Past::OtherService, Some(_)) => return renew(WriteRequest::Enroll).await,
+        (Past::Lost, Some(op)) if TabletPosition::predates_records(op.wire(), &store.snapshot()) => {
+            WriteRequest::Renew(op)
+        }
+        (_, Some(_)) => return Ok(()),
+        (_, None) => WriteRequest::Enroll,
+    };
+    // Too low a number releases nothing early, so the tablet is served even if the source is away.
+    _ = timeout(PATIENCE, renew(request)).await;
+    Ok(())
+}
+
+/// Where a returning client has been, if that may have left it with a number that its record lacks.
+enum Past {
+    OtherService,
+    /// At a checkpoint that a restore has lost.
+    Lost,
+    /// Under other names of buckets, or before records were lost or kept.
+    Unrecorded,
+}
+
+impl Past {
+    fn of(buckets: &[BucketPosition], store: &Store) -> Option<Self> {
+        let (newest, snapshot) = (buckets.iter().map(|it| it.after).max()?, store.snapshot());
+        let is_ours = |BucketPosition { name, .. }: &BucketPosition| {
+            snapshot
+                .catalog()
+                .is_some_and(|it| it.prefixes.values().any(|prefix| prefix == bucket_prefix(name)))
+        };
+        let has_our_names = buckets.iter().any(is_ours);
+        if !has_our_names && newest.op().era() < Era::FIRST {
+            Some(Self::OtherService)
+        } else if TabletPosition::is_of_lost_history(newest, &snapshot) {
+            Some(Self::Lost)
+        } else {
+            (!has_our_names || TabletPosition::predates_records(newest, &snapshot))
+                .then_some(Self::Unrecorded)
+        }
     }
-    let must_wait = if has_record(store, user_id, client_id).await { is_back } else { may_be_forgotten };
-    if !must_wait {
-        return Ok(());
-    }
-    shared
-        .availability
-        .ask(shared.backend.write_checkpoint(user_id.into(), client_id.clone(), WriteRequest::Enroll))
-        .await?;
-    shared.availability.ask(shared.backend.read_barrier()).await
 }
 
 /// For a client that has no record. `is_new` means that it holds no bucket.
@@ -102,7 +128,7 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
                 let _pressed_place = enrollments.pressed_places.acquire().await;
                 sleep(PAUSE_WHEN_PRESSED).await;
             }
-            if has_record(hub.store(), user_id, client_id).await {
+            if record_op(hub.store(), user_id, client_id).await.is_some() {
                 return;
             }
             sleep_until(enrollments.next_round(retry / 10)).await;
@@ -117,8 +143,9 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
     }))
 }
 
-/// A store that cannot tell has stopped, and its node then serves nobody.
-async fn has_record(store: &Arc<Store>, user_id: &str, client_id: &str) -> bool {
+/// The op that wrote the client's record, if it has one. A store that cannot tell has stopped, and serves nobody.
+async fn record_op(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<OpId> {
     let (store, bucket) = (store.clone(), write_checkpoint_bucket(user_id, client_id));
-    matches!(tokio::task::spawn_blocking(move || store.head(&bucket)).await, Ok(Ok(head)) if head.live_rows > 0)
+    let head = tokio::task::spawn_blocking(move || store.head(&bucket)).await.ok()?.ok()?;
+    (head.live_rows > 0).then_some(head.last_op)
 }

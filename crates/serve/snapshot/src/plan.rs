@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bucketsync_store::{BucketKey, Head};
-use bucketsync_stream::Contents;
+use bucketsync_stream::{Contents, Meaning};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -17,7 +17,7 @@ use crate::skeleton::Skeleton;
 use crate::{ClientSchema, Error, file, packed};
 
 /// Raise it with any change to a part's bytes, or a download could resume on a node that makes other ones.
-const LAYOUT: u64 = 1;
+const LAYOUT: u64 = 2;
 /// A packed snapshot's smallest buckets, up to this much, are a part of their own. Users who share their large buckets then
 /// share the other part. The client holds this one in memory.
 const LIGHT_BYTES: u64 = 4 << 20;
@@ -36,7 +36,8 @@ pub struct Part {
     pub id: PartId,
     /// By name.
     buckets: Vec<(BucketKey, Head)>,
-    config_version: u64,
+    /// One for each bucket.
+    meanings: Vec<Meaning>,
     is_light: bool,
 }
 
@@ -58,7 +59,7 @@ pub struct Summary {
 impl FilePlan {
     pub fn new(contents: &Contents, schema: Option<ClientSchema>, packed: Option<u32>) -> Self {
         let mut buckets: Vec<_> = contents.buckets().collect();
-        let part = |buckets, layout: &[u8]| Part::new(buckets, layout, contents.config_version());
+        let part = |buckets, layout: &[u8]| Part::new(buckets, layout, contents);
         let rows: u64 = buckets.iter().map(|(_, head)| u64::from(head.live_rows)).sum();
         if packed != Some(packed::VERSION) || rows > MAX_PACKED_ROWS {
             // Its pages follow the skeleton's, and so depend on all that decides those.
@@ -125,11 +126,13 @@ impl FilePlan {
     /// Whether the request that this plan is for may read all of a part, which may be from an earlier checkpoint.
     /// A deploy can take rows or columns away and keep the buckets' names.
     pub fn may_read(&self, earlier: &Part) -> bool {
-        let has = |part: &Part, name| {
-            part.config_version == earlier.config_version
-                && part.buckets.binary_search_by_key(&name, |(key, _)| key.name()).is_ok()
+        let has = |part: &Part, name, meaning| {
+            part.buckets
+                .binary_search_by_key(&name, |(key, _)| key.name())
+                .is_ok_and(|at| part.meanings[at] == meaning)
         };
-        earlier.buckets.iter().all(|(key, _)| self.parts.iter().any(|part| has(part, key.name())))
+        let mut buckets = earlier.buckets.iter().zip(&earlier.meanings);
+        buckets.all(|((key, _), &meaning)| self.parts.iter().any(|part| has(part, key.name(), meaning)))
     }
 }
 
@@ -139,7 +142,7 @@ fn weight(head: &Head) -> u64 {
 }
 
 impl Part {
-    fn new(mut buckets: Vec<(BucketKey, Head)>, layout: &[u8], config_version: u64) -> Arc<Self> {
+    fn new(mut buckets: Vec<(BucketKey, Head)>, layout: &[u8], contents: &Contents) -> Arc<Self> {
         buckets.sort_by(|a, b| a.0.name().cmp(b.0.name()));
         let mut hasher = Xxh3::with_seed(LAYOUT);
         for (key, head) in &buckets {
@@ -149,7 +152,8 @@ impl Part {
         }
         hasher.update(layout);
         let is_light = buckets.iter().map(|(_, head)| weight(head)).sum::<u64>() <= LIGHT_BYTES;
-        Arc::new(Self { id: PartId(hasher.digest128()), buckets, config_version, is_light })
+        let meanings = buckets.iter().map(|(key, _)| contents.meaning(key)).collect();
+        Arc::new(Self { id: PartId(hasher.digest128()), buckets, meanings, is_light })
     }
 
     /// Checks and sorts its rows, in files with no name in `scratch`. It stops soon after `is_cancelled` says so.

@@ -39,6 +39,9 @@ pub(crate) struct Timeline {
     pub lost_before: Option<OpId>,
     #[serde(default)]
     pub write_floor: WriteFloor,
+    /// The last era in which store format 2 may have been in use. Its release sent the floor to clients with no record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format_2_through: Option<Era>,
     /// Prefixes whose buckets the next flush forgets.
     pub dropped: Vec<String>,
     unpublished_events: Vec<Event>,

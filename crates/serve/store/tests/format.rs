@@ -115,6 +115,19 @@ fn a_store_of_format_2_opens() {
     check(&Store::open(&home, Options::default()).unwrap());
 }
 
+/// That release sent its newest write checkpoint to every client, and kept no record of that.
+#[test]
+fn a_tablet_from_before_the_upgrade_of_format_2_may_have_an_unrecorded_write_checkpoint() {
+    let home = TempDir::new().unwrap();
+    copy_files(&Path::new(FIXTURE).join("store"), &home.path().join("current"));
+    for _restart in 0..2 {
+        let store = Store::open(&home, Options::default()).unwrap();
+        let predates =
+            |id: OpId| bucketsync_store::TabletPosition::predates_records(id.wire(), &store.snapshot());
+        assert!(predates(store.published()) && !predates(Era(store.published().era().0 + 2).start()));
+    }
+}
+
 #[test]
 fn an_export_of_format_2_imports() {
     let (store, _home) = empty_store();

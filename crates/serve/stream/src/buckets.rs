@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use bucketsync_model::{Holds, WireId};
+use bucketsync_model::{Holds, OpId, WireId};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
     BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Prefetched, TabletPosition, View,
@@ -11,11 +11,12 @@ use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, R
 
 use crate::following::{Following, Watched};
 use crate::lookup::{PathChanges, Scope, count_paths};
+use crate::revocation::Positions;
 use crate::rules::Rules;
 use crate::{Error, Footprint};
 
 /// What an entry of a checkpoint takes beside its name and references.
-const ENTRY_BYTES: usize = 100;
+pub(crate) const ENTRY_BYTES: usize = 100;
 /// Each moves the buckets after it, so more of them cost as much as granting all anew.
 const MAX_INSERTIONS: usize = 512;
 /// Their heads are read together, and the first this many are downloaded from the same reads.
@@ -62,7 +63,14 @@ fn find(buckets: &[Bucket], name: &str) -> Result<usize, usize> {
     buckets.binary_search_by(|bucket| bucket.watched.cmp_name(name))
 }
 
-fn priority_of(grant: &bucketsync_rules::Bucket) -> u8 {
+pub(crate) fn reason_of(reference: &Reference) -> Reason {
+    match *reference {
+        Reference::Default(index) => Reason::Default(index),
+        Reference::Sub(index) => Reason::Subscription(index),
+    }
+}
+
+pub(crate) fn priority_of(grant: &bucketsync_rules::Bucket) -> u8 {
     grant.priority.try_into().unwrap_or(u8::MAX)
 }
 
@@ -250,10 +258,7 @@ impl Buckets {
 
     /// The index of these references in `reasons`.
     fn intern(&mut self, references: Vec<Reference>, lists: &mut Lists) -> u32 {
-        let reasons = references.iter().map(|reference| match *reference {
-            Reference::Default(index) => Reason::Default(index),
-            Reference::Sub(index) => Reason::Subscription(index),
-        });
+        let reasons = references.iter().map(reason_of);
         if lists.is_empty() {
             let reference = |reason: &Reason| match *reason {
                 Reason::Default(index) => Reference::Default(index),
@@ -281,6 +286,29 @@ impl Buckets {
         }
         self.reindex();
         lost
+    }
+
+    /// The request's positions, until the first checkpoint is announced.
+    pub fn claims(&self) -> Positions {
+        self.claims.iter().map(|(name, after)| (name.clone(), *after)).collect()
+    }
+
+    /// The positions of a tablet that has completed the last checkpoint sent.
+    pub fn listed_at(&self, checkpoint: OpId) -> Positions {
+        let listed = self.all.iter().filter(|bucket| bucket.is_listed);
+        listed.map(|bucket| (bucket.watched.name().into_owned(), checkpoint.wire())).collect()
+    }
+
+    /// Notes that the tablet has been told to delete these, outside a round.
+    pub fn mark_deleted(&mut self, names: &[String]) {
+        for name in names {
+            self.claims.remove(name);
+            if let Ok(at) = find(&self.all, name) {
+                let bucket = &mut self.all[at];
+                (bucket.position, bucket.is_listed, bucket.is_changed) = (TabletPosition::EMPTY, false, true);
+            }
+        }
+        self.reindex();
     }
 
     pub fn any_is_held(&self, holds: &Holds) -> bool {

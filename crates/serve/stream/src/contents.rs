@@ -1,12 +1,16 @@
 //! All that a tablet which holds nothing would download, for a reader that is not a stream.
 
-use bucketsync_model::WireOp;
+use bucketsync_model::{Fingerprint, WireOp, bucket_prefix};
 use bucketsync_store::{BucketKey, Cursor, Head, Step, TabletPosition};
 
 use crate::{Error, Footprint, Session};
 
 /// A request's buckets at one checkpoint. Compaction keeps their rows until this is released or dropped.
 pub struct Contents(Session);
+
+/// Which rows and columns the sync config puts in a bucket. A deploy can change that and keep the bucket's name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Meaning(Fingerprint, bool);
 
 impl Contents {
     /// The session must be newly opened.
@@ -29,9 +33,11 @@ impl Contents {
         self.0.footprint()
     }
 
-    /// Of the sync config that granted the buckets.
-    pub fn config_version(&self) -> u64 {
-        self.0.config_version()
+    /// Of one of the [buckets](Contents::buckets).
+    pub fn meaning(&self, key: &BucketKey) -> Meaning {
+        let rules = self.0.rules();
+        let definition = rules.definition_of(bucket_prefix(key.name())).expect("these rules granted it");
+        Meaning(rules.plan.definitions()[definition].fingerprint, rules.plan.hides_private_columns())
     }
 
     /// Those that have ever had an op.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_rules::{Asker, Explanation, Reached};
-use bucketsync_store::BucketKey;
+use bucketsync_store::{BucketKey, View};
 use serde::Serialize;
 
 use crate::rules::Rules;
@@ -25,8 +25,12 @@ impl Hub {
     pub fn explain(&self, asker: &Asker, since: OpId) -> Result<Vec<Grant>, Error> {
         let rules = self.active_rules()?;
         let querier = asker.querier(&rules.plan);
-        let found =
-            self.with_lookups(&rules, since, |lookup| querier.explain(&rules.plan, self.limits, lookup))??;
+        let found = self.with_lookups(
+            &rules,
+            &self.store().view(),
+            |_| since,
+            |lookup| querier.explain(&rules.plan, self.limits, lookup),
+        )??;
         let grant =
             |why: Explanation| Grant { bucket: rules.bucket_name(why.definition, &why.parameters), why };
         Ok(found.into_iter().map(grant).collect())
@@ -46,12 +50,17 @@ impl Hub {
             wanted.entry(definition).or_default().insert(rules.parameters(definition, bucket).to_owned());
         }
         let querier = asker.querier(&rules.plan);
-        self.with_lookups(&rules, OpId::MAX, |lookup| {
-            let deny = |(&definition, wanted)| {
-                querier.denials(&rules.plan, self.limits, (definition, wanted), &mut *lookup)
-            };
-            wanted.iter().flat_map(deny).collect()
-        })
+        self.with_lookups(
+            &rules,
+            &self.store().view(),
+            |_| OpId::MAX,
+            |lookup| {
+                let deny = |(&definition, wanted)| {
+                    querier.denials(&rules.plan, self.limits, (definition, wanted), &mut *lookup)
+                };
+                wanted.iter().flat_map(deny).collect()
+            },
+        )
     }
 
     /// The newest op in the request's buckets and in the lookups that lead to them. A device that has completed a
@@ -59,8 +68,12 @@ impl Hub {
     pub fn last_change(&self, asker: &Asker) -> Result<OpId, Error> {
         let rules = self.active_rules()?;
         let querier = asker.querier(&rules.plan);
-        let Reached { buckets, lookups } =
-            self.with_lookups(&rules, OpId::MAX, |lookup| querier.reach(&rules.plan, self.limits, lookup))??;
+        let Reached { buckets, lookups } = self.with_lookups(
+            &rules,
+            &self.store().view(),
+            |_| OpId::MAX,
+            |lookup| querier.reach(&rules.plan, self.limits, lookup),
+        )??;
         let buckets = buckets.into_iter().map(|bucket| (bucket.definition, bucket.parameters));
         let mut last = OpId::ZERO;
         for (definition, parameters) in buckets.chain(lookups.into_iter().map(|(lookup, _)| lookup)) {
@@ -73,15 +86,17 @@ impl Hub {
         self.rules.of(&self.store().catalog().ok_or(Error::NoConfig)?)
     }
 
-    fn with_lookups<T>(
+    /// Lends `work` the rows in `view` that were already there at the checkpoint which `since` gives for their definition.
+    pub(crate) fn with_lookups<T>(
         &self,
         rules: &Rules,
-        since: OpId,
+        view: &View,
+        since: impl Fn(usize) -> OpId,
         work: impl FnOnce(Lookup) -> T,
     ) -> Result<T, Error> {
-        let (store, view, mut read) = (self.store(), self.store().view(), Ok(()));
+        let (store, mut read) = (self.store(), Ok(()));
         let outcome = work(&mut |definition, key, visit| {
-            let key = BucketKey::new(rules.bucket_name(definition, key));
+            let (key, since) = (BucketKey::new(rules.bucket_name(definition, key)), since(definition));
             let rows = view.head(store, &key).and_then(|head| {
                 view.puts_while(store, &key, head, |id, row| {
                     if id <= since {

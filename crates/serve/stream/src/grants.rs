@@ -44,6 +44,14 @@ impl Grants {
         &self.rules.catalog
     }
 
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn querier(&self) -> &Querier {
+        &self.querier
+    }
+
     pub fn asker(&self) -> &Arc<str> {
         &self.asker
     }
@@ -62,8 +70,12 @@ impl Grants {
     pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
         for lookup in self.lookups.iter_mut() {
             lookup.refresh(snapshot, changes);
-            self.is_stale |= snapshot.holds().is_some_and(|holds| holds.covers(&lookup.name()));
         }
+        self.is_stale |= snapshot.holds().is_some_and(|holds| self.any_is_held(holds));
+    }
+
+    pub fn any_is_held(&self, holds: &Holds) -> bool {
+        self.lookups.iter().any(|lookup| holds.covers(&lookup.name()))
     }
 
     /// Whether a lookup has changed after the session's checkpoint.

@@ -5,7 +5,8 @@
 //! a slow tablet costs no memory and simply skips the checkpoints that it was too slow for.
 //!
 //! A session that reads a [held](bucketsync_model::Holds) definition begins no round, and pins nothing against
-//! compaction. It goes on from its positions when the hold ends, like a tablet that was offline.
+//! compaction. It goes on from its positions when the hold ends, like a tablet that was offline. Meanwhile it only
+//! [loses buckets](Session::allow_revocation).
 //!
 //! The caller must have passed the read barrier before it opens a session.
 
@@ -24,6 +25,7 @@ mod hub;
 mod lines;
 mod long_line;
 mod lookup;
+mod revocation;
 mod round;
 mod rules;
 mod session;
@@ -31,7 +33,7 @@ mod stats;
 mod write_checkpoint;
 
 pub use allowance::Allowance;
-pub use contents::Contents;
+pub use contents::{Contents, Meaning};
 pub use error::Error;
 pub use explain::Grant;
 pub use footprint::Footprint;

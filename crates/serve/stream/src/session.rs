@@ -14,7 +14,9 @@ use crate::buckets::Buckets;
 use crate::following::Following;
 use crate::grants::{Grants, asker};
 use crate::lines::Sender;
+use crate::revocation::Review;
 use crate::round::{Round, Sent};
+use crate::rules::Rules;
 use crate::write_checkpoint::WriteRecord;
 use crate::{Allowance, Error, Footprint, Hub};
 
@@ -36,6 +38,14 @@ pub enum Progress {
     NeedsMemory(usize),
 }
 
+/// Whether a held tablet may have buckets that it should lose.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Revoking {
+    Nothing,
+    Suspected,
+    Allowed,
+}
+
 pub struct Session {
     following: Following,
     grants: Grants,
@@ -48,6 +58,9 @@ pub struct Session {
     is_deferred: bool,
     /// Whether the tablet reads a definition that is held at the checkpoint last aimed at.
     is_held: bool,
+    revoking: Revoking,
+    /// The last checkpoint announced, and the write checkpoint that it carried.
+    announced: Option<(OpId, Option<u64>)>,
     round: Option<Box<Round>>,
     interruptions: u8,
     completed: Option<OpId>,
@@ -71,6 +84,8 @@ impl Session {
             is_aimed: false,
             is_deferred: false,
             is_held: false,
+            revoking: Revoking::Nothing,
+            announced: None,
             round: None,
             interruptions: 0,
             completed: None,
@@ -180,6 +195,17 @@ impl Session {
         self.is_held
     }
 
+    /// Whether the tablet is held, and its grants have changed since that was last looked into.
+    pub fn may_have_lost_buckets(&self) -> bool {
+        self.revoking > Revoking::Nothing
+    }
+
+    /// Has the next [`Session::advance`] take lost buckets off the tablet, if it is still held. The tablet then sees that loss
+    /// without whatever came with it, so the caller first gives a short hold time to end.
+    pub fn allow_revocation(&mut self) {
+        self.revoking = Revoking::Allowed;
+    }
+
     /// Whether a checkpoint is announced and not yet complete.
     pub fn is_in_round(&self) -> bool {
         self.round.is_some()
@@ -210,8 +236,8 @@ impl Session {
         granted.map(|bucket| (bucket.watched.key(), bucket.watched.head))
     }
 
-    pub(crate) fn config_version(&self) -> u64 {
-        self.grants.catalog().version
+    pub(crate) fn rules(&self) -> &Rules {
+        self.grants.rules()
     }
 
     fn give_up_round(&mut self) {
@@ -230,8 +256,11 @@ impl Session {
         let mut urgent =
             self.buckets.all.iter().filter(|bucket| Some(bucket.priority) < round.priority(&self.buckets));
         let snapshot = self.following.hub.store().snapshot();
-        self.grants.has_moved(&snapshot, changes)
-            || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes))
+        let has_moved = self.grants.has_moved(&snapshot, changes)
+            || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes));
+        // No other round could begin, and the tablet would be left between two checkpoints.
+        let is_held = |holds: &Arc<_>| self.buckets.any_is_held(holds) || self.grants.any_is_held(holds);
+        has_moved && !snapshot.holds().is_some_and(is_held)
     }
 
     /// Brings every head, the grants and the write checkpoint to one checkpoint, the newest. If that takes reading and it
@@ -259,8 +288,14 @@ impl Session {
             self.grants.switch_to(hub.rules.of(&catalog)?)?;
             self.news = News::Everything;
         }
+        let may_have_lost = self.grants.is_unread();
         let is_granted = self.grants.update(&mut self.buckets, &self.following, &view, holds.as_deref())?;
         self.is_held = !is_granted || holds.is_some_and(|holds| self.buckets.any_is_held(&holds));
+        self.revoking = match (self.is_held, may_have_lost) {
+            (false, _) => Revoking::Nothing,
+            (true, true) => self.revoking.max(Revoking::Suspected),
+            (true, false) => self.revoking,
+        };
         if self.write_record.read(&self.following, &view)? {
             self.news = self.news.max(News::Checkpoint);
         }
@@ -282,6 +317,9 @@ impl Session {
             return Ok(Some(Progress::More));
         }
         if self.is_held {
+            if let Some(needed) = self.revoke(body, reserve)? {
+                return Ok(Some(Progress::NeedsMemory(needed)));
+            }
             // Positions and news are kept, and the end of a hold wakes every session.
             self.buckets.forget_unlisted(&self.following);
             return Ok(Some(self.rest()));
@@ -302,12 +340,52 @@ impl Session {
         if !announcement.write(body) {
             return Ok(Some(self.rest()));
         }
+        self.announced = Some((self.following.checkpoint, self.write_record.carried()));
         let round = Round::new(&self.buckets);
         self.following
             .follower
             .keep_history_after(round.floor(&self.buckets).max(self.completed.unwrap_or_default()));
         (self.round, self.is_aimed) = (Some(Box::new(round)), false);
         self.buckets.mark_told();
+        Ok(None)
+    }
+
+    /// Takes lost buckets off a held tablet, if that is allowed. Returns the memory that it needs and did not get.
+    fn revoke(
+        &mut self,
+        body: &mut Body,
+        reserve: &mut dyn FnMut(usize) -> bool,
+    ) -> Result<Option<usize>, Error> {
+        if self.revoking != Revoking::Allowed {
+            return Ok(None);
+        }
+        let (hub, grants) = (&*self.following.hub, &self.grants);
+        let snapshot = hub.store().snapshot();
+        let is_same_config = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, grants.catalog()));
+        // The end of the hold wakes the session again, and so does a deploy.
+        let Some(holds) = snapshot.holds().cloned().filter(|_| is_same_config) else { return Ok(None) };
+        let view = snapshot.view();
+        drop(snapshot);
+
+        let review = Review { hub, grants, view: &view, holds: &holds };
+        let revocation = match self.announced {
+            None => review.of_returning(&self.buckets.claims())?,
+            Some((checkpoint, _)) if self.completed == Some(checkpoint) => {
+                review.of_connected(&self.buckets.listed_at(checkpoint), checkpoint)?
+            }
+            Some(_) => None,
+        };
+        self.following.ensure_not_rewound()?;
+        if let Some(revocation) = revocation {
+            let needed = 2 * revocation.bytes();
+            if !reserve(body.len() + needed) {
+                return Ok(Some(needed));
+            }
+            let unannounced = || self.write_record.carried_at(revocation.checkpoint);
+            revocation.write(body, self.announced.map_or_else(unannounced, |(_, carried)| carried), grants);
+            self.buckets.mark_deleted(&revocation.lost);
+        }
+        self.revoking = Revoking::Nothing;
         Ok(None)
     }
 

@@ -55,6 +55,11 @@ impl WriteRecord {
         self.bucket.take().into_iter().for_each(|bucket| following.unwatch(bucket));
     }
 
+    /// A number that an earlier checkpoint may carry. The floor of that time is not known.
+    pub fn carried_at(&self, checkpoint: OpId) -> Option<u64> {
+        self.record.filter(|_| self.read_at <= checkpoint).map(|record| record.carried(WriteFloor::default()))
+    }
+
     pub fn carried(&self) -> Option<u64> {
         self.record.map(|record| record.carried(self.floor))
     }

@@ -117,7 +117,7 @@ impl WriteCheckpoints {
         } else {
             let cost = match (client_record(writer, &bucket)?, request) {
                 (Some(_), _) => Cost::Request,
-                (None, WriteRequest::Enroll) => Cost::Enrollment,
+                (None, WriteRequest::Enroll | WriteRequest::Renew(_)) => Cost::Enrollment,
                 (None, _) => Cost::NewClient,
             };
             self.quotas.admit(&user_id, cost, writer.now.instant.into_std())
@@ -136,15 +136,27 @@ impl WriteCheckpoints {
         Pending { user_id, bucket, request, responder, place }: Pending,
         floor: WriteFloor,
     ) -> Result {
-        let before = client_record(writer, &bucket)?;
+        let (before, key) = (client_record(writer, &bucket)?, key_of(writer, Entry::Client(&bucket)));
+        let stored = writer.get(key)?;
+        let stored = RowRecord::decode(&stored)?;
+        let request = match request {
+            WriteRequest::Renew(op) if !stored.outputs.iter().any(|live| live.put.id == op) => {
+                WriteRequest::Enroll
+            }
+            request => request,
+        };
         let after = WriteCheckpoint::after(before, request, floor);
+        let is_repeated = before == Some(after) && matches!(request, WriteRequest::Choose(_));
         if before.is_none() {
             self.take_slot(writer, &user_id, &bucket)?;
+        } else if is_repeated {
+            writer.remove(&self.rules, "", key, &stored);
         }
-        if before != Some(after) {
+        if before != Some(after) || is_repeated {
             self.set_client_record(writer, &bucket, after)?;
         }
-        writer.counters.write_checkpoints += u64::from(request != WriteRequest::Enroll);
+        writer.counters.write_checkpoints +=
+            u64::from(matches!(request, WriteRequest::Assign | WriteRequest::Choose(_)));
         writer.when_published(move |_| {
             drop(place);
             _ = responder.send(Ok(Reply::WriteCheckpoint(after.carried(floor))));

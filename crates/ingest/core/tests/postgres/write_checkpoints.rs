@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketsync_ingest::{Refusal, Request};
+use bucketsync_ingest::{Refusal, Reply, Request};
 use bucketsync_model::{WriteRequest, bucket_prefix};
 use futures::future::join_all;
 
@@ -70,4 +70,22 @@ async fn a_user_keeps_the_records_of_its_newest_clients_across_leaders() {
     let buckets: Vec<_> =
         rig.disks.model.lock().published.rows.keys().map(|[bucket, ..]| bucket.clone()).collect();
     assert_eq!(buckets, ["a", "d", "e"].map(|client| format!(r#"!write["user","{client}"]"#)));
+}
+
+#[tokio::test]
+async fn a_client_that_has_chosen_again_is_not_renewed() {
+    let rig = with_items(0).await;
+    let renew = async |op| {
+        let request = WriteRequest::Renew(op);
+        let request = Request::WriteCheckpoint { user_id: "user".into(), client_id: "a".into(), request };
+        let Ok(Reply::WriteCheckpoint(number)) = rig.ask(request).await else { panic!() };
+        number
+    };
+    let choose = async || {
+        assert_eq!(rig.write_checkpoint("a", Some(5)).await, 5);
+        rig.disks.model.lock().last_put()
+    };
+    let (first, second) = (choose().await, choose().await);
+    assert_eq!(renew(first).await, 5);
+    assert!(renew(second).await > 1 << 40);
 }

@@ -11,6 +11,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
+use std::time::Duration;
 
 use bucketsync_stream::Progress;
 use bucketsync_wire::Body;
@@ -33,6 +34,8 @@ use crate::{Backend, Timeouts, goodbye};
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;
+/// Most holds end sooner, and their tablets then get a revocation together with the rest of its commit.
+const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 
 /// All of the node that a stream with a session uses.
 pub struct Streaming {
@@ -67,6 +70,8 @@ pub struct Pump {
     download: Download,
     /// Whether the last write had to wait.
     was_blocked: bool,
+    /// When a held tablet has waited long enough for its hold to end.
+    revoke_at: Option<Instant>,
     /// Why the session failed, if it did.
     failure: Option<Refusal>,
     _permit: StreamPermit,
@@ -85,6 +90,7 @@ impl Pump {
             first_step: Some(first_step),
             stream,
             was_blocked: false,
+            revoke_at: None,
             failure: None,
             _permit: permit,
             _enrollment: enrollment,
@@ -144,7 +150,15 @@ impl Pump {
     async fn idle(&mut self, node: &Streaming, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
         // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.
         let rested = Instant::now() + node.overload.decisions().live_gap;
+        let (may_have_lost, revoke_at) = (self.output().session().may_have_lost_buckets(), self.revoke_at);
+        self.revoke_at =
+            may_have_lost.then(|| revoke_at.unwrap_or_else(|| Instant::now() + REVOCATION_DELAY));
         while self.pass.is_none() {
+            if self.revoke_at.take_if(|at| *at <= Instant::now()).is_some() {
+                self.output().charged.session.allow_revocation();
+                self.update_bytes = None;
+                break;
+            }
             match self.turn_before_notice(timer.as_mut()).await? {
                 Some(pass) if Instant::now() >= rested => self.pass = Some(pass),
                 Some(too_early) => {
@@ -163,11 +177,12 @@ impl Pump {
         Ok(())
     }
 
-    /// None if a keepalive is due first.
+    /// None if a keepalive or a revocation is due first.
     async fn turn_before_notice(&mut self, mut timer: Pin<&mut Sleep>) -> Result<Option<Pass>, End> {
-        let Self { ticket, stream, update_bytes, .. } = self;
-        if timer.deadline() != stream.notices.next() {
-            timer.as_mut().reset(stream.notices.next());
+        let Self { ticket, stream, update_bytes, revoke_at, .. } = self;
+        let due = revoke_at.iter().copied().fold(stream.notices.next(), Instant::min);
+        if timer.deadline() != due {
+            timer.as_mut().reset(due);
         }
         let mut turn = pin!(ticket.update(update_bytes.unwrap_or(0)));
         poll_fn(|cx| match stream.poll_end(cx) {

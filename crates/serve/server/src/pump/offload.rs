@@ -3,6 +3,7 @@
 //! Behind a crowd of downloads, a step can wait for longer than a client waits for a line, or than its token lasts. So the
 //! step takes the session only as it begins. Until then the stream can send keepalives, or take the session back.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -51,7 +52,13 @@ impl Download {
         mut reservation: Reservation,
     ) -> Result<Outcome, End> {
         let output = slot.as_mut().expect("no other step is running");
-        let turn = stream.unless_ended(Turn::wait(output.charged.charge.user().clone())).await?;
+        let mut turn = pin!(Turn::wait(output.charged.charge.user().clone()));
+        let turn = loop {
+            match stream.unless_ended(timeout_at(stream.notices.next(), turn.as_mut())).await? {
+                Ok(turn) => break turn,
+                Err(_) => keep_alive(stream, output)?,
+            }
+        };
         stream.check_clock(false)?.inspect(|notice| output.body.line(notice));
 
         let long_line_bytes = self.line_size.next(output.body.format(), stream.link.lines_ahead());
@@ -102,15 +109,16 @@ fn tend(
 ) -> Result<bool, End> {
     let mut waiting = waiting.lock();
     let Some(output) = &mut *waiting else { return Ok(false) };
-    match ended.map_or_else(|| stream.check_clock(false), Err) {
-        Ok(notice) => {
-            notice.inspect(|notice| output.body.line(notice));
-            stream.link.queue(output.body.take());
-            Ok(true)
-        }
-        Err(end) => {
-            *slot = waiting.take();
-            Err(end)
-        }
+    let tended = ended.map_or_else(|| keep_alive(stream, output), Err);
+    if tended.is_err() {
+        *slot = waiting.take();
     }
+    tended.map(|()| true)
+}
+
+/// Sends the notice that is due, unless the stream's time has come.
+fn keep_alive(stream: &mut OpenStream, output: &mut SessionOutput) -> Result<(), End> {
+    stream.check_clock(false)?.inspect(|notice| output.body.line(notice));
+    stream.link.queue(output.body.take());
+    Ok(())
 }

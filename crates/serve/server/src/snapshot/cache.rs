@@ -27,7 +27,8 @@ const MAX_IDLE_PARTS: usize = 64;
 pub type Key = (PartId, Encoding);
 
 pub struct Written {
-    pub part: Arc<Part>,
+    /// As it was last planned. A deploy may have changed what its buckets mean since it was written, and no row.
+    pub part: Mutex<Arc<Part>>,
     pub summary: Summary,
     pub file: PartFile,
     pub _disk: Share,
@@ -45,7 +46,7 @@ struct Entry {
 
 impl Entry {
     fn is_heavy(&self) -> bool {
-        self.slot.get().is_some_and(|written| !written.part.is_light())
+        self.slot.get().is_some_and(|written| !written.part.lock().is_light())
     }
 
     fn is_idle(&self) -> bool {

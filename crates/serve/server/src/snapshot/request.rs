@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::{Builder, SnapshotPermit};
 use super::cache::Written;
-use super::id::SnapshotId;
+use super::id::{Owner, SnapshotId};
 use super::lease::{Lease, Tenure};
 use super::part_file::{PartWriter, stored_encoding};
 use super::send::{SENDING, Snapshot};
@@ -42,6 +42,7 @@ struct Request<'a> {
     contents: Arc<Mutex<Contents>>,
     plan: Arc<FilePlan>,
     stored_encoding: Encoding,
+    owner: Owner,
     holdings: &'a mut Holdings,
 }
 
@@ -77,6 +78,7 @@ pub async fn build(
 ) -> Result<Snapshot, Refusal> {
     let snapshots = shared.snapshots.as_ref().ok_or_else(|| Reason::NotFound.because("Snapshots are off"))?;
     let lease = Lease { admission, token_expires: expires, tenure: snapshots.epoch.enter() };
+    let owner = Owner::of(&user_id);
     let gather = async {
         let (place, deadline) =
             (snapshots.admissions.enter(user_id)?, Instant::now() + shared.timeouts.snapshot_queue);
@@ -103,6 +105,7 @@ pub async fn build(
                 contents,
                 plan,
                 stored_encoding,
+                owner,
                 holdings: &mut holdings,
             };
             let gathered = match &resume {
@@ -132,12 +135,12 @@ impl Request<'_> {
         for part in &plan.parts {
             parts.push((self.obtain(part).await?, 0));
         }
-        let ids = parts.iter().map(|(it, _)| (it.part.id, it.summary.bytes)).collect();
+        let ids = parts.iter().map(|(it, _)| (it.part.lock().id, it.summary.bytes)).collect();
         let add_head = move || {
             Ok::<_, Error>((plan.head(&Vec::from_iter(parts.iter().map(|(it, _)| &it.summary)))?, parts))
         };
         let (head, parts) = self.run_briefly(add_head).await??;
-        Ok((SnapshotId { head_bytes: head.len() as u64, parts: ids }, head, parts))
+        Ok((SnapshotId { head_bytes: head.len() as u64, owner: self.owner, parts: ids }, head, parts))
     }
 
     /// Another node can go on with a download too, if the buckets of the parts that are left have not changed.
@@ -146,14 +149,16 @@ impl Request<'_> {
             .ok_or_else(|| Reason::BadRequest.because("`resume.id` is no snapshot's"))?;
         let gone = || Reason::NotFound.because("This node cannot resume that snapshot there");
         let (plan, mut parts) = (self.plan.clone(), Vec::new());
-        for (part_id, bytes, first) in id.parts_from(*offset).ok_or_else(gone)? {
+        for (part_id, bytes, first) in
+            id.parts_from(*offset).filter(|_| id.owner == self.owner).ok_or_else(gone)?
+        {
             let written = match plan.parts.iter().find(|part| part.id == part_id) {
                 Some(part) => Some(self.obtain(part).await?),
                 None => self
                     .tenure
                     .cache
                     .get((part_id, self.stored_encoding))
-                    .filter(|it| plan.may_read(&it.part)),
+                    .filter(|it| plan.may_read(&it.part.lock())),
             };
             parts.push((written.filter(|it| it.summary.bytes == bytes).ok_or_else(gone)?, first));
         }
@@ -161,6 +166,10 @@ impl Request<'_> {
     }
 
     async fn obtain(&mut self, part: &Arc<Part>) -> Result<Arc<Written>, Refusal> {
+        self.find_or_write(part).await.inspect(|written| *written.part.lock() = part.clone())
+    }
+
+    async fn find_or_write(&mut self, part: &Arc<Part>) -> Result<Arc<Written>, Refusal> {
         let slot = self.tenure.cache.slot((part.id, self.stored_encoding));
         if part.is_light() || slot.initialized() {
             return slot.get_or_try_init(|| self.write(part.clone(), None)).await.cloned();
@@ -237,7 +246,7 @@ impl Job {
         let (summary, file) =
             write().map_err(|error| if is_cancelled() { Error::Cancelled } else { error })?;
         self.reserved.set(file.disk_bytes() as usize);
-        Ok(Written { part: self.part, summary, file, _disk: self.reserved })
+        Ok(Written { part: self.part.into(), summary, file, _disk: self.reserved })
     }
 }
 

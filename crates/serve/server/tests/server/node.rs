@@ -25,7 +25,7 @@ use crate::keys::{Signer, claims};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
-const SYNC_CONFIG: &str = "
+pub const SYNC_CONFIG: &str = "
 bucket_definitions:
   mine:
     parameters: SELECT request.user_id() AS owner
@@ -100,7 +100,7 @@ impl Node {
             buckets: Mutex::default(),
         });
 
-        cluster.deploy(1);
+        cluster.deploy(1, SYNC_CONFIG);
 
         let hub = Hub::new(store, Default::default());
         let server = Server::new(options, hub.clone(), cluster.clone()).unwrap();
@@ -180,14 +180,14 @@ impl Cluster {
     }
 
     /// The buckets keep their names.
-    pub fn deploy(&self, version: u64) {
-        let plan = bucketsync_rules::Plan::compile(SYNC_CONFIG).unwrap();
+    pub fn deploy(&self, version: u64, config: &str) {
+        let plan = bucketsync_rules::Plan::compile(config).unwrap();
         let prefixes =
             plan.definitions().iter().map(|each| (each.fingerprint, format!("{}#t", each.name))).collect();
         let mut batch = BatchBuilder::new(self.store.published().max(Era::FIRST.start()));
         batch.event(Event::Activate(Catalog {
             version,
-            config: SYNC_CONFIG.into(),
+            config: config.into(),
             language_revision: plan.revision() as u32,
             prefixes,
         }));

@@ -153,3 +153,16 @@ async fn a_download_that_waits_between_steps_ends_with_its_token() {
     }
     assert_eq!(node.end_of("big").await, "token_expired");
 }
+
+#[tokio::test]
+async fn a_download_that_waits_behind_its_own_users_others_gets_keepalives() {
+    let (node, mut device) = held_download(|| token("big")).await;
+    eventually("the big row is made", || node.server.stats().bytes_unsent > 1 << 20).await;
+    // Each takes one of the user's two turns, and is held back with it.
+    let _others =
+        tokio::join!(node.connect("big", Transport::default()), node.connect("big", Transport::default()));
+    read_the_big_row(&mut device).await;
+    for _ in 0..3 {
+        assert!(tokio::time::timeout(PATIENCE, notice(&mut device)).await.expect("it heard nothing") > 30);
+    }
+}

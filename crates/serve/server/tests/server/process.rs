@@ -1,4 +1,4 @@
-//! What depends on the whole process: its trusted authorities and its limit on open files.
+//! What depends on the whole process: its trusted authorities, its memory and its limit on open files.
 
 use std::env;
 use std::process::Command;
@@ -16,7 +16,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::keys::Signer;
 use crate::node::*;
-use crate::raw::{read_reply, read_through};
+use crate::raw::{read_reply, read_through, request};
 
 /// Whether this process runs only the test of this name. If not, it runs the test in one that does, which
 /// trusts the authorities in a file that is still to be written.
@@ -101,4 +101,26 @@ async fn a_node_with_no_socket_to_spare_turns_the_next_away_and_keeps_its_stream
     silent.pop();
     eventually("a socket is free", || node.server.stats().open_sockets == 63).await;
     assert_eq!(node.try_stream(&token("bob")).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_snapshot_of_large_rows_does_not_hold_them_all_in_memory() {
+    if !is_alone("a_snapshot_of_large_rows_does_not_hold_them_all_in_memory") {
+        return;
+    }
+    let kilobytes = |field: &str| -> usize {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+        line.trim_end_matches("kB").trim().parse().unwrap()
+    };
+    let (node, _directory) = crate::snapshots::start(|_, _| ()).await;
+    (0..80).for_each(|id| node.cluster.put(&Node::bucket("ann"), [(id.to_string(), "x".repeat(5 << 20))]));
+    node.cluster.store.compact(false).unwrap();
+    // Resets the peak.
+    std::fs::write("/proc/self/clear_refs", "5").unwrap();
+    let before = kilobytes("VmRSS:");
+    let mut socket = node.send(request("POST /sync/snapshot", &token("ann"), r#"{"packed": 1}"#)).await;
+    assert_eq!(read_reply(&mut socket).await.status, 200);
+    let grown = (kilobytes("VmHWM:") - before) >> 10;
+    assert!(grown < 200, "400 MB of rows took {grown} MB");
 }

@@ -14,7 +14,7 @@ use crate::keys::{Signer, claims};
 use crate::node::*;
 use crate::raw::{read_reply, request};
 
-async fn start(change: impl FnOnce(&mut Options, &Path)) -> (Node, TempDir) {
+pub async fn start(change: impl FnOnce(&mut Options, &Path)) -> (Node, TempDir) {
     let (directory, mut options) = (tempfile::tempdir().unwrap(), options());
     options.snapshots = Some(SnapshotOptions::new(directory.path().into()));
     change(&mut options, directory.path());
@@ -249,8 +249,36 @@ async fn rows_that_a_deploy_has_replaced_are_not_resumed() {
     let resume = json!({"resume": {"id": id_in(&head), "offset": 1_000_003}});
     node.write("ann", 0..1, 100);
     assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 200 "));
-    node.cluster.deploy(2);
+    node.cluster.deploy(2, &SYNC_CONFIG.replace("* FROM items WHERE owner", "id FROM items WHERE owner"));
     assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 404 "));
+}
+
+#[tokio::test]
+async fn a_deploy_that_changes_no_row_of_a_download_does_not_end_it() {
+    let (node, _directory) = start(|_, _| ()).await;
+    node.write("ann", 0..3000, 2000);
+    fetch(&node, "ann", &json!({}), "gzip").await;
+    let edited = SYNC_CONFIG.replace("owner = bucket.owner", "owner = bucket.owner AND id >= 0");
+    node.cluster.deploy(2, &edited);
+    let (head, whole) = fetch(&node, "ann", &json!({}), "gzip").await;
+    node.cluster.deploy(3, &format!("{edited}  other:\n    data: [SELECT * FROM notes]\n"));
+    node.write("ann", 0..1, 100);
+    let (head, rest) =
+        fetch(&node, "ann", &json!({"resume": {"id": id_in(&head), "offset": 1_000_003}}), "gzip").await;
+    assert!(head.contains(" 200 ") && rest == whole[1_000_003..], "{head}");
+}
+
+#[tokio::test]
+async fn a_download_that_began_with_one_users_rows_is_not_finished_for_another() {
+    let (node, _directory) = start(|_, _| ()).await;
+    node.write("ann", 0..3, 50);
+    node.cluster.put("asked#t[7]", (0..5000).map(|id| (id.to_string(), "x".repeat(2000))));
+    let mut body = json!({"packed": 1, "parameters": {"lists": [7]}});
+    let (head, _) = fetch(&node, "ann", &body, "gzip").await;
+    body["resume"] = json!({"id": id_in(&head), "offset": 1_000_003});
+    for (user, status) in [("ann", " 200 "), ("bob", " 404 ")] {
+        assert!(fetch(&node, user, &body, "gzip").await.0.contains(status), "{user}");
+    }
 }
 
 #[tokio::test]

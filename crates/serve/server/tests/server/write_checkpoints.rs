@@ -16,8 +16,10 @@ async fn start() -> Node {
 }
 
 async fn open(node: &Node, user: &str, buckets: &[&str]) -> Connection {
-    let after = node.cluster.store.published().wire().0.to_string();
-    let buckets: Vec<_> = buckets.iter().map(|name| json!({"name": name, "after": after})).collect();
+    // Another service counts its ops from 1.
+    let after = |name| if name == FOREIGN { 206 } else { node.cluster.store.published().wire().0 };
+    let buckets: Vec<_> =
+        buckets.iter().map(|&name| json!({"name": name, "after": after(name).to_string()})).collect();
     let request = json!({"client_id": "tablet-1", "buckets": buckets}).to_string();
     node.open(&token(user), request.as_bytes(), Transport::default()).await.unwrap()
 }
@@ -123,4 +125,14 @@ async fn a_number_that_one_user_awaits_is_reached_for_the_next_user_of_the_devic
     let awaited = assign(&node, "guest").await;
     node.write("ann", 0..1, 50);
     assert_eq!(carried(&mut stream).await, Some(awaited));
+}
+
+#[tokio::test]
+async fn a_device_that_missed_a_deploy_is_served_while_the_source_is_away() {
+    let node = start().await;
+    let before = assign(&node, "ann").await;
+    node.cluster.source_is_current.send_replace(false);
+    for (user, number) in [("ann", Some(before)), ("bob", None)] {
+        assert_eq!(carried(&mut open(&node, user, &[r#"mine#old["ann"]"#]).await).await, number);
+    }
 }

@@ -41,9 +41,15 @@ impl TabletPosition {
         }
     }
 
-    /// Whether that `after` was sent before a cold start that may have lost checkpoints.
-    pub fn predates_loss(after: WireId, snapshot: &CheckpointGuard) -> bool {
-        Some(after.op()) < snapshot.0.timeline.lost_before
+    /// Whether a tablet with that `after` may have been sent a write checkpoint of which no record is left.
+    pub fn predates_records(after: WireId, snapshot: &CheckpointGuard) -> bool {
+        let timeline = &snapshot.0.timeline;
+        Some(after.op()) < timeline.lost_before || Some(after.op().era()) <= timeline.format_2_through
+    }
+
+    /// Whether that `after` is in our range of ids, and yet is none that this history has published.
+    pub fn is_of_lost_history(after: WireId, snapshot: &CheckpointGuard) -> bool {
+        after.op().era() >= Era::FIRST && !snapshot.0.timeline.contains(after.op())
     }
 
     pub(super) fn sent(point: Point, tag: Era) -> Self {

@@ -45,7 +45,7 @@ pub(crate) fn from_format_2(
     version: Version,
     options: &Options,
 ) -> Result<Version> {
-    let (dir, Root { timeline, manifest, swept_ms }) = (&files.dir, root.parse(&files.dir)?);
+    let (dir, Root { mut timeline, manifest, swept_ms }) = (&files.dir, root.parse(&files.dir)?);
     for name in dir.list()?.iter().filter(|name| name.starts_with("run-") || name.starts_with("dictionary-"))
     {
         dir.remove(name)?;
@@ -58,6 +58,8 @@ pub(crate) fn from_format_2(
         "rewriting the bucket store in this release's format"
     );
 
+    // The log's unflushed end may have opened one more.
+    timeline.format_2_through = timeline.last_id().era().next();
     let schedule = Schedule { swept_ms, ..Schedule::default() };
     let mut upgrade = Upgrade {
         version: Version { timeline: timeline.into(), schedule, ..version },

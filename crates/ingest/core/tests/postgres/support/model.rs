@@ -68,6 +68,10 @@ impl Model {
         self.staged.len()
     }
 
+    pub fn last_put(&self) -> OpId {
+        self.live.values().map(|(put, _)| put.id).max().unwrap()
+    }
+
     pub fn apply(&mut self, bytes: &Bytes) {
         let batch = Batch::decode(bytes).unwrap();
         let skips = batch.after > self.last_id && batch.after.starts_block();

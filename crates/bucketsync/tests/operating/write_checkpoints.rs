@@ -1,0 +1,65 @@
+//! A write checkpoint is not taken back when the cluster loses its record of it.
+
+use std::fs;
+
+use bucketsync_client::{Connection, Transport};
+use bucketsync_testkit::{Cluster, Node};
+use serde_json::{Value, json};
+
+use crate::support::*;
+use crate::upgrade::copy;
+
+async fn choose(cluster: &Cluster, number: u64) -> u64 {
+    _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let request = reqwest::Client::new().post(format!("{}/sync/checkpoint-request", cluster.node(0).url()));
+    let body = json!({"client_id": "tablet-1", "checkpoint_request_id": number}).to_string();
+    let reply =
+        request.bearer_auth(cluster.token("ada")).body(body).send().await.unwrap().text().await.unwrap();
+    serde_json::from_str::<Value>(&reply).unwrap()["data"]["checkpoint_request_id"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+/// The number in the first checkpoint that answers this request.
+async fn first_carried(cluster: &Cluster, request: &[u8]) -> Option<u64> {
+    let (url, token) = (cluster.node(0).url().parse().unwrap(), cluster.token("ada"));
+    let mut connection = Connection::open(&url, &token, request, Transport::default()).await.unwrap();
+    loop {
+        let line: Value = serde_json::from_slice(connection.next_line().await.unwrap().unwrap()).unwrap();
+        if let Some(checkpoint) = line.get("checkpoint") {
+            return checkpoint["write_checkpoint"].as_str().map(|number| number.parse().unwrap());
+        }
+    }
+}
+
+async fn restart(node: &Node, meanwhile: impl FnOnce()) {
+    node.kill();
+    meanwhile();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chosen_number_outlasts_the_loss_of_the_disks() {
+    for is_restored in [true, false] {
+        let ((cluster, postgres), backup) = (start(1).await, tempfile::tempdir().unwrap());
+        let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+        choose(&cluster, 1).await;
+        restart(node, || copy(&node.data_dir(), backup.path())).await;
+        assert_eq!(choose(&cluster, 5).await, 5);
+        device.sync(node, &postgres).await;
+        restart(node, || {
+            fs::remove_dir_all(node.data_dir()).unwrap();
+            if is_restored {
+                copy(backup.path(), &node.data_dir());
+            }
+        })
+        .await;
+        let carried = first_carried(&cluster, &device.tablet.connect()).await;
+        assert!(carried >= Some(5), "restored: {is_restored}; it carried {carried:?}");
+        // As the SDK does when it connects. It goes on counting from the answer.
+        assert!(Some(choose(&cluster, 5).await) >= carried);
+    }
+}
