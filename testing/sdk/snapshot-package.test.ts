@@ -106,6 +106,7 @@ test.for(['with', 'without'])(
           );
           if (line.includes('checkpoint_complete')) break;
         }
+        body.on('error', () => {}).destroy();
       })();
     });
     const db = open(schema);
