@@ -39,6 +39,7 @@ pub struct CatalogVersion {
     /// If two versions from one connection agree on it, no table has joined or left a wanted parent in between, and, if
     /// the scope has open names, none has been created and dropped. The fingerprint changes with it.
     pub passing_tables: u64,
+    /// It leaves out the commits that a synchronous standby may still lack.
     pub visibility: Visibility,
     /// How long the server worked on it.
     pub cost: Duration,

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell};
 
+use crate::standbys::Standbys;
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
     ConnectOptions, Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record,
@@ -20,7 +21,8 @@ use crate::{
 /// The most that a leader must hold at once.
 const NEEDS: Needs = Needs {
     // The session's, the markers', the witness's, these checks' and the one that asks why the stream is silent;
-    // one for a copy's snapshot, and its four readers. Further copies wait their turn if they cannot connect.
+    // one for a copy's snapshot, and its four readers. Further copies wait their turn if they cannot connect. The one
+    // that waits for synchronous standbys is seldom needed beside all of those.
     connections: 10,
     wal_senders: 1,
     slots: 1,
@@ -70,6 +72,7 @@ impl source::Source for Database {
             catalog,
             restart_point: Mutex::default(),
             probe: OnceCell::new(),
+            standbys: Mutex::default(),
         }))
     }
 
@@ -93,14 +96,17 @@ struct Connection {
     catalog: Mutex<CatalogReader>,
     restart_point: Mutex<RestartPoint>,
     probe: OnceCell<Mutex<CatalogProbe>>,
+    standbys: Mutex<Standbys>,
 }
 
 #[async_trait]
 impl source::Connection for Connection {
     async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
-        let mut catalog = self.catalog.lock().await;
-        Ok(probe.lock().await.version(scope, &mut catalog).await?)
+        let (mut probe, mut standbys) = (probe.lock().await, self.standbys.lock().await);
+        standbys.confirm(&self.database.connection).await?;
+        let version = probe.version(scope, &mut *self.catalog.lock().await).await?;
+        Ok(CatalogVersion { visibility: standbys.limit(version.visibility, &probe.standby_names), ..version })
     }
 
     /// A publication that leaves changes out would have us publish states that the source never had.

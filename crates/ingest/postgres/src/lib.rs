@@ -28,6 +28,7 @@ mod restart_point;
 mod slot;
 mod snapshot;
 mod sql;
+mod standbys;
 mod stream;
 mod unprintable;
 mod validate;

@@ -21,7 +21,9 @@ pub struct Replication {
 impl Replication {
     /// `term` goes into `application_name`, for [`Source::fence`](crate::Source::fence).
     pub async fn connect(options: &ConnectOptions, term: u64) -> Result<Self> {
-        let mut connection = Connection::connect(options, &crate::slot::application_name(term), true).await?;
+        let mut connection =
+            Connection::connect(options, &crate::slot::application_name(term), net::Purpose::Replication)
+                .await?;
         let (wal_id, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
         Ok(Self { connection, options: options.clone(), wal_id })
     }

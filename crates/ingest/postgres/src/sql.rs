@@ -28,7 +28,7 @@ impl Source {
     pub async fn connect(options: &ConnectOptions) -> Result<Self> {
         // A call that is given up must not stay queued for a lock, in front of the application's.
         let lock_timeout = (options.query_timeout / 3).as_millis().max(1);
-        let mut connection = Connection::connect(options, "bucketsync", false).await?;
+        let mut connection = Connection::connect(options, "bucketsync", net::Purpose::Queries).await?;
         net::within(options.connect_timeout, connection.query(&format!("SET lock_timeout = {lock_timeout}")))
             .await?;
         let version = connection.server.version;

@@ -36,7 +36,7 @@ pub async fn tables_changed(
         Lsn(commit_lsn.0 + 1),
         escape_literal(&escape_identifier(publication))
     );
-    let mut connection = Connection::connect(options, "bucketsync", false).await?;
+    let mut connection = Connection::connect(options, "bucketsync", crate::net::Purpose::Queries).await?;
     match tokio::time::timeout(PATIENCE, connection.query_or_cancel(&sql, options)).await {
         // It changed at least one, or the stream would not have failed.
         Ok(Ok(rows)) if rows.len() > 1 => {

@@ -21,6 +21,7 @@ mod restarts;
 mod rows;
 mod schema;
 mod silent_ddl;
+mod standbys;
 mod support;
 mod takeovers;
 mod verify;

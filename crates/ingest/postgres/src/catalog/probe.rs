@@ -26,7 +26,8 @@ const PROBE: &str = "
                UNION ALL SELECT writer FROM ($unsettled) edits), 0),
            pg_snapshot_xmax(pg_current_snapshot())::text::int8,
            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
-           extract(epoch FROM clock_timestamp() - statement_timestamp())::float8";
+           extract(epoch FROM clock_timestamp() - statement_timestamp())::float8,
+           current_setting('synchronous_standby_names')";
 
 /// Planning would take longer than the query, and rows that came in another order would look like a change.
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET jit = off;
@@ -38,6 +39,8 @@ pub struct CatalogProbe {
     statement: Statement,
     hierarchies: Hierarchies,
     passing_tables: PassingTables,
+    /// As of the last version.
+    pub(crate) standby_names: String,
 }
 
 impl Source {
@@ -48,8 +51,8 @@ impl Source {
         let sql = PROBE.replace("$schemas", schemas).replace("$unsettled", &unsettled);
         let prepare = net::within(self.timeout, async { Ok(self.client.prepare(&sql).await?) });
         let (_, statement) = tokio::try_join!(self.query(SETTINGS), prepare)?;
-        let (hierarchies, passing_tables) = Default::default();
-        Ok(CatalogProbe { source: self.clone(), statement, hierarchies, passing_tables })
+        let (hierarchies, passing_tables, standby_names) = Default::default();
+        Ok(CatalogProbe { source: self.clone(), statement, hierarchies, passing_tables, standby_names })
     }
 }
 
@@ -60,7 +63,7 @@ impl CatalogProbe {
         scope: &CatalogScope,
         catalog: &mut CatalogReader,
     ) -> Result<CatalogVersion> {
-        let Self { source, statement, hierarchies, passing_tables } = self;
+        let Self { source, statement, hierarchies, passing_tables, standby_names } = self;
         let queries = async {
             hierarchies.watch(source, catalog.hierarchies()).await?;
             let probe = async {
@@ -82,6 +85,7 @@ impl CatalogProbe {
             net::within(source.timeout, queries).await?;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
+        *standby_names = row.try_get(4)?;
         // The stream gives transaction ids without their epoch.
         let running = row.try_get::<_, Vec<i64>>(2)?.into_iter().map(|xid| xid as u32).collect();
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);

@@ -34,12 +34,25 @@ const SESSION_OPTIONS: &str = concat!(
     "-c row_security=off ",
     // Copies and slot creation take as long as they take.
     "-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 ",
-    // A marker must be flushed to be streamed, but must not wait for a standby, which might be us.
-    "-c synchronous_commit=local -c default_transaction_read_only=off ",
-    "-c jit=off -c max_parallel_workers_per_gather=0 ",
+    "-c default_transaction_read_only=off -c jit=off -c max_parallel_workers_per_gather=0 ",
     // Postgres releases the locks and snapshots of a node that has vanished.
     "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3",
 );
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    Queries,
+    Replication,
+    /// Its commits wait for standbys as the application's do.
+    Barrier,
+}
+
+impl Purpose {
+    fn session_options(self) -> &'static str {
+        // A marker must be flushed to be streamed, but must not wait for a standby, which might be us.
+        if self == Self::Barrier { "" } else { "-c synchronous_commit=local" }
+    }
+}
 
 /// The first query on each connection. It also lifts the timeouts that not every version has. It runs before the
 /// search path is known to be ours, so it has no operator and names the schema of each function.

@@ -11,7 +11,7 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::socket::{Endpoint, Socket};
-use super::{SESSION_CHECK, SESSION_OPTIONS, ServerInfo, hosts, login};
+use super::{Purpose, SESSION_CHECK, SESSION_OPTIONS, ServerInfo, hosts, login};
 use crate::{ConnectOptions, Error, Field, Result, Tuple};
 
 /// A tag and a length.
@@ -25,6 +25,8 @@ pub(crate) struct Connection {
     pub(super) socket: Box<dyn Socket>,
     endpoint: Endpoint,
     pub server: ServerInfo,
+    /// How many warnings and notices its queries have had.
+    pub notices: u64,
     received: BytesMut,
     /// The process id and secret that a cancel request must quote.
     cancel_key: (i32, i32),
@@ -50,12 +52,8 @@ impl Frame {
 
 impl Connection {
     /// Connects to the primary among the hosts. A lone host is taken even if it is a standby.
-    pub async fn connect(
-        options: &ConnectOptions,
-        application_name: &str,
-        replication: bool,
-    ) -> Result<Self> {
-        hosts::find_primary(options, |endpoint| Self::open(endpoint, options, application_name, replication))
+    pub async fn connect(options: &ConnectOptions, application_name: &str, purpose: Purpose) -> Result<Self> {
+        hosts::find_primary(options, |endpoint| Self::open(endpoint, options, application_name, purpose))
             .await
     }
 
@@ -63,7 +61,7 @@ impl Connection {
         endpoint: Endpoint,
         options: &ConnectOptions,
         application_name: &str,
-        replication: bool,
+        purpose: Purpose,
     ) -> Result<Self> {
         let socket = endpoint.open(options).await?;
         let mut connection = Self {
@@ -72,16 +70,18 @@ impl Connection {
             server: ServerInfo::default(),
             received: BytesMut::new(),
             cancel_key: (0, 0),
+            notices: 0,
         };
-        let settings = format!("{} {SESSION_OPTIONS}", options.server_options);
+        let settings = format!("{} {SESSION_OPTIONS} {}", options.server_options, purpose.session_options());
         let parameters = [
             ("user", options.user.as_str()),
             ("database", &options.database),
             ("client_encoding", "UTF8"),
             ("application_name", application_name),
-            ("options", settings.trim_start()),
+            ("options", settings.trim()),
         ];
-        let parameters = parameters.into_iter().chain(replication.then_some(("replication", "database")));
+        let replication = (purpose == Purpose::Replication).then_some(("replication", "database"));
+        let parameters = parameters.into_iter().chain(replication);
         connection.send(|out| frontend::startup_message(parameters, out)).await?;
         login::authenticate(&mut connection, options).await?;
         connection.rows().await?;
@@ -181,6 +181,7 @@ impl Connection {
                 Frame::CANCEL_KEY => self.cancel_key = (body.try_get_i32()?, body.try_get_i32()?),
                 Frame::DATA_ROW => rows.push(Row(Tuple::queried(body))),
                 Frame::ERROR => return Err(server_error(&body)),
+                Frame::NOTICE => self.notices += 1,
                 Frame::READY => return Ok(rows),
                 _ => {}
             }

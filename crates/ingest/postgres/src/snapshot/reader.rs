@@ -94,7 +94,7 @@ impl Pool {
 }
 
 async fn open(options: &ConnectOptions) -> Result<(i32, Connection)> {
-    let mut connection = Connection::connect(options, "bucketsync copy", false).await?;
+    let mut connection = Connection::connect(options, "bucketsync copy", net::Purpose::Queries).await?;
     let setup = format!("{SETTINGS}; {}", net::RAW_BYTES);
     let rows = net::within(options.query_timeout, connection.query(&setup)).await?;
     Ok((Row::first(&rows)?.get(0)?, connection))
