@@ -16,6 +16,7 @@ mod partitions;
 mod passing;
 mod positions;
 mod random;
+mod random_copies;
 mod random_migrations;
 mod restarts;
 mod rows;
