@@ -25,12 +25,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Ingest {
     cluster: Cluster,
-    local: Arc<RwLock<Option<Handle>>>,
+    local: LocalIngest,
 }
 
+/// Holds a handle while this node leads.
+pub type LocalIngest = Arc<RwLock<Option<Handle>>>;
+
 impl Ingest {
-    pub fn new(cluster: Cluster) -> Self {
-        Self { cluster, local: Arc::default() }
+    pub fn new(cluster: Cluster, local: LocalIngest) -> Self {
+        Self { cluster, local }
     }
 
     /// Present while this node leads.

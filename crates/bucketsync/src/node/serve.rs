@@ -152,7 +152,8 @@ fn assemble(
     let (machine, refill) = repair::open_machine(&data_dir, &config, has_peers)?;
     let store = machine.store.clone();
     store.pause_compaction(!config.tuning.compaction_enabled);
-    let witness = Arc::new(Witness::new(&config, machine.index.clone()));
+    let local_ingest = leader::LocalIngest::default();
+    let witness = Arc::new(Witness::new(&config, machine.index.clone(), local_ingest.clone()));
     let options = bucketsync_cluster::Options {
         peering,
         refill,
@@ -160,7 +161,7 @@ fn assemble(
         ..bucketsync_cluster::Options::new(data_dir.log())
     };
     let cluster = Cluster::start_tuned(options, settings::cluster(&config), machine.clone())?;
-    let ingest = Ingest::new(cluster.clone());
+    let ingest = Ingest::new(cluster.clone(), local_ingest);
     let hub = Hub::new(store.clone(), settings::hub(&config));
     let readiness = watch::Sender::new(Err(Unavailable("this node is starting".into())));
     let freshness = Arc::<freshness::Freshness>::default();

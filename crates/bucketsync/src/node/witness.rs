@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bucketsync_cluster::Owner;
+use bucketsync_cluster::{Owner, Standing};
 use bucketsync_config::Config;
 use bucketsync_ingest::{OWNER_FIELD, RowIndex, is_torn_down};
 use bucketsync_postgres::{ConnectOptions, Record, Result, Source};
@@ -11,6 +11,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use super::leader::LocalIngest;
 
 /// A leader calls more often than this. Other voters need a connection only while they start.
 const IDLE_LIMIT: Duration = Duration::from_secs(3);
@@ -33,16 +35,19 @@ pub struct Witness {
     options: ConnectOptions,
     slot_prefix: String,
     index: Arc<RowIndex>,
+    ingest: LocalIngest,
+    /// A read replica's rare calls leave no connection open, as there may be hundreds of replicas.
+    last_call: Mutex<Option<Instant>>,
     /// A call takes the connection, and puts it back only if it succeeds. So one that hangs and is given up does not
     /// hold up the next.
     idle: Arc<Mutex<Option<(Source, Instant)>>>,
 }
 
 impl Witness {
-    pub fn new(config: &Config, index: Arc<RowIndex>) -> Self {
+    pub fn new(config: &Config, index: Arc<RowIndex>, ingest: LocalIngest) -> Self {
         let (options, slot_prefix) =
             (config.source.connection.clone(), config.source.slot_name_prefix.clone());
-        Self { options, slot_prefix, index, idle: Arc::default() }
+        Self { options, slot_prefix, index, ingest, last_call: Mutex::default(), idle: Arc::default() }
     }
 
     async fn call<T, F: Future<Output = Result<T>>>(
@@ -57,6 +62,9 @@ impl Witness {
             };
             let output = work(source.clone()).await?;
             let (idle, now) = (self.idle.clone(), Instant::now());
+            if self.last_call.lock().replace(now).is_none_or(|last| now - last > IDLE_LIMIT) {
+                return Ok(output);
+            }
             *idle.lock() = Some((source, now));
             tokio::spawn(async move {
                 tokio::time::sleep(IDLE_LIMIT).await;
@@ -100,6 +108,23 @@ impl bucketsync_cluster::Witness for Witness {
 
     fn is_in_use(&self) -> BoxFuture<'_, Result<bool, String>> {
         self.call(move |source| async move { Ok(source.record(&self.slot_prefix).await?.exists()) }).boxed()
+    }
+
+    fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
+        // Ingest no longer connects, and whoever has started since has taken the source.
+        if is_torn_down(&self.index, incarnation).is_ok_and(|is_so| is_so) {
+            return ready(Ok(Standing::Source)).boxed();
+        }
+        self.call(move |source| async move {
+            let instance = source.instance().await?;
+            let accepted = self.ingest.read().as_ref().and_then(|ingest| ingest.status().accepted);
+            Ok(match accepted.filter(|it| Source::instance_of(it.database, it.started_us) == instance) {
+                Some(accepted) if accepted.is_adopted => Standing::Adopted,
+                Some(_) => Standing::Source,
+                None => Standing::Unproven,
+            })
+        })
+        .boxed()
     }
 
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {

@@ -222,3 +222,38 @@ async fn a_restore_that_loses_a_tablets_record_does_not_take_its_write_checkpoin
     std::fs::rename(&backup, node.data_dir()).unwrap();
     assert!(write_checkpoints().await.first() > before.as_ref());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_to_before_the_nodes_last_started_empty_costs_tablets_only_the_differences() {
+    let (cluster, mut source) = start(3).await;
+    let mut backup = source.snapshot().unwrap();
+    cluster.nodes().iter().for_each(|node| node.kill());
+    for node in cluster.nodes() {
+        node.wipe().unwrap();
+        node.start().unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    let (mut device, node) = (Device::new(&cluster), cluster.node(0));
+    device.sync(node, &source).await;
+
+    source.stop().unwrap();
+    backup.take_address_of(source).unwrap();
+    assert_goes_on(&mut device, node, &backup).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_server_that_holds_the_record_of_a_rehearsal_can_be_adopted() {
+    let (cluster, old) = start(3).await;
+    let (mut device, node) = (Device::new(&cluster), cluster.node(0));
+    device.sync(node, &old).await;
+    let (rehearsal, new) = start(1).await;
+    rehearsal.node(0).stop().await.unwrap();
+
+    repoint(&cluster, &old, &new);
+    for node in cluster.nodes() {
+        restart(node).await;
+    }
+    await_problem(node, "is not the database that tablets are synced from").await;
+    node.admin(&["adopt", "--yes"]).await.unwrap();
+    assert_goes_on(&mut device, node, &new).await;
+}

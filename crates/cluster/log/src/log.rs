@@ -122,6 +122,10 @@ impl Log {
         self.index.lock().manifest.contents
     }
 
+    pub fn history(&self) -> Option<u64> {
+        self.index.lock().manifest.lineage.history()
+    }
+
     pub fn incarnation(&self) -> Option<u64> {
         self.index.lock().manifest.lineage.incarnation()
     }

@@ -32,6 +32,7 @@ mod copy;
 mod election;
 mod error;
 mod feed;
+mod glances;
 mod gossip;
 pub mod host;
 mod identity;
@@ -66,7 +67,7 @@ mod voter;
 mod witness;
 
 use bucketsync_log::{self as log, packed};
-pub use bucketsync_recovery::{AdmissionPoint, Owner};
+pub use bucketsync_recovery::{AdmissionPoint, Owner, Standing};
 pub use bucketsync_transfer::Export;
 pub use cluster::Cluster;
 pub use error::{Error, Failure};

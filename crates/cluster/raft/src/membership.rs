@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::{Membership, Owner, Review, review_record};
+use bucketsync_recovery::{Membership, Owner, Review, Standing, may_take_over, review_record};
 use openraft::{BasicNode, ChangeMembers, Precondition};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -69,7 +69,10 @@ impl Reconfigurer {
         let voters = voters_after(&membership, &change)?;
         let unreachable =
             |why| Error::unavailable(format!("a change of voters needs the source database: {why}"));
-        self.witness.read().await.map_err(unreachable)?;
+        let record = self.witness.read().await.map_err(unreachable)?;
+        if record.is_some_and(|record| Some(record.history) != leader.lineage().history()) {
+            return Err(unreachable("the leader's settings name another cluster's".into()));
+        }
 
         let outcome = async {
             if let Some(new) = &change.add {
@@ -89,7 +92,12 @@ impl Reconfigurer {
 
     /// Makes `name` a learner, and waits until it has caught up.
     async fn fill(&self, leader: &Voter, name: &str) -> Result<(), Error> {
-        let process = self.surveyor.ask(name).await?.0.process;
+        let foreign = || Error::refused(format!("{name} holds data from another cluster"));
+        let (report, _) = self.surveyor.ask(name).await?;
+        if report.cluster().is_some_and(|history| Some(history) != leader.lineage().history()) {
+            return Err(foreign());
+        }
+        let process = report.process;
         let survey = self.surveyor.survey(Reach::Members).await.survey;
         if let Some(other) = survey.member_name(process, &self.membership()).filter(|other| *other != name) {
             return Err(Error::refused(format!("{name} is the same node as {other}")));
@@ -98,10 +106,8 @@ impl Reconfigurer {
         let mut heard = Instant::now();
         loop {
             match self.surveyor.ask(name).await {
+                Ok((report, _)) if report.is_foreign_to(leader.lineage()) => return Err(foreign()),
                 Ok((report, details)) if report.has_caught_up() && details.is_in_touch => return Ok(()),
-                Ok((report, _)) if report.is_foreign_to(leader.lineage()) => {
-                    return Err(Error::refused(format!("{name} holds data from another cluster")));
-                }
                 Ok(_) => heard = Instant::now(),
                 Err(error) if heard.elapsed() > ABSENCE => return Err(error),
                 Err(_) => {}
@@ -173,13 +179,17 @@ impl Reconfigurer {
 
     /// Makes the record name this incarnation and its voters, and returns it. `None` if a later one owns the source.
     async fn update_record(&self, leader: &Voter, record: Option<Owner>) -> Result<Option<Owner>, Error> {
+        let is_void = match record.as_ref().filter(|it| Some(it.history) != leader.lineage().history()) {
+            Some(foreign) => self.may_take_over(leader, foreign).await?,
+            None => false,
+        };
         let review = |end: u64| {
             let position = self.log.position(end).ok_or(Error::NotLeader)?;
             let (stored, as_of) = (&position.last_membership, position.last_log_id);
             let (since, as_of) = stored.log_id().zip(as_of).ok_or(Error::NotLeader)?;
             let membership = named(stored.membership());
             Ok::<_, Error>(review_record(
-                record.as_ref(),
+                record.as_ref().filter(|_| !is_void),
                 leader.lineage(),
                 &membership,
                 plain(since),
@@ -199,6 +209,27 @@ impl Reconfigurer {
                 Ok(false) => Err(Error::unavailable("the source's record changed meanwhile")),
                 Err(why) => Err(Error::Unavailable(why)),
             },
+        }
+    }
+
+    /// False if the other history has taken our source. Fails while that cannot be told, as when this node's settings name
+    /// another deployment's database.
+    async fn may_take_over(&self, leader: &Voter, foreign: &Owner) -> Result<bool, Error> {
+        let incarnation = leader.admission_point().incarnation;
+        let standing = self.witness.standing(incarnation).await.map_err(Error::Unavailable)?;
+        if standing == Standing::Unproven {
+            return Err(Error::unavailable(
+                "the database belongs to another cluster, and may not be our source",
+            ));
+        }
+        if !may_take_over(foreign, leader.lineage(), standing) {
+            return Ok(false);
+        }
+        match self.witness.active_reader().await.map_err(Error::Unavailable)? {
+            Some(reader) => {
+                Err(Error::unavailable(format!("another cluster is reading the database: {reader}")))
+            }
+            None => Ok(true),
         }
     }
 

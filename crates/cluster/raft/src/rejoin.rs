@@ -8,6 +8,7 @@ use bucketsync_recovery::{Admission, Candidacy, GRACE, Invitation, Obstacle, Ste
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_start::Coordinator;
+use crate::glances::Glances;
 use crate::investigation::{Findings, Investigator};
 use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::phase::{Lifecycle, Phase};
@@ -29,7 +30,10 @@ pub enum Outcome {
         enrolment: Enrolment,
         sponsor: String,
     },
-    Follow(Answers),
+    Follow {
+        leader: String,
+        answers: Answers,
+    },
     StartOver,
 }
 
@@ -48,6 +52,7 @@ impl Rejoiner {
     /// Stays outside Raft under one nonce. Absent voters have had `head_start` to answer already.
     pub async fn recover(&self, head_start: Duration) -> io::Result<Outcome> {
         let (nonce, began) = (self.tasks.random(), Instant::now());
+        let mut glances = Glances::new();
         let mut candidacy: Option<(Candidacy, Instant)> = None;
         let credit = || if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
         while !self.storage.is_damaged() {
@@ -57,7 +62,7 @@ impl Rejoiner {
                 |findings: &Findings| match next_step(&self.investigator.view(findings, credit())) {
                     Step::Wait { is_candidate: false, .. } => false,
                     Step::Wait { .. } | Step::Coordinate(_) => candidacy.is_none(),
-                    Step::Accept { .. } | Step::AskToJoin { .. } | Step::Follow => true,
+                    Step::Accept { .. } | Step::AskToJoin { .. } | Step::Follow { .. } => true,
                 };
             let findings = self.investigator.watch(Reach::Everyone, are_urgent).await;
             if self.storage.is_damaged() {
@@ -68,7 +73,7 @@ impl Rejoiner {
                 // A node that was paused has not been waiting for anyone.
                 view.waited += candidacy.waited(&view, self.peers.liveness().awake_since(*since));
             }
-            let (is_forced, needs_record) = (view.is_forced, view.needs_record());
+            let (is_forced, is_empty) = (view.is_forced, view.own.cluster().is_none());
             let (reason, is_candidate) = match next_step(&view) {
                 Step::Accept { name, coordinator, admission } => {
                     return Ok(self.enrol(name, coordinator, admission, Roster::default(), None));
@@ -77,7 +82,12 @@ impl Rejoiner {
                     Some((admission, roster)) => return Ok(self.enrol(name, leader, admission, roster, None)),
                     None => (Some(format!("{leader} and a majority to admit this node")), false),
                 },
-                Step::Follow => return Ok(Outcome::Follow(findings.answers)),
+                Step::Follow { .. } if is_empty && glances.must_wait(&findings, &view) => (None, false),
+                Step::Follow { leader } => {
+                    let answers =
+                        Answers { survey: findings.answers.survey.with_strangers(), ..findings.answers };
+                    return Ok(Outcome::Follow { leader, answers });
+                }
                 Step::Coordinate(start) => {
                     match self.coordinator.open(&start, &findings.answers, is_forced).await? {
                         Ok(invitation) => {
@@ -113,6 +123,7 @@ impl Rejoiner {
 
             // Soon after a start, the others are likely to be just behind.
             let pause = (began.elapsed() / 8).clamp(RETRY.0, RETRY.1);
+            let needs_record = view.needs_record() || view.is_lost() && glances.is_due(&view);
             if !(needs_record && self.investigator.request_record().await) {
                 sleep(pause).await;
             }

@@ -63,8 +63,13 @@ pub struct FeederAttempts {
 
 impl Replica {
     /// Returns when the node must survey the cluster afresh, or on `interruption`.
-    pub async fn follow(&self, answers: &Answers, interruption: impl Future<Output = ()>) -> io::Result<()> {
-        let Some((_, leader)) = answers.survey.leader() else { return Ok(()) };
+    pub async fn follow(
+        &self,
+        leader: &str,
+        answers: &Answers,
+        interruption: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let leader = &answers.survey.reports[leader];
         let has_answered = |member: &String| answers.survey.reports.contains_key(member);
         self.identity
             .follow(&leader.membership, leader.membership.members().iter().all(has_answered))
@@ -79,7 +84,7 @@ impl Replica {
         let feeders = || placement::feeders(&name, &peers, log.range().end, &late);
         if !conform().await? || feeders().is_empty() {
             // A copy takes long enough for the survey to go out of date.
-            return self.copy(&name, &peers).await;
+            return self.copy(&name, &peers, leader.lineage.history()).await;
         }
         log.commit(log.range().end);
 
@@ -132,7 +137,7 @@ impl Replica {
         }
     }
 
-    async fn copy(&self, name: &str, peers: &[Peer<'_>]) -> io::Result<()> {
+    async fn copy(&self, name: &str, peers: &[Peer<'_>], history: Option<u64>) -> io::Result<()> {
         let trusts_relays = !self.history.relay_has_failed.load(Relaxed);
         let sources = placement::sources(name, peers, trusts_relays);
         if sources.is_empty() {
@@ -140,7 +145,8 @@ impl Replica {
             sleep(4 * RETRY).await;
         }
         for source in sources {
-            let outcome = self.importer.fetch(source.name, Contents::SharedOnly, None).await?;
+            let outcome =
+                self.importer.fetch(source.name, Contents::SharedOnly, |it| it.history() == history).await?;
             if outcome != Fetched::Declined {
                 let is_relay = source.path.is_none();
                 self.history.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);

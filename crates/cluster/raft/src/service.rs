@@ -142,12 +142,23 @@ impl peer::Service for Connection {
     type Request = Call;
     type Reply = Result<Reply, Refusal>;
 
-    async fn answer(&self, Call { to, request }: Call) -> Result<Reply, Refusal> {
+    async fn answer(&self, Call { to, mut request, history }: Call) -> Result<Reply, Refusal> {
         let Service { identity, log, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
         }
         identity.check_call(&to, || named(&log.membership())).map_err(Refusal::WrongNode)?;
+        if history.zip(log.history()).is_some_and(|(theirs, ours)| theirs != ours) {
+            match &mut request {
+                Request::Report { caller } => *caller = None,
+                // The caller has checked that it may join this cluster.
+                Request::Admit { .. }
+                | Request::StartCopy { .. }
+                | Request::Piece { .. }
+                | Request::EndCopy { .. } => {}
+                _ => return Err(Refusal::WrongNode("a node of another cluster".into())),
+            }
+        }
         Ok(self.dispatch(&to, request).await?)
     }
 

@@ -114,7 +114,7 @@ pub fn start(
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let (touch, lifecycle, pins): (Arc<Touch>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
-    let peers = Arc::new(Peers::new(endpoint.clone(), liveness.clone()));
+    let peers = Arc::new(Peers::new(endpoint.clone(), liveness.clone(), log.clone()));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
     let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone()));
     let storage = Arc::new(Storage::new(log.clone(), applier.clone(), touch.clone()));

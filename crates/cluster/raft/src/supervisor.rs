@@ -76,7 +76,9 @@ impl Supervisor {
                         waited = GRACE;
                     }
                 }
-                Outcome::Follow(answers) => self.replica.follow(&answers, self.interruption()).await?,
+                Outcome::Follow { leader, answers } => {
+                    self.replica.follow(&leader, &answers, self.interruption()).await?
+                }
                 Outcome::StartOver => {}
             }
         }
@@ -100,7 +102,8 @@ impl Supervisor {
             let lineage = &enrolment.admission.lineage;
             let conform = || self.storage.conform(lineage, Contents::Whole);
             let is_ready = !is_behind && conform().await?
-                || self.importer.fetch(&sponsor, Contents::Whole, Some(lineage)).await? == Fetched::Copied
+                || self.importer.fetch(&sponsor, Contents::Whole, |offered| offered == lineage).await?
+                    == Fetched::Copied
                     && conform().await?;
             if !is_ready {
                 return Ok(Exit::Other);

@@ -43,7 +43,7 @@ pub enum LatePeers {
 pub struct Answers {
     /// Holds `own` under this node's name, if that is known.
     pub survey: Survey,
-    /// Has an entry for each report.
+    /// Has an entry for each report, strangers' too.
     pub details: BTreeMap<String, Details>,
     /// Made after all the others.
     pub own: Report,
@@ -181,7 +181,8 @@ impl Surveyor {
             let callers = callers.iter().filter(|_| reach == Reach::Everyone).cloned();
             report.membership.members().into_iter().chain(callers).collect::<Vec<_>>()
         };
-        let mut names = known_to(&self.reporter.report(), &self.reporter.callers());
+        let own = self.reporter.report();
+        let mut names = known_to(&own, &self.reporter.callers());
         names.extend(self.identity.seeds().iter().cloned().chain(others));
         let (mut survey, mut all_details) = (Survey::default(), BTreeMap::new());
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
@@ -191,8 +192,10 @@ impl Surveyor {
             }
             match calls.next().await {
                 Some((Ok((report, details)), name)) => {
-                    names = known_to(&report, &details.callers);
-                    survey.reports.insert(name.clone(), report);
+                    let known = known_to(&report, &details.callers);
+                    if survey.add(&own, name.clone(), report) {
+                        names = known;
+                    }
                     all_details.insert(name, details);
                 }
                 Some((Err(Error::Unavailable(reason)), name)) => _ = survey.silent.insert(name, reason),
@@ -217,6 +220,7 @@ impl Surveyor {
             survey.reports.insert(self.identity.label(), own);
             details.insert(self.identity.label(), self.reporter.details());
         }
+        details.retain(|name, _| survey.reports.contains_key(name));
         let voters = match survey.leader().or_else(|| survey.most_advanced()) {
             Some((_, report)) => report.membership.voters(),
             None => self.identity.seeds().clone(),
@@ -238,9 +242,12 @@ impl Surveyor {
     pub async fn known_names(&self) -> Vec<String> {
         let mut names: Vec<_> = self.members().await.into_iter().map(|member| member.name).collect();
         let Answers { survey, details, .. } = self.survey(Reach::Everyone).await;
-        let has_called = |name: &String| details.values().any(|it| it.callers.contains(name));
+        let has_called = |name: &String| {
+            !survey.strangers.contains_key(name)
+                && survey.reports.keys().any(|it| details[it].callers.contains(name))
+        };
         let silent: Vec<_> =
-            survey.silent.into_keys().filter(|it| has_called(it) && !names.contains(it)).collect();
+            survey.silent.keys().filter(|it| has_called(it) && !names.contains(it)).cloned().collect();
         names.extend(silent);
         names
     }

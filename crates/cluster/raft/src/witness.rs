@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketsync_recovery::Owner;
+use bucketsync_recovery::{Owner, Standing};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
@@ -30,6 +30,11 @@ pub trait Witness: Send + Sync + 'static {
     /// Whether the source holds anything of ours. After a teardown it does not, and a leader leaves it that way.
     fn is_in_use(&self) -> BoxFuture<'_, Result<bool, String>> {
         ready(Ok(true)).boxed()
+    }
+
+    /// Asked by the leader of `incarnation`, when the record is another history's.
+    fn standing(&self, _incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
+        ready(Ok(Standing::Source)).boxed()
     }
 
     /// The source's clock, since 1970. It settles which of two voters' clocks is wrong.
@@ -70,6 +75,10 @@ impl WitnessClient {
 
     pub async fn is_in_use(&self) -> Result<bool, String> {
         limited(self.witness.is_in_use()).await
+    }
+
+    pub async fn standing(&self, incarnation: u64) -> Result<Standing, String> {
+        limited(self.witness.standing(incarnation)).await
     }
 
     pub async fn date(&self) -> Result<Option<Duration>, String> {

@@ -7,7 +7,7 @@
 //!
 //! A cold start that too few accept does no harm. It writes no entry that counts, and so outranks nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::owner::Permission;
@@ -126,12 +126,28 @@ impl<N: Name> View<'_, N> {
             Ok(coordinator.membership.clone())
         } else if let Some((better, _)) = self.survey.most_advanced() {
             Err(Obstacle::Coordinator(better.clone()))
+        } else if coordinator.is_whole
+            && coordinator.machine_end > 0
+            && self.is_sole_voter(name, coordinator)?
+        {
+            // Its log is damaged, and no peer could have a better one.
+            Ok(Membership::of([name.clone()]))
         } else {
             self.first_voters(name, coordinator)
         }
     }
 
-    /// The same, if the log of `name` is from before a change of voters. It has to write the recorded voters into that
+    /// Whether the record says so. The log may have lost a change of voters with the rest of its end.
+    fn is_sole_voter(&self, name: &N, report: &Report<N>) -> Result<bool, Obstacle<N>> {
+        if report.membership.voters().iter().any(|voter| voter != name) {
+            return Ok(false);
+        }
+        let record = self.record.map_err(|why| Obstacle::Witness(why.to_owned()))?;
+        let is_ours = |record: &&Owner<N>| report.lineage.history().is_none_or(|it| it == record.history);
+        Ok(record.filter(is_ours).is_some_and(|record| record.voters.iter().eq([name])))
+    }
+
+    /// The voters of that incarnation, if the log of `name` is from before a change of voters. It has to write the recorded voters into that
     /// log. All of them must take part, and none may hold more.
     fn membership_after_restore(&self, name: &N, coordinator: &Report<N>) -> Option<Membership<N>> {
         let record = self.record.ok().flatten()?;
@@ -153,15 +169,18 @@ impl<N: Name> View<'_, N> {
 
     /// The voters of a new cluster, if `name` may found it: they all answer that they are empty.
     fn first_voters(&self, name: &N, founder: &Report<N>) -> Result<Membership<N>, Obstacle<N>> {
-        if let Some(why) = self.survey.first_silent(self.seeds) {
-            return Err(Obstacle::NotEveryVoter(why));
-        }
+        // A voter that only the record names has the seeds from before a change of voters.
+        let are_here = |voters: &&BTreeSet<N>| self.survey.first_silent(*voters).is_none();
+        let successors = self.fresh_record().map(|record| &record.voters).filter(are_here);
+        let successors = successors.filter(|voters| voters.contains(name) && !self.seeds.contains(name));
+        let seeds = match self.survey.first_silent(self.seeds) {
+            Some(why) => successors.ok_or(Obstacle::NotEveryVoter(why))?,
+            None => self.seeds,
+        };
         // If the record names other voters, and they are all here and empty too, they hand over by joint consensus.
-        let mut membership = Membership::of(self.seeds.iter().cloned());
+        let mut membership = Membership::of(seeds.iter().cloned());
         let recorded = self.record.ok().flatten().map(|record| &record.voters);
-        if let Some(voters) =
-            recorded.filter(|it| *it != self.seeds && self.survey.first_silent(*it).is_none())
-        {
+        if let Some(voters) = recorded.filter(|it| *it != seeds && self.survey.first_silent(*it).is_none()) {
             membership.configs.insert(0, voters.clone());
         }
         // Nodes may have been given different seeds, and a voter that its own leave out must still count itself.
@@ -179,10 +198,10 @@ impl<N: Name> View<'_, N> {
             let silent = self.survey.first_silent(&voters);
             return Err(silent.map_or(Obstacle::NoUsableLog(Some(holder.clone())), Obstacle::NotEveryVoter));
         }
-        if self.seeds.contains(name) && founder.is_whole {
+        if seeds.contains(name) && founder.is_whole {
             return Ok(membership);
         }
-        let other = self.seeds.iter().find(|seed| reports[seed].is_whole);
+        let other = seeds.iter().find(|seed| reports[seed].is_whole);
         Err(other.cloned().map_or(Obstacle::NoUsableLog(None), Obstacle::Coordinator))
     }
 

@@ -57,6 +57,27 @@ pub fn review_record<N: Name>(
     }
 }
 
+/// What the database that holds the record is to this cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The one that the cluster's data came from, though it may have been restored.
+    Source,
+    /// An operator has just said that it is to be the source.
+    Adopted,
+    /// It may be another deployment's.
+    Unproven,
+}
+
+/// Whether a leader may replace the `record` of another history. Otherwise that has superseded it, if this is its source.
+pub fn may_take_over<N: Name>(record: &Owner<N>, lineage: &Lineage, standing: Standing) -> bool {
+    match standing {
+        // A restore has brought back the cluster that this one replaced.
+        Standing::Source => record.may_be_copy && record.generation < lineage.generation(),
+        Standing::Adopted => true,
+        Standing::Unproven => false,
+    }
+}
+
 /// What a leader does about voters that do not call it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unreachable {

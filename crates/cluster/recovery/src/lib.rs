@@ -27,6 +27,7 @@
 //! Timers only choose among steps that are all safe.
 
 mod admission;
+mod allegiance;
 mod candidacy;
 mod cold_start;
 mod leader;
@@ -41,7 +42,7 @@ mod step;
 pub use admission::{Admission, AdmissionPoint, Invitation};
 pub use candidacy::Candidacy;
 pub use cold_start::{ColdStart, Opening};
-pub use leader::{Review, Unreachable, review_callers, review_record};
+pub use leader::{Review, Standing, Unreachable, may_take_over, review_callers, review_record};
 pub use lineage::{Fork, Lineage};
 pub use log_id::{LogId, end_after};
 pub use membership::{LOCAL, Membership, Name};

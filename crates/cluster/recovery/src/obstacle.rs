@@ -29,7 +29,10 @@ pub enum Obstacle<N = String> {
     /// A member does not answer, and this node has yet to learn its own name.
     OwnName(String),
     SameNode(N, N),
-    ForeignData,
+    /// This leader is of another cluster than the node's data.
+    ForeignData(N),
+    /// The node is empty, and its settings do not show that this leader's cluster is the one that is meant.
+    UnknownLeader(N),
     MixedClusters(N, N),
     /// No voter could lead, and perhaps this one still holds data.
     NoUsableLog(Option<N>),
@@ -67,9 +70,15 @@ impl<N: Name> fmt::Display for Obstacle<N> {
             ),
             Self::OwnName(why) => write!(f, "a member that may be this node ({why})"),
             Self::SameNode(a, b) => write!(f, "--peers to be corrected: {a} and {b} are the same node"),
-            Self::ForeignData => {
-                write!(f, "an operator: this node's data is from another cluster; empty it to join")
-            }
+            Self::ForeignData(leader) => write!(
+                f,
+                "an operator: this node's data is from another cluster than the one that {leader} leads; check --peers, \
+                 the source and --data-dir, and empty the directory only if the node should join that cluster"
+            ),
+            Self::UnknownLeader(leader) => write!(
+                f,
+                "--peers and the source database to name one cluster; {leader} leads one that may be another deployment's"
+            ),
             Self::MixedClusters(a, b) => {
                 write!(f, "an operator: {a} and {b} hold data from different clusters")
             }

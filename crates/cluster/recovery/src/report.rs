@@ -71,6 +71,20 @@ impl<N: Name> Report<N> {
         differs && self.is_whole && self.machine_end > 0
     }
 
+    /// The history whose data it holds, or has held. A cluster that has never had a leader binds nobody.
+    pub fn cluster(&self) -> Option<u64> {
+        self.lineage.history().filter(|_| self.holds_data() || !self.is_whole)
+    }
+
+    pub fn is_stranger_to(&self, other: &Self) -> bool {
+        self.cluster().zip(other.cluster()).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Whether it is a leader that has heard from a majority lately.
+    pub fn leads(&self) -> bool {
+        matches!(self.state, State::Voting { is_connected: true, is_leader: true, .. })
+    }
+
     pub(crate) fn is_blank(&self) -> bool {
         self.last.is_none() && self.machine_end == 0
     }
@@ -108,20 +122,39 @@ pub struct Survey<N: Ord = String> {
     pub reports: BTreeMap<N, Report<N>>,
     /// Why each of the others did not answer.
     pub silent: BTreeMap<N, String>,
+    /// The nodes of other clusters that answered. Their numbers mean nothing here, so they count among the silent.
+    pub strangers: BTreeMap<N, Report<N>>,
 }
 
 impl<N: Ord> Default for Survey<N> {
     fn default() -> Self {
-        Self { reports: BTreeMap::new(), silent: BTreeMap::new() }
+        Self { reports: BTreeMap::new(), silent: BTreeMap::new(), strangers: BTreeMap::new() }
     }
 }
 
 impl<N: Name> Survey<N> {
+    /// Files the answer of `name` to the node that reports `own`. Returns false if it is from another cluster.
+    pub fn add(&mut self, own: &Report<N>, name: N, report: Report<N>) -> bool {
+        let is_stranger = report.is_stranger_to(own);
+        if is_stranger {
+            self.silent.insert(name.clone(), format!("{name} holds data from another cluster"));
+            self.strangers.insert(name, report);
+        } else {
+            self.reports.insert(name, report);
+        }
+        !is_stranger
+    }
+
+    /// The survey of a node that is about to join another cluster.
+    pub fn with_strangers(mut self) -> Self {
+        self.silent.retain(|name, _| !self.strangers.contains_key(name));
+        self.reports.append(&mut self.strangers);
+        self
+    }
+
     /// A leader that has heard from a majority lately.
     pub fn leader(&self) -> Option<(&N, &Report<N>)> {
-        let leads =
-            |it: &Report<N>| matches!(it.state, State::Voting { is_connected: true, is_leader: true, .. });
-        self.reports.iter().filter(|(_, report)| leads(report)).max_by_key(|(_, report)| report.rank())
+        self.reports.iter().filter(|(_, report)| report.leads()).max_by_key(|(_, report)| report.rank())
     }
 
     /// The latest term in any log.

@@ -48,8 +48,10 @@ pub enum Step<N: Ord = String> {
         name: N,
         leader: N,
     },
-    /// Become a read replica.
-    Follow,
+    /// Become a read replica in the cluster of `leader`.
+    Follow {
+        leader: N,
+    },
     Coordinate(ColdStart<N>),
     /// `is_candidate` goes into the node's reports.
     Wait {
@@ -65,19 +67,35 @@ pub fn next_step<N: Name>(view: &View<N>) -> Step<N> {
     let wait = |obstacle| Step::Wait { obstacle, is_candidate: false };
     if let Some((coordinator, report, invitation)) = survey.invitation(nonce)
         && let Some(name) = survey.member_name(own.process, &report.membership)
+        && !view.has_rival(report)
     {
         let admission = invitation.admission.clone();
         return Step::Accept { name: name.clone(), coordinator: coordinator.clone(), admission };
     }
-    if let Some((leader, report)) = survey.leader() {
+    if let Some((leader, report)) = view.rightful_leader() {
+        let joined = report.is_stranger_to(own).then(|| survey.clone().with_strangers());
+        let (survey, leader) = (joined.as_ref().unwrap_or(survey), leader.clone());
         return match survey.member_name(own.process, &report.membership) {
-            Some(_) if own.is_foreign_to(&report.lineage) => wait(Obstacle::ForeignData),
-            Some(name) => Step::AskToJoin { name: name.clone(), leader: leader.clone() },
-            None => view
+            Some(name) => Step::AskToJoin { name: name.clone(), leader },
+            None => View { survey, ..*view }
                 .silent_name_of_own(&report.membership)
-                .map_or(Step::Follow, |why| wait(Obstacle::OwnName(why))),
+                .map_or(Step::Follow { leader }, |why| wait(Obstacle::OwnName(why))),
         };
     }
+    if let Some((leader, _)) = survey.leader() {
+        return wait(Obstacle::UnknownLeader(leader.clone()));
+    }
+    if let Some(leader) = view.foreign_leader(|it| view.is_recorded(it)) {
+        return wait(Obstacle::ForeignData(leader.clone()));
+    }
+    match (step_without_leader(view), view.foreign_leader(|it| view.is_seeded(it))) {
+        (Step::Wait { is_candidate: false, .. }, Some(leader)) => wait(Obstacle::ForeignData(leader.clone())),
+        (step, _) => step,
+    }
+}
+
+fn step_without_leader<N: Name>(view: &View<N>) -> Step<N> {
+    let (own, wait) = (view.own, |obstacle| Step::Wait { obstacle, is_candidate: false });
     let Some(name) = view.name else { return wait(view.obstacle_of_others()) };
     // Its machine may have been found damaged since the order was given.
     if view.is_forced && own.is_whole {
@@ -132,8 +150,13 @@ impl<N: Name> View<'_, N> {
             return Some(Obstacle::Coordinator(name.clone()));
         }
         // Of several founders, the first name goes first.
-        let founder =
-            self.seeds.iter().find(|seed| self.survey.reports.get(seed).is_some_and(|it| it.is_whole));
+        let founders = start.membership.configs.last().filter(|_| !self.seeds.contains(&start.coordinator));
+        if founders.is_some() && self.own.is_blank() && self.waited < LONG_GRACE {
+            // The seeds may be the voters that are meant to take over, and only late.
+            return Some(Obstacle::Latecomers);
+        }
+        let is_whole = |name: &&N| self.survey.reports.get(name).is_some_and(|it| it.is_whole);
+        let founder = founders.unwrap_or(self.seeds).iter().find(is_whole);
         if let Some(founder) = founder.filter(|it| self.own.is_blank() && **it != start.coordinator) {
             let is_candidate =
                 matches!(self.survey.reports[founder].state, State::Recovering { is_candidate: true, .. });
@@ -161,10 +184,20 @@ impl<N: Name> View<'_, N> {
         }
     }
 
-    /// Whether the node should read the witness. Read replicas do not, as there may be hundreds of them.
+    /// Whether a read replica has use for the record: no voter of its cluster answers, or it has no cluster yet.
+    pub fn is_lost(&self) -> bool {
+        self.own.cluster().is_none()
+            || self.survey.most_advanced().is_none()
+            || self.foreign_leader(|_| true).is_some()
+    }
+
+    /// Whether the node should keep reading the witness. Read replicas do not, as there may be hundreds of them.
     pub fn needs_record(&self) -> bool {
         let is_voter = |name| {
-            self.seeds.contains(name) || self.survey.reports.values().any(|it| it.membership.has_voter(name))
+            self.seeds.contains(name)
+                || self.survey.reports.values().any(|it| it.membership.has_voter(name))
+                || self.own.is_blank()
+                    && self.fresh_record().is_some_and(|record| record.voters.contains(name))
         };
         // A restored log may have forgotten that its node became a voter.
         self.is_forced || self.own.can_lead() || self.name.is_some_and(is_voter)
@@ -215,7 +248,8 @@ pub enum Refusal<N = String> {
 /// Whether an operator's wish to force a start on this node should be granted.
 pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
     let View { own, survey, .. } = *view;
-    if let Some((leader, _)) = survey.leader() {
+    let leader = survey.leader().map(|(name, _)| name);
+    if let Some(leader) = leader.or_else(|| view.foreign_leader(|it| view.is_recorded(it))) {
         return Err(Refusal::HasLeader(leader.clone()));
     }
     view.record.map_err(|why| Refusal::Witness(why.to_owned()))?;

@@ -86,5 +86,5 @@ pub use recorder::OWNER_FIELD;
 pub use refusal::Refusal;
 pub use request::{DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, VerifyReport};
 pub use state::is_torn_down;
-pub use status::{CopyStatus, Counters, DeployStatus, Phase, Status};
+pub use status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Status};
 pub use validate::validate;

@@ -56,6 +56,18 @@ pub struct Status {
     /// The published checkpoint holds all that the source had committed this long ago.
     pub staleness_ms: Option<u64>,
     pub counters: Counters,
+    /// The database that the last connection was allowed to read.
+    #[serde(skip)]
+    pub accepted: Option<Accepted>,
+}
+
+/// One run of one database, which the leader takes for its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    pub database: u32,
+    pub started_us: u64,
+    /// An operator has adopted it, and the leader has yet to claim it.
+    pub is_adopted: bool,
 }
 
 impl Status {

@@ -138,10 +138,16 @@ impl Source {
 
     /// Differs in every copy of this database, be it a dump, a clone or a snapshot, and after each start of the server.
     pub async fn instance(&self) -> Result<String> {
-        let sql =
-            "SELECT format('%s at %s', oid, (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint)
+        let sql = "SELECT oid, (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint
                    FROM pg_database WHERE datname = current_database()";
-        Row::first(&self.query(sql).await?)?.get(0)
+        let rows = self.query(sql).await?;
+        let row = Row::first(&rows)?;
+        Ok(Self::instance_of(row.get(0)?, row.get(1)?))
+    }
+
+    /// The [instance](Source::instance) of that database, on a server that started at that time.
+    pub fn instance_of(database: u32, started_us: u64) -> String {
+        format!("{database} at {started_us}")
     }
 
     /// The server's clock, since 1970.

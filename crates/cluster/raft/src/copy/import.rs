@@ -48,13 +48,13 @@ pub struct Importer {
 }
 
 impl Importer {
-    /// Replaces the machine and the log with a copy from `source`, if that has the `lineage` given. An error is a failure of
+    /// Replaces the machine and the log with a copy from `source`, if its lineage `is_wanted`. An error is a failure of
     /// the local log.
     pub async fn fetch(
         &self,
         source: &str,
         contents: Contents,
-        lineage: Option<&Lineage>,
+        is_wanted: impl Fn(&Lineage) -> bool,
     ) -> io::Result<Fetched> {
         self.touch.set(false);
         let (_staging, caller) = (self.staging.lock().await, self.identity.label());
@@ -69,7 +69,7 @@ impl Importer {
             }
         };
         self.lifecycle.wait_for(format!("a copy of the data from {source}"));
-        let downloaded = match lineage.is_none_or(|lineage| *lineage == offer.lineage) {
+        let downloaded = match is_wanted(&offer.lineage) {
             true => self.download(source, &caller, offer, contents).await,
             false => Err(Error::unavailable("the peer is now in another incarnation")),
         };

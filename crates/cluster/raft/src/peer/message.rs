@@ -25,6 +25,9 @@ pub struct Call {
     /// The name that was dialled, which may have led to another node.
     pub to: String,
     pub request: Request,
+    /// The history of the caller's log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

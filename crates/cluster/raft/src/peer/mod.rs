@@ -16,6 +16,7 @@ pub use message::{
     Call, Details, Display, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal, Reply, Request, Rumour,
 };
 
+use crate::log::Log;
 use crate::{Error, MAX_ENTRY_BYTES};
 
 const _: () = assert!(MAX_MESSAGE_BYTES >= MAX_ENTRY_BYTES + (4 << 20));
@@ -24,11 +25,12 @@ const _: () = assert!(MAX_MESSAGE_BYTES >= MAX_ENTRY_BYTES + (4 << 20));
 pub struct Peers {
     connections: Option<bucketsync_transport::Peers<Call, Result<Reply, Refusal>>>,
     liveness: Arc<Liveness>,
+    log: Arc<Log>,
 }
 
 impl Peers {
-    pub fn new(endpoint: Option<Endpoint>, liveness: Arc<Liveness>) -> Self {
-        Self { connections: endpoint.map(bucketsync_transport::Peers::new), liveness }
+    pub fn new(endpoint: Option<Endpoint>, liveness: Arc<Liveness>, log: Arc<Log>) -> Self {
+        Self { connections: endpoint.map(bucketsync_transport::Peers::new), liveness, log }
     }
 
     pub fn liveness(&self) -> &Liveness {
@@ -41,7 +43,10 @@ impl Peers {
             .connections
             .as_ref()
             .ok_or_else(|| Error::refused("this node was started without --peers"))?;
-        match peers.call(name, class, Call { to: name.to_owned(), request }).await {
+        match peers
+            .call(name, class, Call { to: name.to_owned(), request, history: self.log.history() })
+            .await
+        {
             Ok(Ok(reply)) => Ok(reply),
             Ok(Err(Refusal::WrongNode(here))) => {
                 peers.hang_up(name, class);

@@ -7,4 +7,5 @@ mod names;
 mod network;
 mod replicas;
 mod restarts;
+mod strangers;
 mod voters;

@@ -248,3 +248,19 @@ async fn a_leader_whose_machine_is_damaged_refills_while_running() {
     nodes.agree().await;
     assert_eq!(nodes.at(leader).incarnation(), Some(handle.incarnation()));
 }
+
+#[tokio::test]
+async fn a_sole_voter_whose_log_is_damaged_goes_on_from_its_machine() {
+    let mut nodes = Nodes::started(1, 1).await;
+    nodes.write(10).await;
+    nodes.agree().await;
+    nodes.shut_down(0).await;
+    let segment = nodes.nodes[0].options.dir.join(format!("{:020}.log", 0));
+    let mut bytes = std::fs::read(&segment).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(segment, bytes).unwrap();
+    nodes.start(0);
+    nodes.write(5).await;
+    nodes.agree().await;
+}

@@ -157,3 +157,39 @@ async fn the_last_voter_recovers_and_the_lost_ones_return_as_replicas() {
     assert_eq!(nodes.at(leader).status().role, Role::Replica);
     assert_ne!(nodes.at(leader).incarnation(), incarnation);
 }
+
+/// Node 0 was the only voter, and is in everyone's `--peers`. It is gone, and node 1 has taken its place.
+async fn with_stale_peers() -> Nodes {
+    let mut nodes = Nodes::started(1, 2).await;
+    nodes.write(5).await;
+    nodes.agree().await;
+    nodes.shut_down(2).await;
+    nodes.at(1).replace_voter(&nodes.nodes[0].name, &nodes.nodes[1].name).await.unwrap();
+    nodes.shut_down(0).await;
+    // It would otherwise go on calling the replica.
+    nodes.shut_down(1).await;
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_peers_are_all_gone_finds_the_voters_in_the_record() {
+    for is_emptied in [false, true] {
+        let mut nodes = with_stale_peers().await;
+        if is_emptied {
+            nodes.wipe(2);
+        }
+        nodes.start(1);
+        nodes.start(2);
+        nodes.agree().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_voters_that_only_the_record_names_start_afresh() {
+    let mut nodes = with_stale_peers().await;
+    nodes.wipe(1);
+    nodes.written.clear();
+    nodes.start(1);
+    nodes.write(3).await;
+    nodes.agree().await;
+}

@@ -34,11 +34,17 @@ impl Pipeline {
 
     /// Where the server stands in our history. Fails if it is not known to be our source.
     pub fn judge_source(&mut self, facts: &SourceFacts) -> Result<Origin> {
-        self.recorder.judge_source(&mut self.writer, facts)
+        let (origin, server) = (self.recorder.judge_source(&mut self.writer, facts), facts.server);
+        let is_adopted = self.recorder.has_adopted(server);
+        let accepted =
+            crate::Accepted { database: server.database, started_us: server.started_us, is_adopted };
+        self.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
+        origin
     }
 
     /// We have the right to read the source. After a cold start, nodes serve once the stream has caught up.
     pub fn note_claim_held(&mut self) {
+        self.status.update(|status| status.accepted.iter_mut().for_each(|it| it.is_adopted = false));
         if !self.recorder.is_serving(&self.writer) {
             self.markers.await_catch_up();
         }

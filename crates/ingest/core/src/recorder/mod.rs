@@ -119,6 +119,10 @@ impl Recorder {
         }
     }
 
+    pub fn has_adopted(&self, server: Server) -> bool {
+        self.adopted == Some(server.into())
+    }
+
     /// Where the server stands in our history, unless it needs an operator's word.
     pub fn judge_source(&mut self, writer: &mut Writer, facts: &SourceFacts) -> Result<Origin> {
         let (&SourceFacts { server, publication, has_our_slot, .. }, found) =

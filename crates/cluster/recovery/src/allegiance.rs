@@ -1,0 +1,61 @@
+//! Which cluster a node may join.
+//!
+//! Deployments may share a secret, so a reused address or a mistyped file can lead a node to another one's leader. Two things
+//! say which cluster an operator means: the seeds, and the record in the source.
+//!
+//! | The node holds | It joins another history |
+//! | --- | --- |
+//! | A voter's data | Never |
+//! | A read replica's, or data that it has given up | If both name it, as after a rebuild |
+//! | Nothing | If one names it, and the other names no rival |
+
+use crate::{Name, Owner, Report, View};
+
+impl<'a, N: Name> View<'a, N> {
+    /// The leader that this node may join or follow.
+    pub(crate) fn rightful_leader(&self) -> Option<(&'a N, &'a Report<N>)> {
+        let View { own, survey, .. } = *self;
+        let leaders = survey.reports.iter().chain(&survey.strangers).filter(|(_, it)| it.leads());
+        let is_own = |it: &Report<N>| it.lineage.history() == own.lineage.history();
+        leaders
+            .filter(|(_, it)| is_own(it) || self.may_join(it))
+            .max_by_key(|(_, it)| (is_own(it), it.rank()))
+    }
+
+    fn may_join(&self, leader: &Report<N>) -> bool {
+        let (is_seeded, is_recorded) = (self.is_seeded(leader), self.is_recorded(leader));
+        if self.own.cluster().is_some() {
+            is_seeded && is_recorded && !self.own.is_foreign_to(&leader.lineage)
+        } else if is_seeded && is_recorded {
+            true
+        } else {
+            (is_recorded || is_seeded && self.fresh_record().is_none()) && !self.has_rival(leader)
+        }
+    }
+
+    /// Whether most of the seeds are members of its cluster.
+    pub(crate) fn is_seeded(&self, report: &Report<N>) -> bool {
+        self.seeds.iter().filter(|seed| report.membership.has_member(seed)).count() * 2 > self.seeds.len()
+    }
+
+    pub(crate) fn is_recorded(&self, report: &Report<N>) -> bool {
+        self.fresh_record().is_some_and(|record| Some(record.history) == report.lineage.history())
+    }
+
+    /// The record, unless it may have been copied from another deployment's source.
+    pub(crate) fn fresh_record(&self) -> Option<&'a Owner<N>> {
+        self.record.ok().flatten().filter(|record| !record.may_be_copy)
+    }
+
+    /// Whether the seeds lead to a voter of another cluster than that of `report`.
+    pub(crate) fn has_rival(&self, report: &Report<N>) -> bool {
+        self.survey.reports.iter().any(|(name, it)| {
+            it.is_stranger_to(report) && it.membership.has_voter(name) && self.is_seeded(it)
+        })
+    }
+
+    /// A leader of another cluster that passes `test`.
+    pub(crate) fn foreign_leader(&self, test: impl Fn(&Report<N>) -> bool) -> Option<&'a N> {
+        self.survey.strangers.iter().find(|(_, it)| it.leads() && test(it)).map(|(name, _)| name)
+    }
+}
