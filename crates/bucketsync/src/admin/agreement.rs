@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::Phase;
+use bucketsync_ingest::{Phase, Request};
 use serde::{Deserialize, Serialize};
 
 use super::Report;
@@ -82,7 +82,7 @@ pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedS
 }
 
 /// Passes the lead on while this node cannot read the source and is the only voter with its settings for it. So one
-/// wrong file does not stop every tablet's updates. Never returns.
+/// wrong file does not stop every tablet's updates. Settings that most voters have are confirmed instead. Never returns.
 pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -93,7 +93,12 @@ pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
         let others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
         let reports = node.ask_each::<Report>(&others, Question::Report, CHECK_INTERVAL).await;
         let theirs: Vec<_> = reports.into_iter().flatten().map(|report| report.settings.source).collect();
-        if !theirs.is_empty() && !theirs.contains(&own) {
+        let agreeing = 1 + theirs.iter().filter(|it| **it == own).count();
+        if 2 * agreeing > others.len() + 1
+            && let Some(ingest) = node.ingest.local()
+        {
+            _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings)).await;
+        } else if !theirs.is_empty() && !theirs.contains(&own) {
             tracing::warn!(
                 "no other voter has this node's source settings, and they fail, so it hands over the lead"
             );

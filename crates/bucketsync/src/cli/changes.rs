@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use bucketsync_ingest::release_record;
 use bucketsync_postgres::Source;
 use clap::Args;
 use tokio::time::sleep;
@@ -135,7 +136,8 @@ impl Teardown {
 
 /// Never guesses between clusters, and leaves alone a slot that one of them is reading.
 async fn drop_idle_slot(file: ConfigFile, wanted: Option<String>) -> Result<Vec<String>> {
-    let settings = file.load()?.config.source;
+    let config = file.load()?.config;
+    let (settings, database) = (&config.source, crate::node::settings::source(&config));
     let source = Source::connect(&settings.connection).await?;
     let slots = source.slots(&settings.slot_name_prefix).await?;
     let names = || slots.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
@@ -145,7 +147,7 @@ async fn drop_idle_slot(file: ConfigFile, wanted: Option<String>) -> Result<Vec<
             named.ok_or_else(|| anyhow!("{wanted} is not among our slots: {}", names()))?
         }
         (None, []) => {
-            source.drop_record(&settings.slot_name_prefix).await?;
+            release_record(&database).await?;
             return Ok(Vec::new());
         }
         (None, [only]) => only,
@@ -155,7 +157,7 @@ async fn drop_idle_slot(file: ConfigFile, wanted: Option<String>) -> Result<Vec<
     ensure!(!in_use, "a running cluster reads from {slot}; stop it first, or use `teardown --url`");
     source.teardown(slot).await?;
     if slots.len() == 1 {
-        source.drop_record(&settings.slot_name_prefix).await?;
+        release_record(&database).await?;
     }
     Ok(vec![slot.to_string()])
 }

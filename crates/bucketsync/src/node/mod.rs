@@ -16,6 +16,7 @@ mod memory;
 mod open_files;
 mod peer;
 mod ready_peers;
+mod releases;
 mod reload;
 mod repair;
 mod serve;

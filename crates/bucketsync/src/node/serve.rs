@@ -28,7 +28,7 @@ use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
-use super::{Ingest, Node, freshness, index_cache, leader, open_files, repair, settings};
+use super::{Ingest, Node, freshness, index_cache, leader, open_files, releases, repair, settings};
 use crate::{admin, logging};
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
@@ -211,6 +211,7 @@ async fn run(
             leader::offer_config(node),
             backend::track_readiness(node).map(Ok),
             freshness::track(node).map(Ok),
+            releases::track(node).map(Ok),
             admin::record_history(node).map(Ok),
             admin::hand_over_if_misconfigured(node).map(Ok),
             admin::serve_admin(node, admin_listener).map(Ok),

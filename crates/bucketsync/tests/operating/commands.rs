@@ -298,10 +298,15 @@ async fn teardown_drops_our_slots_and_nobody_elses() {
     // The leader looks for its record every second, and reads it at most three times before it would write it.
     postgres.sql("ALTER SYSTEM SET log_statement = 'all'; SELECT pg_reload_conf()").unwrap();
     let reads = || postgres.log().matches("SELECT encode(lo_get(oid), 'hex')").count();
-    let records = || postgres.sql("SELECT count(*) FROM pg_largeobject_metadata").unwrap();
-    let has_reviewed = async || (reads() > 6 || records() != "0").then_some(());
+    let owners = || {
+        let first_line = "split_part(encode(lo_get(oid), 'escape'), E'\\n', 1)";
+        postgres
+            .sql(&format!("SELECT count(*) FROM pg_largeobject_metadata WHERE {first_line} ~ '\"owner\"'"))
+            .unwrap()
+    };
+    let has_reviewed = async || (reads() > 6 || owners() != "0").then_some(());
     wait_for("the leader to miss its record", has_reviewed).await.unwrap();
-    assert_eq!(records(), "0");
+    assert_eq!(owners(), "0");
     drop(running);
 
     let cluster = builder(&postgres, 1).start().await.unwrap();
@@ -309,8 +314,9 @@ async fn teardown_drops_our_slots_and_nobody_elses() {
         Command::new(BINARY).args(["teardown", "--yes", "-c"]).arg(cluster.config_path()).output().unwrap()
     };
     assert_has(&failure(offline()), "a running cluster reads from");
+    assert_eq!(owners(), "1");
     cluster.node(0).stop().await.unwrap();
     wait_for("the slot to be let go", async || offline().status.success().then_some(())).await.unwrap();
-    assert_eq!(records(), "0");
+    assert_eq!(owners(), "0");
     assert_eq!(slots().trim(), "powersync_1_abcd");
 }

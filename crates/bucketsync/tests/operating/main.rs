@@ -14,6 +14,7 @@ mod revocation;
 mod rolling;
 mod rotation;
 mod setup;
+mod source_settings;
 mod stored_config;
 mod support;
 mod upgrade;

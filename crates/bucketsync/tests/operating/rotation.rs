@@ -149,5 +149,6 @@ async fn the_source_s_password_is_rotated_through_a_second_role() {
     device.sync(cluster.node(0), &postgres).await;
     cluster.node(0).admin(&["verify"]).await.unwrap();
     cluster.node(0).admin(&["teardown", "--yes"]).await.unwrap();
+    postgres.sql("DROP OWNED BY sync_b").unwrap();
     assert_eq!(postgres.sql("SELECT count(*) FROM pg_largeobject_metadata").unwrap(), "0");
 }

@@ -72,7 +72,7 @@ mod writer;
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config_history::{ConfigHistory, ConfigVersion};
 pub use configs::config_hash;
-pub use driver::{Host, Surroundings, System};
+pub use driver::{Host, Surroundings, System, release_record};
 pub use finding::Finding;
 pub use handle::{Handle, run, run_here};
 pub use inspect::{

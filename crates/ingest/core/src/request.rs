@@ -61,6 +61,11 @@ pub enum Request {
     ExplainDenial(Box<DenialRequest>),
     /// Answered with [`Reply::ClientSchema`].
     ClientSchema,
+    /// Most voters have this leader's settings for the source, so a slot prefix or a publication that is new is meant.
+    /// Answered with [`Reply::Noted`].
+    ConfirmSettings,
+    /// Some node runs release 0.1, or all are known not to. Answered with [`Reply::Noted`].
+    NoteReleases { has_first_release: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +90,7 @@ pub enum Reply {
     Preview(Preview),
     NearMisses(Vec<NearMiss>),
     ClientSchema(ClientSchema),
+    Noted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -259,6 +259,8 @@ impl Writer {
         self.window.has_room()
             && self.applied() >= self.draining_through
             && last_id.plus(SPARE_IDS / 2).era() == last_id.era()
+            // The next leader goes on from the ceiling, whether or not it has these entries.
+            && self.state.identity.recorded.has_reserved(self.next_id())
     }
 
     /// Seals the open entry if it is full, and returns [`Self::has_room`]. Call it between rows, in any loop that

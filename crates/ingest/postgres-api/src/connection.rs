@@ -46,7 +46,7 @@ pub trait Connection: Send + Sync + 'static {
     /// This call and the next fail as [busy](Error::Busy) while the record is locked, and hold up no other call.
     async fn record(&self) -> Result<Record>;
 
-    /// Durably sets one field, unless the record has changed since `read`. Returns whether it did.
+    /// Durably sets one field, or removes it for a null, unless the record has changed since `read`. Returns whether it did.
     async fn update_record(&self, read: &Record, field: &str, value: Value) -> Result<bool>;
 
     async fn drop_record(&self) -> Result<()>;
@@ -62,7 +62,8 @@ pub trait Connection: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Drops any history's slot, ending its reader first. It is no error if there is none.
+    /// Drops any history's slot, ending its reader first. It is no error if there is none. One that belongs to another
+    /// database is left alone.
     async fn drop_slot(&self, history: u64) -> Result<()>;
 
     /// Describes the open transactions that a new slot has to wait for, oldest first.
@@ -96,15 +97,19 @@ pub struct Record {
     pub fields: Map<String, Value>,
 }
 
+const UNREADABLE: &str = "bucketsync's record in this database cannot be read";
+
 impl Record {
     pub fn get<T: DeserializeOwned>(&self, field: &str) -> Result<Option<T>> {
         self.fields.get(field).map(|value| T::deserialize(value).map_err(Self::unreadable)).transpose()
     }
 
     pub fn unreadable(why: impl fmt::Display) -> Error {
-        Error::Lasting(format!(
-            "bucketsync's record in this database cannot be read ({why}); `bucketsync teardown` removes it"
-        ))
+        Error::Lasting(format!("{UNREADABLE} ({why}); `bucketsync teardown --config` removes it"))
+    }
+
+    pub fn is_unreadable(error: &Error) -> bool {
+        matches!(error, Error::Lasting(why) if why.starts_with(UNREADABLE))
     }
 }
 

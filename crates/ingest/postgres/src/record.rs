@@ -89,7 +89,7 @@ impl CopyLocations {
             "(SELECT m.oid, r.rolname = current_user AS is_own, pg_has_role(r.oid, 'USAGE') AS is_removable
               FROM pg_largeobject_metadata m JOIN pg_roles r ON r.oid = m.lomowner
               WHERE m.oid BETWEEN '{first_oid}' AND '{last_oid}' AND CASE
-                  WHEN (r.rolname = current_user OR r.rolreplication OR r.rolsuper OR EXISTS (
+                  WHEN r.rolname = current_user OR (r.rolreplication OR r.rolsuper OR EXISTS (
                             SELECT FROM pg_roles managed
                             WHERE managed.rolname = 'rds_replication' AND pg_has_role(r.oid, managed.oid, 'MEMBER')))
                        AND EXISTS (SELECT FROM aclexplode(m.lomacl) WHERE grantee = 0 AND privilege_type = 'SELECT')
@@ -156,12 +156,13 @@ impl Source {
         Row::first(&self.query(sql).await?)?.get(0).map(std::time::Duration::from_millis)
     }
 
-    /// Durably sets one field, unless the record has changed since `read` was read on this connection. Returns
-    /// whether it did.
+    /// Durably sets one field, or removes it for a null, unless the record has changed since `read` was read on this
+    /// connection. Returns whether it did.
     pub async fn update_record(&self, read: &Record, field: &str, value: &impl Serialize) -> Result<bool> {
         let Record { place, contents: Contents { revision, fields } } = read;
         let mut fields = fields.clone();
         fields.insert(field.into(), serde_json::to_value(value).expect("the record holds plain data"));
+        fields.retain(|_, value| !value.is_null());
         let (oid, contents) = (self.own_copy(place).await?, place.encode(revision + 1, &fields));
         // One transaction and one round trip, so a node that loses power cannot be left holding the lock.
         let sql = format!(
@@ -210,8 +211,7 @@ impl Source {
         }
     }
 
-    /// This role's copy, which is created at revision 0 if need be. Everyone may read it, or a `pg_dump` by a role
-    /// other than a superuser would fail.
+    /// This role's copy, which is created at revision 0 if need be.
     async fn own_copy(&self, place: &CopyLocations) -> Result<u32> {
         let (first, last, copies) = (place.first_oid, place.last_oid(), place.copies());
         let find = format!(
@@ -232,18 +232,48 @@ impl Source {
             if row.get::<String>(1)? != "t" {
                 return Ok(oid);
             }
-            let create = format!(
-                "SELECT lo_put(lo_create('{oid}'), 0, decode('{}', 'hex')); GRANT SELECT ON LARGE OBJECT {oid} TO PUBLIC",
-                place.encode(0, &Map::new())
-            );
-            match self.query_objects(&create).await {
+            match self.create_copy(place, oid).await {
                 // Another node was first.
                 Err(error) if error.has_code(UNIQUE_VIOLATION) => {}
-                created => return created.map(|_| oid),
+                created => return created.map(|()| oid),
             }
         }
     }
+
+    /// Everyone may read it, or a `pg_dump` by a role other than a superuser would fail. But `GRANT` is DDL, and an event
+    /// trigger may need the search path that other sessions have, or may fail for our role whatever we do.
+    async fn create_copy(&self, place: &CopyLocations, oid: u32) -> Result<()> {
+        let create = format!(
+            "SELECT lo_put(lo_create('{oid}'), 0, decode('{}', 'hex'))",
+            place.encode(0, &Map::new())
+        );
+        let (grant, mut refusal) = (format!("GRANT SELECT ON LARGE OBJECT {oid} TO PUBLIC"), String::new());
+        for setting in ["", USE_USUAL_SEARCH_PATH] {
+            match self.query_objects(&format!("{create}; {setting} {grant}")).await {
+                Err(error @ (Error::Server { .. } | Error::Config(_))) if !error.is_transient() => {
+                    refusal = error.to_string()
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+        self.query_objects(&create).await?;
+        tracing::warn!(
+            refusal,
+            "only our role can read bucketsync's record, as an event trigger refused the grant. Other roles' dumps, and a \
+             change of our role, need a superuser to run: {grant}"
+        );
+        Ok(())
+    }
 }
+
+/// Until the end of the transaction. Ours would be the default, since it was given at the start of the session.
+const USE_USUAL_SEARCH_PATH: &str = r#"
+    SELECT set_config('search_path', coalesce((
+        SELECT substring(setting, '^search_path=(.*)$') FROM pg_db_role_setting, unnest(setconfig) setting
+        WHERE setting ~ '^search_path='
+          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+          AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+        ORDER BY setrole = 0, setdatabase = 0 LIMIT 1), '"$user", public'), true);"#;
 
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const UNIQUE_VIOLATION: &str = "23505";

@@ -17,6 +17,9 @@ const TERM_LABEL: &str = "bucketsync term ";
 /// How long a holder that was told to end is waited for.
 const RELEASE_WAIT: Duration = Duration::from_secs(2);
 
+/// Slots are named for the whole server, and a copy of a deployment in another database has the same name for its own.
+const IS_HERE: &str = "(database IS NULL OR database = current_database())";
+
 const UNDEFINED_OBJECT: &str = "42704";
 
 /// The name of a slot of ours. No other slot can be named, so no other can be dropped. It needs no quoting.
@@ -95,7 +98,7 @@ impl Source {
             "SELECT stem FROM pg_replication_slots,
                               substring(slot_name::text, '^({prefix}{STEM}[0-9a-f]{{16}})(?:_e[0-9]+)?$') stem
              WHERE stem IS NOT NULL GROUP BY stem
-             HAVING bool_and(database IS NULL OR database = current_database()) ORDER BY stem"
+             HAVING bool_and({IS_HERE}) ORDER BY stem"
         );
         self.query(&sql).await?.iter().map(|row| row.get(0).map(SlotName)).collect()
     }
@@ -108,10 +111,13 @@ impl Source {
             .await
     }
 
-    /// Drops the slot, ending its holder first. It is no error if it does not exist. The era mark stays.
+    /// Drops the slot, ending its holder first. It is no error if this database has none. The era mark stays.
     pub async fn drop_slot(&self, slot: &SlotName) -> Result<()> {
         self.evict(slot, "true").await?;
-        match self.query(&format!("SELECT pg_drop_replication_slot('{slot}')")).await {
+        let sql = format!(
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{slot}' AND {IS_HERE}"
+        );
+        match self.query(&sql).await {
             Err(error) if !error.has_code(UNDEFINED_OBJECT) => Err(error),
             _ => Ok(()),
         }
@@ -126,7 +132,7 @@ impl Source {
     async fn evict(&self, slot: &SlotName, condition: &str) -> Result<Fence> {
         let holder = format!(
             "FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid
-             WHERE slot_name = '{slot}' AND active_pid IS NOT NULL"
+             WHERE slot_name = '{slot}' AND {IS_HERE} AND active_pid IS NOT NULL"
         );
         // Postgres can do the waiting, but in steps of 100 ms, which every change of leader would pay.
         let deadline = tokio::time::Instant::now() + RELEASE_WAIT;

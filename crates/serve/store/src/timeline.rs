@@ -7,9 +7,11 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, WireId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
-/// A node that restarts in a loop skips ids at each start. Past this many gaps inside eras, the oldest is forgotten.
+/// Each new leader skips ids. Past this many gaps inside eras, an old one is forgotten.
 /// A tablet that still holds an id from it then finds its checksum wrong, and starts that bucket over by itself.
 const MAX_GAPS: usize = 1024;
+/// Whether checkpoints were lost in the latest gaps may not be known yet.
+const UNDECIDED_GAPS: usize = 64;
 
 /// A run of ids that were used, all in one era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +112,11 @@ impl Timeline {
 
     fn limit_gaps(&mut self) {
         let follows_gap = |at: &usize| self.eras[*at - 1].last_id.era() == self.eras[*at].last_id.era();
-        if let Some(oldest) = (1..self.eras.len()).rev().filter(follows_gap).nth(MAX_GAPS) {
+        let gaps: Vec<_> = (1..self.eras.len()).filter(follows_gap).collect();
+        if gaps.len() > MAX_GAPS {
+            // Elections must not crowd out the gaps in which checkpoints were lost.
+            let is_harmless = |at: &&usize| self.eras[**at].after > self.lost_before;
+            let oldest = *gaps[..MAX_GAPS - UNDECIDED_GAPS].iter().find(is_harmless).unwrap_or(&gaps[0]);
             self.eras[oldest - 1].last_id = self.eras.remove(oldest).last_id;
         }
     }
@@ -170,6 +176,17 @@ mod tests {
             assert_eq!(timeline.contains(block(0).plus(2)), nth > MAX_GAPS as u64);
             assert!(!timeline.contains(block(1).plus(2)) && !timeline.contains(block(2)));
         }
+        assert_eq!(timeline.eras.len(), MAX_GAPS + 1);
+    }
+
+    #[test]
+    fn a_gap_in_which_checkpoints_were_lost_outlasts_those_of_elections() {
+        let (mut timeline, block) = (Timeline::default(), |nth| Era(1).start().plus(nth * OpId::BLOCK));
+        timeline.lost_before = Some(block(1));
+        for nth in 0..MAX_GAPS as u64 + 9 {
+            timeline.advance(nth + 1, &checkpoint(block(nth)));
+        }
+        assert!(!timeline.contains(block(0).plus(2)));
         assert_eq!(timeline.eras.len(), MAX_GAPS + 1);
     }
 

@@ -308,6 +308,7 @@ impl Connection for Wire {
             if is_current {
                 record.revision += 1;
                 record.fields.insert(field.into(), value);
+                record.fields.retain(|_, value| !value.is_null());
             }
             is_current
         })

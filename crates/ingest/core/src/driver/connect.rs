@@ -7,7 +7,7 @@ use bucketsync_model::Era;
 use bucketsync_postgres_api::{Claim, Connection, Continuity, Publication, Record, Resumed, Server, Stream};
 
 use super::{Driver, record};
-use crate::identity::SlotOrigin;
+use crate::identity::{Settings, SlotOrigin};
 use crate::progress::Progress;
 use crate::recorder::SourceFacts;
 use crate::shared_status::SharedStatus;
@@ -36,10 +36,18 @@ impl Driver {
         self.take_up(&*connection, server, &publication).await?;
 
         if !self.pipeline.has_slot() {
-            let create = async {
+            let clear = async {
                 connection.drop_slot(history).await?;
-                reporting_blockers(&*connection, &status, subscription.create_slot()).await
+                connection.slot().await
             };
+            if self.serve_during(clear).await??.is_some_and(|slot| slot.lost) {
+                self.pipeline.rename_slot(server.database);
+                return Err(Stop::Blocked(format!(
+                    "slot {} belongs to another database, so ours gets a new name",
+                    source.slot_name(history)?
+                )));
+            }
+            let create = reporting_blockers(&*connection, &status, subscription.create_slot());
             let position = self.serve_during(create).await??;
             let origin = SlotOrigin { wal_id: server.wal_id, publication: publication.oid };
             self.pipeline.note_new_slot(origin, position);
@@ -73,7 +81,16 @@ impl Driver {
     ) -> Result {
         let read = async { tokio::try_join!(connection.record(), connection.slot(), connection.era_mark()) };
         let (record, slot, era_mark) = self.serve_during(read).await??;
+        let mut keeps_table_oids = false;
+        if let Some(earlier) = self.pipeline.tables_before_upgrade(server) {
+            let is_wanted = |name: &_| earlier.contains_key(name);
+            let now = self.serve_during(connection.describe(&is_wanted)).await??;
+            let kept = now.tables.iter().filter(|table| earlier.get(&table.name) == Some(&table.oid));
+            keeps_table_oids = kept.count() == earlier.len();
+        }
         let facts = SourceFacts {
+            settings: Settings { slot: self.source.slot_name(0)?, publication: publication.name.clone() },
+            keeps_table_oids,
             server,
             publication: publication.oid,
             acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),

@@ -6,6 +6,7 @@
 //! | `link` | The tasks of one session, and the actions that they carry out |
 //! | `feed`, `reconciliation` | The stream and copies, through the workers |
 //! | `record` | Reads and writes of our record in the source |
+//! | `teardown` | Leaving the source |
 //! | `monitor` | Watches the source for operators |
 //! | `appender` | Hands entries to the log |
 //! | `host` | Blocking work, the wall clock and randomness |
@@ -20,6 +21,7 @@ mod monitor;
 mod reconciliation;
 mod record;
 mod seen;
+mod teardown;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,13 +35,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::host::{Host, System};
 use self::link::SourceLink;
+pub use self::teardown::release_record;
 use crate::clock::Now;
 use crate::overlay::EntryNumber;
 use crate::pipeline::{Action, Event, Pipeline};
 use crate::request::Responder;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
-use crate::{Deposed, Log, Options, Refusal, Reply, Request, RowIndex};
+use crate::{Deposed, Log, Options, Request, RowIndex};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_secs(1);
@@ -141,23 +144,10 @@ impl Driver {
         if let Stop::Deposed(_) | Stop::Index(_) = stop {
             return Err(stop);
         }
-        if let Some(responder) = self.pipeline.end_session(&stop) {
-            self.commit().await?;
-            _ = responder
-                .send(self.tear_down().await.map_err(|error| Refusal::Unavailable(error.to_string())));
+        match self.pipeline.end_session(&stop) {
+            Some(responder) => self.tear_down(responder).await,
+            None => Ok(()),
         }
-        Ok(())
-    }
-
-    async fn tear_down(&mut self) -> Result<Reply> {
-        let (history, status) = (self.pipeline.history(), self.status.clone());
-        let connection = self.source.connect(history).await?;
-        connection.drop_slot(history).await?;
-        connection.drop_era_marks().await?;
-        record::drop_if_ours(&*connection, history).await?;
-        status.slot(None);
-        status.update(|status| status.slot = None);
-        Ok(Reply::TornDown { dropped_slots: vec![self.source.slot_name(history)?] })
     }
 
     fn step(&mut self, event: Event, mut link: Option<&mut SourceLink>) -> Result {

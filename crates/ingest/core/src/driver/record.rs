@@ -79,12 +79,21 @@ pub async fn raise_write_ceiling(connection: &dyn Connection, incarnation: u64, 
         .await
 }
 
-/// Removes the record, unless another cluster has taken the source over.
-pub async fn drop_if_ours(connection: &dyn Connection, history: u64) -> Result {
-    if watermarks(&connection.record().await?)?.is_none_or(|found| found.history == history) {
-        connection.drop_record().await?;
+/// Leaves the record with no owner, unless another history than this one has taken the source over.
+pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Result {
+    loop {
+        let record = connection.record().await?;
+        let Some(found) = watermarks(&record)? else { return Ok(connection.drop_record().await?) };
+        // Whoever starts next must be able to read the rest.
+        masks(&record).and(write_ceiling(&record))?;
+        let (field, value) = match found.with_ids_renewed() {
+            _ if history.is_some_and(|history| history != found.history) => return Ok(()),
+            Some(renewed) => (WATERMARKS_FIELD, serde_json::json!(renewed)),
+            None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
+            None => return Ok(()),
+        };
+        connection.update_record(&record, field, value).await?;
     }
-    Ok(())
 }
 
 async fn update<T: Serialize>(

@@ -19,8 +19,6 @@ use serde::{Deserialize, Serialize};
 
 /// How many unconfirmed cold starts are told apart. Older gaps are joined, which can only raise a false alarm.
 const MAX_GAPS: usize = 16;
-/// Eras last an hour, so this allows a day for the other nodes to be upgraded after the leader.
-const UPGRADE_ERAS: u32 = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -34,9 +32,24 @@ pub struct Loss {
 }
 
 impl Loss {
-    /// This release leads from `id` on.
-    pub fn note_leader(&mut self, id: OpId, is_founding: bool) {
-        self.tagged_from.get_or_insert(Era(if is_founding { 0 } else { id.era().0 + UPGRADE_ERAS }));
+    /// No tablet has downloaded anything yet.
+    pub fn note_founding(&mut self) {
+        self.tagged_from = Some(Era(0));
+    }
+
+    /// Every node is known to tag positions, while the log ends at this id.
+    pub fn note_tagging(&mut self, id: OpId) {
+        let next = Era(id.era().0 + 1);
+        self.tagged_from = Some(self.tagged_from.map_or(next, |era| era.min(next)));
+    }
+
+    /// A node of release 0.1 has been seen.
+    pub fn forget_tagging(&mut self) {
+        self.tagged_from = None;
+    }
+
+    pub fn counts_on_tags(&self) -> bool {
+        self.tagged_from.is_some()
     }
 
     /// Whether a download that aimed past `id` may have been cut off at a position that looks like a finished one's.

@@ -73,6 +73,17 @@ pub struct Recorded {
     pub loss: Loss,
     /// The addresses at which we have read the source, latest last.
     pub addresses: Vec<String>,
+    /// When the server at those addresses had started. After another start, some of them may lead to a copy that we have left.
+    pub addressed_start_us: u64,
+    pub settings: Option<Settings>,
+}
+
+/// The settings under which the source is read. One voter's file must not change them for all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The slot's name for history 0, which stands for its prefix.
+    pub slot: String,
+    pub publication: String,
 }
 
 /// A deploy that came before the source's mark was read. It counts only in its own incarnation, since a later one may
@@ -98,6 +109,14 @@ impl Recorded {
     /// Before the first connect, which writes them.
     pub fn logged_watermarks(&self) -> &Watermarks {
         self.watermarks.as_ref().expect("they are written at each connect")
+    }
+
+    /// The source has these now.
+    pub fn log_watermarks(&mut self, marks: Watermarks) {
+        if marks.old_node_sightings > self.watermarks.as_ref().map_or(0, |it| it.old_node_sightings) {
+            self.loss.forget_tagging();
+        }
+        self.watermarks = Some(marks);
     }
 
     /// Whether a checkpoint may have this id.

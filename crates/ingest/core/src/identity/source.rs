@@ -6,7 +6,7 @@
 //! - the server that we last read, with our slot;
 //! - the same server at a known address, after it has lost the slot or was restored from a snapshot;
 //! - a standby of it that was promoted;
-//! - what `pg_upgrade` made of it.
+//! - what `pg_upgrade` made of it, at a known address.
 //!
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
@@ -54,6 +54,8 @@ pub struct Found {
     pub origin: Option<Origin>,
     /// Whether that record is as new as the log's copy.
     pub is_record_current: bool,
+    /// On a later version of Postgres: whether each table that we follow has the OID that it had.
+    pub keeps_table_oids: bool,
 }
 
 /// Returns the epoch in which to read the server, or why it needs an operator's word.
@@ -107,10 +109,14 @@ fn is_lagging_standby(known: &Known, found: &Found, recorded: Origin) -> bool {
     found.is_known_address && recorded.database.wal_id.timeline <= ours && found.server.wal_id.timeline > ours
 }
 
-/// `pg_upgrade` keeps the record as it was, and goes on in a later segment of the old server's WAL. A dump also keeps
-/// the record, but may be of any age, and is loaded into a server whose WAL starts afresh.
+/// `pg_upgrade` keeps the record as it was and the OIDs of the database and its tables, and goes on in a later segment of the
+/// old server's WAL. A dump also keeps the record, but may be of any age. Its tables get their server's next OIDs, which can be
+/// the same ones only if that server is new, and its WAL then starts afresh.
 fn is_upgrade(known: &Known, found: &Found) -> bool {
     found.is_record_current
+        && found.is_known_address
+        && found.keeps_table_oids
+        && found.server.database == known.origin.database.oid
         && found.origin.is_some_and(|origin| origin.database == known.origin.database)
         && found.server.major_version > known.origin.database.major_version
         && known.position.is_some_and(|position| found.server.wal_segment >= position)
@@ -137,6 +143,7 @@ mod tests {
             has_our_slot: true,
             origin: Some(origin),
             is_record_current: true,
+            keeps_table_oids: true,
         };
         change(&mut found);
         judge(&Known { origin, position: Some(Position(100)) }, &found).ok()
@@ -202,5 +209,8 @@ mod tests {
         assert_eq!(upgraded(|found| found.server.wal_segment = Position(64)), None);
         assert_eq!(upgraded(|found| found.server.major_version = 15), None);
         assert_eq!(upgraded(|found| found.is_record_current = false), None);
+        assert_eq!(upgraded(|found| found.is_known_address = false), None);
+        assert_eq!(upgraded(|found| found.keeps_table_oids = false), None);
+        assert_eq!(upgraded(|found| found.server.database = 6), None);
     }
 }

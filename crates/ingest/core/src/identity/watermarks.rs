@@ -22,6 +22,8 @@ const MAX_ERAS_SKIPPED: u64 = 1000;
 /// New bucket names make any ids safe. Checkpoint ids keep rising too, if a lost history opened no more eras on request
 /// than this. The clock accounts for its hourly ones.
 const ERAS_SKIPPED_IN_DOUBT: u64 = 16;
+/// No row is begun at or above the ceiling, but one that was begun below it may have this many ops.
+const OVERRUN: u64 = 16 * OpId::BLOCK;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermarks {
@@ -39,6 +41,9 @@ pub struct Watermarks {
     pub era_opened_ms: u64,
     /// How often every bucket has been renamed.
     pub renamings: u64,
+    /// How often a node of release 0.1 has turned up after all nodes were known to be later ones.
+    #[serde(default)]
+    pub old_node_sightings: u64,
     pub config: ConfigMark,
     /// The hashes of the latest texts that were deployed, or that a deploy has overtaken.
     pub files: Vec<u64>,
@@ -67,6 +72,17 @@ impl ConfigMark {
 }
 
 impl Watermarks {
+    /// No log has an op at or above this id, even in entries that were never committed.
+    fn first_free_id(&self) -> OpId {
+        self.id_ceiling.plus(OVERRUN)
+    }
+
+    /// If ids have nearly run out: the watermarks with which a new cluster starts them again. They prove nothing to old disks.
+    pub fn with_ids_renewed(&self) -> Option<Self> {
+        let is_spent = u64::from(self.id_ceiling.era().0) + 2 * MAX_ERAS_SKIPPED > Era::LAST.0.into();
+        is_spent.then(|| Self { id_ceiling: Era::FIRST.start(), server_started_us: 0, ..self.clone() })
+    }
+
     pub fn note_configs(&mut self, configs: &Configs) {
         if let Some(newest) = configs.newest() {
             self.config = self.config.advanced(newest, configs.pending.is_none());
@@ -95,8 +111,10 @@ pub struct Successor<'a> {
     pub is_founder: bool,
     /// As in [`Loss::may_lack_tags`](super::Loss::may_lack_tags), for the end of the log.
     pub may_lack_tags: bool,
-    /// Whether the slot has been acknowledged past the log.
+    /// Whether the slot has been acknowledged past the log, or is gone and may have been.
     pub is_slot_ahead: bool,
+    /// Whether this leader has yet to number an op.
+    pub is_new_term: bool,
     /// What release 0.1 left on this server.
     pub era_mark: Option<Era>,
     pub now_ms: u64,
@@ -130,9 +148,11 @@ impl Successor<'_> {
         let (skipped, eras_paid_ms) = afford(wanted, self.eras_paid_ms, self.now_ms);
         let (next_id, era_opened_ms) = match is_cold_start {
             true => self.first_unused_id(found, skipped),
+            // The last leader's disk may hold ops that were never committed, and the cluster may yet go on from that disk.
             false => {
-                let others = found.filter(|found| found.incarnation != self.incarnation);
-                (others.map_or(OpId::ZERO, |other| other.id_ceiling).max(self.last_id), self.era_opened_ms)
+                let others = copies().filter(|it| self.is_new_term || it.incarnation != self.incarnation);
+                let free = others.map(|it| (it.first_free_id(), it.era_opened_ms));
+                free.fold((self.last_id, self.era_opened_ms), Ord::max)
             }
         };
         let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
@@ -148,6 +168,7 @@ impl Successor<'_> {
             id_ceiling: copies().map(|it| it.id_ceiling).fold(next_id.next_block(), OpId::max),
             era_opened_ms,
             renamings,
+            old_node_sightings: copies().map(|it| it.old_node_sightings).max().unwrap_or(0),
             config: copies()
                 .map(|it| it.config)
                 .chain(theirs.map(|(_, mark)| mark))
@@ -174,7 +195,9 @@ impl Successor<'_> {
     fn hides_cut_downloads(&self, found: Option<&Watermarks>) -> bool {
         let is_record_ahead =
             found.zip(self.logged).is_some_and(|(found, logged)| found.serial > logged.serial + 1);
-        self.may_lack_tags && (self.is_slot_ahead || is_record_ahead)
+        let sightings = |marks: Option<&Watermarks>| marks.map_or(0, |it| it.old_node_sightings);
+        (self.may_lack_tags || sightings(found) > sightings(self.logged))
+            && (self.is_slot_ahead || is_record_ahead)
     }
 
     /// An id above all that may have been published, and when its era counts as opened.
@@ -182,7 +205,7 @@ impl Successor<'_> {
     /// It is also no lower than a leader that had never stopped could have got by now, at a modest rate and with no
     /// era opened on request. That keeps checkpoints rising where both copies were rolled back, but proves nothing.
     fn first_unused_id(&self, found: Option<&Watermarks>, further_eras: u64) -> (OpId, u64) {
-        let copies = self.logged.into_iter().chain(found).map(|it| (it.id_ceiling, it.era_opened_ms));
+        let copies = self.logged.into_iter().chain(found).map(|it| (it.first_free_id(), it.era_opened_ms));
         let marked = self.era_mark.map(|era| (Era(era.0.saturating_add(1)).start(), self.now_ms));
         let own = (!self.is_founder).then_some((self.last_id.next_block(), self.era_opened_ms));
         let Some((ceiling, opened_ms)) = copies.chain(marked).chain(own).max() else {

@@ -1,6 +1,8 @@
 //! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
 
-use bucketsync_postgres_api::{Position, Publication, WalId};
+use std::collections::BTreeMap;
+
+use bucketsync_postgres_api::{ObjectId, Position, Publication, Server, TableName, WalId};
 
 use super::Pipeline;
 use crate::clock::Now;
@@ -93,6 +95,26 @@ impl Pipeline {
     /// Fails while the source's record names a deploy that the log has lost.
     pub fn ensure_config_is_current(&mut self) -> Result {
         ensure_config_is_current(&mut self.writer)
+    }
+
+    /// The slot is gone, and no other is to be made.
+    pub fn note_teardown(&mut self) {
+        self.writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
+        self.abandon_slot("replication was torn down");
+    }
+
+    /// The name of our slot is taken by another database's, so the history that names it goes on under a new number.
+    pub fn rename_slot(&mut self, database: ObjectId) {
+        let history = &mut self.writer.state_mut().identity.history;
+        *history = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *history);
+    }
+
+    /// If this server is of a later version than the last, the OID that each followed table had there.
+    pub fn tables_before_upgrade(&self, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
+        let state = self.writer.state();
+        let last = state.identity.recorded.watermarks.as_ref()?.origin.database;
+        let tables = state.tables.values().flat_map(|it| &it.description).map(|it| (it.name.clone(), it.oid));
+        (server.major_version > last.major_version).then(|| tables.collect())
     }
 
     pub fn has_slot(&self) -> bool {

@@ -4,7 +4,7 @@ use super::Pipeline;
 use crate::deploy::Proposal;
 use crate::request::Responder;
 use crate::stop::{Result, Stop};
-use crate::{Refusal, Request};
+use crate::{Refusal, Reply, Request};
 
 impl Pipeline {
     /// Carries a request out, or queues it.
@@ -36,9 +36,15 @@ impl Pipeline {
                 }
             }
             (Request::Adopt, _) => self.recorder.adopt_source(responder),
+            (Request::ConfirmSettings, _) => {
+                self.recorder.confirm_settings();
+                _ = responder.send(Ok(Reply::Noted));
+            }
+            (Request::NoteReleases { has_first_release }, _) => {
+                self.recorder.note_releases(writer, has_first_release);
+                _ = responder.send(Ok(Reply::Noted));
+            }
             (Request::Teardown, _) => {
-                writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
-                self.abandon_slot("replication was torn down");
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
             }

@@ -1,7 +1,7 @@
 //! Reserving op ids, and opening eras.
 //!
-//! No id is published until the source's record has a ceiling above it, and a cold start goes on from that ceiling.
-//! A term's first reservation is a million ids, so a node that restarts in a loop takes 450 starts to use up an era.
+//! No id is published until the source's record has a ceiling above it, and each leader goes on from that ceiling.
+//! A term takes two million ids at least, so a node that restarts in a loop takes 250 starts to use up an era.
 
 use std::time::Duration;
 

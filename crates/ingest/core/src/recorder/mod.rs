@@ -8,7 +8,9 @@ use bucketsync_postgres_api::{ObjectId, Position, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::masks::RecordedMasks;
-use crate::identity::{self, ConfigMark, Database, Found, Known, Origin, Succession, Successor, Watermarks};
+use crate::identity::{
+    self, ConfigMark, Database, Found, Known, Origin, Settings, Succession, Successor, Watermarks,
+};
 use crate::overlay::EntryNumber;
 use crate::request::Responder;
 use crate::stop::{Result, Stop};
@@ -23,6 +25,9 @@ const ADDRESSES_REMEMBERED: usize = 16;
 pub struct SourceFacts {
     pub server: Server,
     pub publication: ObjectId,
+    pub settings: Settings,
+    /// As in [`Found`].
+    pub keeps_table_oids: bool,
     pub has_our_slot: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
@@ -52,6 +57,12 @@ pub struct Recorder {
     /// The database that was last refused, and the one that an operator has since adopted.
     refused: Option<Database>,
     adopted: Option<Database>,
+    /// This node's, once it has connected, and whether most voters have the same.
+    settings: Option<Settings>,
+    are_settings_confirmed: bool,
+    is_new_term: bool,
+    /// Whether some node runs release 0.1, by the last word.
+    has_old_node: bool,
     /// The version of the newest config, and whether it was active, when the record last described it.
     recorded_config: Option<(u64, bool)>,
     /// Watermarks with a new config's mark, and the entry that must be committed before they are written.
@@ -69,6 +80,10 @@ impl Recorder {
             address,
             refused: None,
             adopted: None,
+            settings: None,
+            are_settings_confirmed: false,
+            is_new_term: true,
+            has_old_node: false,
             recorded_config: None,
             next_config: None,
             is_writing: false,
@@ -137,14 +152,25 @@ impl Recorder {
             epoch: 0,
         });
         let known = logged.map(|logged| logged.origin).or(inferred);
+        let earlier = state.identity.recorded.settings.as_ref().filter(|it| **it != facts.settings);
+        self.settings = Some(facts.settings.clone());
+        if earlier.is_some() && !self.are_settings_confirmed && self.adopted != Some(database) {
+            self.refused = Some(database);
+            let problem = "the leader's `slot_name_prefix` or `publication` is not the one that tablets are synced by. \
+                 Correct its service.yaml, or give most voters the same";
+            return Err(await_operator(writer, problem.into()));
+        }
+        // What is under another prefix has not been kept up, even if it was once ours.
+        let is_same_prefix = earlier.is_none_or(|it| it.slot == facts.settings.slot);
         let verdict = known.map_or(Ok(0), |origin| {
             let addresses = &state.identity.recorded.addresses;
             let found = Found {
                 server,
                 publication,
                 is_known_address: addresses.is_empty() || addresses.contains(&address),
-                has_our_slot,
-                origin: ours.map(|ours| ours.origin),
+                has_our_slot: has_our_slot && is_same_prefix,
+                keeps_table_oids: facts.keeps_table_oids,
+                origin: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
                 is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
             };
             identity::judge(
@@ -199,8 +225,11 @@ impl Recorder {
             eras_paid_ms: state.identity.eras_paid_ms,
             is_founder: logged.is_none() && state.identity.era_opened_ms == 0,
             may_lack_tags: state.identity.recorded.loss.may_lack_tags(writer.progress.last_id),
-            is_slot_ahead: state.identity.slot.is_some()
-                && facts.acknowledged > Some(writer.progress.position),
+            is_slot_ahead: state.identity.slot.is_some_and(|slot| {
+                facts.acknowledged > Some(writer.progress.position)
+                    || !facts.has_our_slot && slot.wal_id == facts.server.wal_id
+            }),
+            is_new_term: self.is_new_term,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
             era_length: self.eras.length(),
@@ -230,6 +259,7 @@ impl Recorder {
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
         let last_id = writer.progress.last_id;
+        self.is_new_term = false;
         if next_id > last_id {
             writer.skip_to(next_id);
         }
@@ -239,12 +269,17 @@ impl Recorder {
         }
         let state = writer.state_mut();
         state.configs.files.note_earlier(&watermarks.files);
-        (state.identity.era_opened_ms, state.identity.recorded.watermarks) =
-            (watermarks.era_opened_ms, Some(watermarks));
+        state.identity.era_opened_ms = watermarks.era_opened_ms;
+        state.identity.recorded.log_watermarks(watermarks);
+        let earlier = std::mem::replace(&mut state.identity.recorded.settings, self.settings.clone());
+        let has_new_prefix =
+            earlier.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);
         (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);
         state.identity.recorded.is_unproven =
             (state.identity.recorded.is_unproven || is_cold_start) && !renames_buckets;
-        state.identity.recorded.loss.note_leader(next_id, is_founding);
+        if is_founding {
+            state.identity.recorded.loss.note_founding();
+        }
         if renames_buckets {
             assume_loss(writer);
         }
@@ -255,6 +290,7 @@ impl Recorder {
         let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.wal_id.system_id != system_id);
         let lost_slot = match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
+            false if has_new_prefix => Some("the slot prefix was changed"),
             false => is_upgraded.then_some("Postgres was upgraded"),
         };
         Aftermath { renames_buckets, lost_slot }
@@ -269,6 +305,11 @@ impl Recorder {
     }
 
     fn remember_address(&self, writer: &mut Writer) {
+        let started_us = writer.state().identity.recorded.logged_watermarks().server_started_us;
+        if writer.state().identity.recorded.addressed_start_us != started_us {
+            let recorded = &mut writer.state_mut().identity.recorded;
+            (recorded.addresses, recorded.addressed_start_us) = (Vec::new(), started_us);
+        }
         if !writer.state().identity.recorded.addresses.contains(&self.address) {
             let addresses = &mut writer.state_mut().identity.recorded.addresses;
             addresses.push(self.address.clone());
@@ -299,12 +340,33 @@ impl Recorder {
         _ = responder.send(reply.ok_or_else(nothing));
     }
 
+    pub fn confirm_settings(&mut self) {
+        self.are_settings_confirmed = true;
+    }
+
+    /// Some node runs release 0.1, or all are known not to.
+    pub fn note_releases(&mut self, writer: &mut Writer, has_old_node: bool) {
+        self.has_old_node = has_old_node;
+        let mut loss = writer.state().identity.recorded.loss.clone();
+        loss.note_tagging(writer.progress.last_id);
+        // Until the first connect, the log may lack the eras in which an old node served.
+        if !has_old_node && !self.is_new_term && loss != writer.state().identity.recorded.loss {
+            writer.state_mut().identity.recorded.loss = loss;
+        }
+    }
+
     pub fn request_era(&mut self, responder: Responder) {
         self.eras.request(responder);
     }
 
     /// Opens an era if this one is full, old or unwanted, and keeps ids reserved.
     pub fn tend_eras(&mut self, writer: &mut Writer) -> Result {
+        // Disks may be restored to before the old node was seen, so the source must know of it.
+        let recorded = &writer.state().identity.recorded;
+        if self.has_old_node && !self.is_writing && recorded.loss.counts_on_tags() {
+            let logged = recorded.logged_watermarks().clone();
+            self.write(writer, Watermarks { old_node_sightings: logged.old_node_sightings + 1, ..logged });
+        }
         if !self.is_writing
             && let Some(marks) = self.eras.tend(writer)?
         {
@@ -368,7 +430,8 @@ impl Recorder {
     }
 
     pub fn note_written(&mut self, writer: &mut Writer, marks: Watermarks) {
-        (writer.state_mut().identity.recorded.watermarks, self.is_writing) = (Some(marks), false);
+        writer.state_mut().identity.recorded.log_watermarks(marks);
+        self.is_writing = false;
         self.eras.note_written(writer);
     }
 

@@ -8,6 +8,8 @@ mod deploys;
 mod faults;
 mod holds;
 mod identity;
+mod ids;
+mod leaving;
 mod left_out;
 mod masks;
 mod migrations;

@@ -162,9 +162,7 @@ async fn the_deploy_after_the_loss_of_every_disk_waits_for_what_it_names_unless_
     rig.deploy(&active).await;
     rig.stop().await;
     start_on(&mut rig, &Vec::new());
-    rig.at_every_checkpoint(|it| {
-        assert!(it.catalog.is_none() || it.served("by_list").count() == 10, "{:?}", it.catalog)
-    });
+    rig.at_every_checkpoint(|it| assert!(it.catalog.is_none() || it.served("by_list").count() == 10));
     rig.offer(BY_LIST, None).await;
     rig.stopped_because(LOST_CONFIG).await;
     rig.stop().await;

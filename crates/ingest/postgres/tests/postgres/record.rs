@@ -63,3 +63,31 @@ async fn a_role_that_may_not_replicate_can_read_the_record_but_neither_forge_nor
     write(&connect_as(&db, "app").await, "", "forged").await;
     assert_eq!(read(&db.source, "").await.unwrap(), "ours");
 }
+
+#[tokio::test]
+async fn no_event_trigger_keeps_the_record_from_being_created() {
+    for (setup, security, is_public) in [
+        ("CREATE TABLE ddl_log (tag text)", "DEFINER", "t"),
+        (
+            "CREATE SCHEMA app CREATE TABLE ddl_log (tag text); ALTER DATABASE postgres SET search_path = app",
+            "DEFINER",
+            "t",
+        ),
+        ("CREATE TABLE ddl_log (tag text)", "INVOKER", "f"),
+    ] {
+        let db = Db::start("CREATE ROLE reader LOGIN REPLICATION").await;
+        let trigger = format!(
+            "CREATE FUNCTION public.log_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY {security}
+                 AS $$ BEGIN INSERT INTO ddl_log VALUES (tg_tag); END $$;
+             CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION public.log_ddl()"
+        );
+        db.postgres.sql(&format!("{setup}; {trigger}")).unwrap();
+        let source = connect_as(&db, "reader").await;
+        write(&source, "", "ours").await;
+        assert_eq!(read(&source, "").await.unwrap(), "ours");
+        assert_eq!(
+            db.postgres.sql("SELECT lomacl IS NOT NULL FROM pg_largeobject_metadata").unwrap(),
+            is_public
+        );
+    }
+}

@@ -1,0 +1,29 @@
+# A stale dump was taken for a `pg_upgrade`
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+A dump of Postgres 15 was loaded into an 18 that had written more WAL. The leader followed it with no `adopt`, and tablets lost the
+rows that were committed after the dump.
+
+## Cause
+
+An upgrade was known by a current record, a later version and a higher WAL position. A dump has the first two, and a busy server
+gives it the third.
+
+## Fix
+
+It must also be at a known address, and the database and every followed table must have kept their OIDs, as `pg_upgrade` ensures.
+A dump's tables get the server's next OIDs, so a server that has been in use fails this test, and a new one that of the WAL.
+
+What remains is a new server, at the old one's address, whose load has written more WAL than the old one ever did and has given
+every table the same OID as before. We found nothing that an ordinary role can read and that only `pg_upgrade` leaves.
+
+## Cost
+
+An upgraded server at a new address needs `adopt`.
+
+## Tests
+
+`leaving::a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade`, `an_upgrade_is_told_from_a_dump`
