@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bucketsync_model::Value;
 use bucketsync_postgres_api::{
     Column, Error, Field, ObjectId, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
 };
@@ -15,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::left_out::Omission;
 use crate::outputs::{Output, Outputs};
 use crate::record::{DefinitionId, Kept};
-use crate::rules::{Binding, Rules};
+use crate::rules::{Binding, Rules, decode_row};
 use crate::table::{NewLabels, Tracked};
 use crate::writer::NewRow;
 use bucketsync_row_index::{Key, TableId};
@@ -347,11 +346,12 @@ impl Layout {
         scratch: &mut Scratch,
         out: &mut Outputs,
     ) -> Result<(), String> {
-        let decode = |((column, field), &is_read): ((&LayoutColumn, _), _)| match field {
-            &Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => column.ty.decode(text, *values),
-            _ => Value::Null,
-        };
-        let row: Vec<Value> = self.columns.iter().zip(&fields.all).zip(table.reads()).map(decode).collect();
+        let columns = self.columns.iter().zip(&fields.all).zip(table.reads());
+        let columns = columns.map(|((column, field), &is_read)| match *field {
+            Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => (&column.ty, Some(text)),
+            _ => (&column.ty, None),
+        });
+        let row = decode_row(columns, *values);
         let mut outcome = Ok(());
         let evaluated = table.evaluate_without(&row, unknown, scratch, |output| {
             let Some(target) = &targets[output.definition] else { return };

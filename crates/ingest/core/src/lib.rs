@@ -45,6 +45,7 @@ mod left_out;
 mod log;
 mod options;
 mod outputs;
+mod overlaps;
 mod overlay;
 mod pipeline;
 mod prepare;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bucketsync_model::{Digest, Row};
 use itertools::{EitherOrBoth, Itertools};
 
+use crate::overlaps::Placed;
 use crate::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
 use crate::rules::Target;
 use bucketsync_row_index::Key;
@@ -19,13 +20,19 @@ pub struct Output<'a> {
     pub bucket: &'a str,
     pub row: Row<'a>,
     pub digest: Digest,
+    /// Which of its definition's queries gave it.
+    pub query: usize,
+    /// Whether tablets get the row with different data in different buckets.
+    pub is_contested: bool,
 }
 
 #[derive(Clone, Debug)]
 struct Spans {
     definition: DefinitionId,
     discriminator: u32,
+    query: u32,
     has_own_type: bool,
+    is_contested: bool,
     digest: Digest,
     /// Where the prefix, parameters, type, id and subkey start, and where the subkey ends.
     cuts: [u32; 6],
@@ -70,6 +77,8 @@ impl Outputs {
         let mut spans = Spans {
             definition: target.id,
             discriminator: output.discriminator,
+            query: output.query as u32,
+            is_contested: false,
             has_own_type: output.object_type != table,
             digest: Digest(0),
             cuts: [prefix.start, parameters.start, object_type.start, object_id.start, object_id.end, end],
@@ -83,6 +92,11 @@ impl Outputs {
     pub fn finish_row(&mut self, start: usize) -> Range<usize> {
         let text = &self.text;
         self.spans[start..].sort_unstable_by(|a, b| a.view(text).place.cmp(&b.view(text).place));
+        let synced = self.spans[start..].iter().filter(|it| it.cuts[2] != it.cuts[3]);
+        let data = |range: &Range<u32>| slice(text, range.start, range.end);
+        if synced.tuple_windows().any(|(a, b)| a.data != b.data && data(&a.data) != data(&b.data)) {
+            self.spans[start..].iter_mut().for_each(|it| it.is_contested = true);
+        }
         start..self.spans.len()
     }
 
@@ -109,7 +123,14 @@ impl Spans {
             object_id: Name::Borrowed(row.object_id),
             discriminator: self.discriminator,
         };
-        Output { place, bucket: part(0, 1), row, digest: self.digest }
+        Output {
+            place,
+            bucket: part(0, 1),
+            row,
+            digest: self.digest,
+            query: self.query as usize,
+            is_contested: self.is_contested,
+        }
     }
 }
 
@@ -119,7 +140,7 @@ fn slice(text: &str, start: u32, end: u32) -> &str {
 
 /// How one place stands between a row's record and its outputs.
 pub enum Comparison<'a> {
-    Same(Live<'a>),
+    Same(Live<'a>, Output<'a>),
     Changed(Live<'a>, Output<'a>),
     Added(Output<'a>),
     Gone(Live<'a>),
@@ -131,9 +152,23 @@ pub fn compare<'a>(
 ) -> impl Iterator<Item = Comparison<'a>> {
     let pairs = record.outputs.iter().merge_join_by(outputs, |live, output| live.place.cmp(&output.place));
     pairs.map(|pair| match pair {
-        EitherOrBoth::Both(live, output) if live.put.digest == output.digest => Comparison::Same(*live),
+        EitherOrBoth::Both(live, output) if live.put.digest == output.digest => {
+            Comparison::Same(*live, output)
+        }
         EitherOrBoth::Both(live, output) => Comparison::Changed(*live, output),
         EitherOrBoth::Left(live) => Comparison::Gone(*live),
         EitherOrBoth::Right(output) => Comparison::Added(output),
     })
+}
+
+impl<'a> Comparison<'a> {
+    /// Its output, if the order in which that is put matters.
+    pub fn contested(&self) -> Option<Placed<'a>> {
+        let (live, output) = match self {
+            Self::Same(live, output) | Self::Changed(live, output) => (Some(live), output),
+            Self::Added(output) => (None, output),
+            Self::Gone(_) => return None,
+        };
+        output.is_contested.then(|| Placed { live: live.copied(), output: *output, is_overtaken: false })
+    }
 }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
-use bucketsync_postgres_api::{Column, Precision, Table, TableName, ValueOptions};
-use bucketsync_rules::{BoundTable, Definition, Fault, Plan, Remedy, SourceTable, Star, TablePattern};
+use bucketsync_model::{Catalog, Value, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_postgres_api::{Column, Precision, Table, TableName, Type, ValueOptions};
+use bucketsync_rules::{BoundTable, Definition, Fault, Plan, Remedy, SourceTable, Star, TablePattern, View};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use crate::configs::Configs;
+use crate::overlaps::{Order, Overlaps};
 use crate::record::DefinitionId;
 use crate::table::{Evolution, Tracked, Urgency};
 
@@ -33,16 +34,6 @@ struct Layer {
     targets: Arc<[Option<Target>]>,
     /// By definition index, whichever layer each belongs to. A partial standby lacks some.
     ids: Vec<Option<DefinitionId>>,
-}
-
-/// The definitions of one layer that read a table under the `nth` of its names.
-struct Reading<'r, 't> {
-    layer: &'r Layer,
-    is_active: bool,
-    nth: usize,
-    name: &'t TableName,
-    /// Each after its index in the layer's plan.
-    readers: Vec<(usize, &'r Target)>,
 }
 
 /// Some of the queries that read one table.
@@ -115,20 +106,6 @@ impl ReaderIndex {
         readers.dedup();
         readers
     }
-
-    /// Each definition reads a table under the nearest of its names that it mentions. Gives each name that is so
-    /// used, after its place among them.
-    pub fn by_nearest_name<'a>(
-        &self,
-        names: impl Iterator<Item = &'a TableName>,
-    ) -> impl Iterator<Item = (usize, &'a TableName, Vec<usize>)> {
-        let mut taken = HashSet::default();
-        names.enumerate().filter_map(move |(nth, name)| {
-            let mut readers = self.of([name].into_iter());
-            readers.retain(|&reader| taken.insert(reader));
-            (!readers.is_empty()).then_some((nth, name, readers))
-        })
-    }
 }
 
 #[derive(Default)]
@@ -139,6 +116,7 @@ pub struct Rules {
     rebuilt: Option<Layer>,
     standbys: Vec<Layer>,
     targets: BTreeMap<DefinitionId, Target>,
+    overlaps: Overlaps,
 }
 
 impl Rules {
@@ -155,7 +133,7 @@ impl Rules {
         let mut taken = BTreeSet::new();
         let mut layer =
             |catalog: &Catalog, is_partial| Layer::compile(catalog, is_partial, &mut taken, &targets);
-        Ok(Self {
+        let rules = Self {
             active: configs.active.as_ref().map(|it| layer(it, false)).transpose()?,
             pending: configs.pending.as_ref().map(|it| layer(it, false)).transpose()?,
             rebuilt: configs.rebuilt().map(|it| layer(&it, false)).transpose()?,
@@ -164,7 +142,14 @@ impl Rules {
                 .map(|it| layer(&it.catalog, it.is_partial))
                 .collect::<Result<_, _>>()?,
             targets,
-        })
+            overlaps: Overlaps::default(),
+        };
+        let orders = rules.layers().map(|(layer, is_active)| Order::new(&layer.plan, &layer.ids, is_active));
+        Ok(Self { overlaps: Overlaps::new(orders), ..rules })
+    }
+
+    pub fn overlaps(&self) -> &Overlaps {
+        &self.overlaps
     }
 
     pub fn active_plan(&self) -> Option<&Plan> {
@@ -280,17 +265,15 @@ impl Rules {
         wanted: impl Fn(&Target) -> bool,
     ) -> Vec<Binding> {
         let (mut bindings, renamed) = (Vec::new(), evolution.renamed(table));
-        for Reading { layer, is_active, nth, name, readers } in self.readings(table) {
+        for (layer, is_active) in self.layers() {
             let is_faulty = |target: &Target| evolution.faulty_readers.contains(&target.id);
-            let wanted = readers.into_iter().filter(|(_, target)| wanted(target) && !is_faulty(target));
+            let wanted = layer.readers_of(table).filter(|(_, target)| wanted(target) && !is_faulty(target));
             let views =
-                wanted.map(|(definition, target)| (view(table, evolution, nth, target.id), definition));
+                wanted.map(|(definition, target)| (views_for(table, evolution, target.id), definition));
             let mut views = views.into_group_map().into_iter().collect_vec();
             views.sort_by_key(|(_, definitions)| definitions[0]);
-            for (columns, definitions) in views {
-                let bind = |them: &[usize]| {
-                    layer.plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, them.to_vec())
-                };
+            for (views, definitions) in views {
+                let bind = |them: &[usize]| layer.plan.bind_views(&views, &renamed, them.to_vec());
                 let mut table = bind(&definitions);
                 if !table.is_sound() {
                     let resolves = |&definition: &usize| bind(&[definition]).is_sound();
@@ -312,10 +295,12 @@ impl Rules {
         evolution: &Evolution,
     ) -> impl Iterator<Item = (&Target, BoundTable)> + use<'_> {
         let (mut all, renamed) = (Vec::new(), evolution.renamed(table));
-        for Reading { layer, nth, name, readers, .. } in self.readings(table) {
-            all.extend(readers.into_iter().map(|(definition, target)| {
-                let columns = view(table, evolution, nth, target.id);
-                (target, layer.plan.bind_renamed(&name.schema, &name.name, &columns, &renamed, [definition]))
+        for (layer, _) in self.layers() {
+            all.extend(layer.readers_of(table).map(|(definition, target)| {
+                (
+                    target,
+                    layer.plan.bind_views(&views_for(table, evolution, target.id), &renamed, [definition]),
+                )
             }));
         }
         all.into_iter()
@@ -344,16 +329,6 @@ impl Rules {
         }
     }
 
-    fn readings<'r, 't>(&'r self, table: &'t Table) -> impl Iterator<Item = Reading<'r, 't>> {
-        self.layers().flat_map(|(layer, is_active)| {
-            layer.readers.by_nearest_name(table.names()).map(move |(nth, name, definitions)| {
-                let readers =
-                    definitions.into_iter().filter_map(|it| Some((it, layer.targets[it].as_ref()?)));
-                Reading { layer, is_active, nth, name, readers: readers.collect() }
-            })
-        })
-    }
-
     fn layers(&self) -> impl Iterator<Item = (&Layer, bool)> {
         let unserved =
             self.pending.iter().chain(&self.rebuilt).chain(&self.standbys).map(|layer| (layer, false));
@@ -362,6 +337,11 @@ impl Rules {
 }
 
 impl Layer {
+    /// Its own definitions that read a table, each after its index in the plan.
+    fn readers_of(&self, table: &Table) -> impl Iterator<Item = (usize, &Target)> + use<'_> {
+        self.readers.of(table.names()).into_iter().filter_map(|it| Some((it, self.targets[it].as_ref()?)))
+    }
+
     fn compile(
         catalog: &Catalog,
         is_partial: bool,
@@ -391,30 +371,46 @@ impl Layer {
     }
 }
 
-/// The names of a table's columns, for a query that reads it under the `nth` of its own names. Through a table that it
-/// inherits from, a query sees only that one's columns, and the others have the empty name.
-pub fn visible_columns(table: &Table, nth: usize) -> impl Iterator<Item = &str> {
-    let inherited = nth.checked_sub(1).and_then(|ancestor| table.inherited_columns.get(ancestor));
-    let names = table.columns.iter().map(|column| &column.name);
-    names.map(move |name| if inherited.is_none_or(|names| names.contains(name)) { name } else { "" })
+/// A table under each of its names, nearest first. Through a table that it inherits from, a query sees only that one's
+/// columns.
+pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
+    let views = table.names().enumerate().map(|(nth, name)| {
+        let inherited = nth.checked_sub(1).and_then(|ancestor| table.inherited_columns.get(ancestor));
+        let columns = table.columns.iter().map(|Column { name, .. }| match inherited {
+            _ if name.is_empty() => ("", Star::Never),
+            Some(names) if !names.contains(name) => ("", Star::Never),
+            _ => (name.as_str(), star(name)),
+        });
+        View { schema: &name.schema, table: &name.name, columns: columns.collect() }
+    });
+    views.collect()
 }
 
-/// The [`visible_columns`], and what one definition's `*` makes of each.
-fn view<'t>(
-    table: &'t Table,
-    evolution: &Evolution,
-    nth: usize,
-    definition: DefinitionId,
-) -> Vec<(&'t str, Star)> {
+/// The [`views`], with what one definition's `*` makes of each column.
+fn views_for<'t>(table: &'t Table, evolution: &Evolution, definition: DefinitionId) -> Vec<View<'t>> {
     let star = |name: &str| {
         let is_withheld = evolution.withheld_columns.get(name).is_some_and(|from| from.contains(&definition));
-        match is_withheld || name.is_empty() {
+        match is_withheld {
             true => Star::Never,
             false if evolution.sparse_columns.contains(name) => Star::UnlessNull,
             false => Star::Always,
         }
     };
-    visible_columns(table, nth).map(|name| (name, star(name))).collect()
+    views(table, star)
+}
+
+/// A row as [`BoundTable::evaluate`] takes it. Each column has its text if it is read and is not NULL.
+pub fn decode_row<'a>(
+    columns: impl Iterator<Item = (&'a Type, Option<&'a str>)> + Clone,
+    options: ValueOptions,
+) -> Vec<Value<'a>> {
+    let decode = |(ty, text): (&Type, Option<&'a str>)| text.map_or(Value::Null, |it| ty.decode(it, options));
+    let stand_in = |(ty, text): (&Type, Option<&str>)| ty.stand_in(text?);
+    let mut row = columns.clone().map(decode).collect_vec();
+    if columns.clone().any(|column| stand_in(column).is_some()) {
+        row.extend(columns.map(|column @ (ty, text)| decode((ty, stand_in(column).or(text)))));
+    }
+    row
 }
 
 /// Whether a definition reads a table that has any of these names.

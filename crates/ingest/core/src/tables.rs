@@ -5,6 +5,7 @@ use std::ops::Deref;
 
 use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
+use bucketsync_rules::TablePattern;
 use serde::{Deserialize, Serialize};
 
 use crate::record::DefinitionId;
@@ -27,6 +28,9 @@ pub struct Tables {
     /// False in a state of release 0.1, which left large values behind in any table. Each is then tidied once.
     #[serde(default)]
     tidies_values: bool,
+    /// False in a state of release 0.2, which filed some rows wrongly: see [`Self::check_earlier_filing`].
+    #[serde(default)]
+    is_filed_anew: bool,
     #[serde(skip)]
     layout_version: u64,
 }
@@ -42,7 +46,7 @@ impl Deref for Tables {
 impl Tables {
     /// The tables of a log that has never been written to.
     pub fn new() -> Self {
-        Self { tidies_values: true, ..Self::default() }
+        Self { tidies_values: true, is_filed_anew: true, ..Self::default() }
     }
 
     /// Adds the tables that were stored one by one.
@@ -145,6 +149,37 @@ impl Tables {
                 self.untidy.insert(id);
             }
             is_read
+        });
+        for table in self.followed.values_mut() {
+            let names = Vec::from_iter(table.names());
+            if let Some(urgency) = rules.overlaps().urgency_after(earlier.overlaps(), &names) {
+                table.require(urgency, "a deploy changes the order of queries that give the same rows");
+            }
+        }
+    }
+
+    pub fn is_filed_anew(&self) -> bool {
+        self.is_filed_anew
+    }
+
+    /// Has each table checked whose rows an earlier release may have filed otherwise: one that several queries give in
+    /// different forms, one that a definition reads under several names, and one with a condition on a float or a time.
+    pub fn check_earlier_filing(&mut self, rules: &Rules) {
+        self.is_filed_anew = true;
+        self.require(Urgency::Check, "an earlier release may have filed its rows otherwise", |table| {
+            let names = Vec::from_iter(table.names());
+            let is_named = |it: &&TablePattern| names.iter().any(|name| it.matches(&name.schema, &name.name));
+            let tests_a_stand_in = |description: &Table| {
+                let bindings = rules.bind(description, &table.evolution, |_| true);
+                description.columns.iter().enumerate().any(|(nth, column)| {
+                    ["NaN", "BC"].iter().any(|text| column.ty.stand_in(text).is_some())
+                        && bindings.iter().any(|binding| binding.table.tests(nth))
+                })
+            };
+            rules.overlaps().concern(&names)
+                || names.len() > 1
+                    && rules.definitions().any(|(it, _)| it.tables.iter().filter(is_named).count() > 1)
+                || table.description.as_ref().is_some_and(tests_a_stand_in)
         });
     }
 

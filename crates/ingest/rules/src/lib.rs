@@ -38,6 +38,7 @@ mod querier;
 mod resolve;
 mod rows;
 mod selection;
+mod synced_query;
 mod upgrade;
 
 pub use compile::{ClientType, ColumnType, Fault, SourceColumn, SourceTable};
@@ -45,6 +46,9 @@ pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_BYTES, Reached};
-pub use rows::{BoundTable, EvalError, HiddenColumn, MissingColumn, Output, Remedy, Renamed, Scratch, Star};
+pub use rows::{
+    BoundTable, EvalError, HiddenColumn, MissingColumn, Output, Remedy, Renamed, Scratch, Star, View,
+};
 pub use selection::TablePattern;
+pub use synced_query::SyncedQuery;
 pub use upgrade::{ChangedDefinition, Upgrade};

@@ -67,6 +67,8 @@ pub struct Selection {
     pub shape: Shape,
     /// Where the config first names each column of the table.
     pub mentions: Vec<(String, Place)>,
+    /// Greater for one that the config gives later. It counts where it is given last.
+    pub order: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -113,10 +115,27 @@ impl Selection {
     /// agree on most tables: [`Definition::column_that_star_decides`](crate::Definition::column_that_star_decides)
     /// finds the others.
     pub fn canonical(&self) -> String {
-        let texts = |exprs: &[Expr<Field>]| exprs.iter().map(Expr::to_string).collect::<Vec<_>>();
         let mut filters = texts(&self.filters);
         filters.sort();
-        let output = match &self.shape {
+        format!(
+            "{} FROM {}.{} EACH {} WHERE {} KEY {};",
+            self.shape.canonical(),
+            Quoted(&self.table.schema),
+            Quoted(&self.table.table),
+            texts(&self.expansions).join(", "),
+            filters.join(", "),
+            texts(&self.keys).join(", "),
+        )
+    }
+}
+
+fn texts(exprs: &[Expr<Field>]) -> Vec<String> {
+    exprs.iter().map(Expr::to_string).collect()
+}
+
+impl Shape {
+    pub fn canonical(&self) -> String {
+        match self {
             Shape::Tuple(values) => format!("TUPLE {}", texts(values).join(", ")),
             Shape::Object { rename, members } => {
                 let members = members.iter().map(|member| match member {
@@ -126,15 +145,7 @@ impl Selection {
                 let rename = rename.as_ref().map_or(String::new(), |name| format!(" INTO {}", Quoted(name)));
                 format!("OBJECT {}{rename}", members.collect::<Vec<_>>().join(", "))
             }
-        };
-        format!(
-            "{output} FROM {}.{} EACH {} WHERE {} KEY {};",
-            Quoted(&self.table.schema),
-            Quoted(&self.table.table),
-            texts(&self.expansions).join(", "),
-            filters.join(", "),
-            texts(&self.keys).join(", "),
-        )
+        }
     }
 }
 

@@ -118,6 +118,9 @@ impl Deploys {
                 state.tables.mark_untidy();
                 deploys.recompile(writer);
             }
+            if !writer.state().tables.is_filed_anew() {
+                writer.state_mut().tables.check_earlier_filing(&deploys.rules);
+            }
             deploys.show(writer.state(), None);
             deploys.hold_changed_definitions(writer);
         }

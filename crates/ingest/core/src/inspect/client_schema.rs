@@ -22,11 +22,9 @@ impl ClientSchema {
         let (mut schema, readers) = (Self::default(), ReaderIndex::new(plan));
         for table in tables {
             let under_each_name = source_tables([table]);
-            for (nth, _, definitions) in readers.by_nearest_name(table.names()) {
-                let synced =
-                    definitions.into_iter().flat_map(|it| plan.synced_columns(it, &under_each_name[nth]));
-                synced.for_each(|(name, columns)| schema.add(name, columns));
-            }
+            let synced = readers.of(table.names()).into_iter();
+            let synced = synced.flat_map(|it| plan.synced_columns(it, &under_each_name));
+            synced.for_each(|(name, columns)| schema.add(name, columns));
         }
         schema
     }

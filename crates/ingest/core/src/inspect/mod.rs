@@ -15,7 +15,6 @@ use std::time::Duration;
 use bucketsync_model::{Catalog, Value};
 use bucketsync_postgres_api::{Field, Source, Table, Tuple, ValueOptions};
 use bucketsync_rules::{BoundTable, Plan, Star};
-use itertools::Itertools;
 use tokio::sync::Mutex;
 
 pub use self::client_schema::ClientSchema;
@@ -24,7 +23,7 @@ pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
-use crate::rules::{ReaderIndex, value_options, visible_columns};
+use crate::rules::{ReaderIndex, decode_row, value_options, views};
 use crate::state::State;
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 
@@ -82,16 +81,9 @@ struct Queries {
 
 impl Queries {
     fn new(plan: &Plan, readers: &ReaderIndex, table: &Table, is_wanted: impl Fn(usize) -> bool) -> Self {
-        let bound = readers.by_nearest_name(table.names()).map(|(nth, name, definitions)| {
-            let columns = visible_columns(table, nth).map(|name| (name, Star::Always)).collect_vec();
-            plan.bind_only(
-                &name.schema,
-                &name.name,
-                &columns,
-                definitions.into_iter().filter(|&it| is_wanted(it)),
-            )
-        });
-        Self { bound: bound.filter(|it| !it.is_empty()).collect(), values: value_options(plan) }
+        let wanted = readers.of(table.names()).into_iter().filter(|&it| is_wanted(it));
+        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), &[], wanted));
+        Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: value_options(plan) }
     }
 
     fn reads(&self, column: usize) -> bool {
@@ -103,10 +95,11 @@ impl Queries {
         if fields.len() != table.columns.len() {
             return Err(Refusal::Unavailable(format!("{} changed while it was being read", table.name)));
         }
-        let decode = |(index, field)| match field {
-            Field::Text(text) if self.reads(index) => table.columns[index].ty.decode(text, self.values),
-            _ => Value::Null,
-        };
-        Ok(fields.into_iter().enumerate().map(decode).collect())
+        let columns =
+            table.columns.iter().zip(&fields).enumerate().map(|(index, (column, field))| match *field {
+                Field::Text(text) if self.reads(index) => (&column.ty, Some(text)),
+                _ => (&column.ty, None),
+            });
+        Ok(decode_row(columns, self.values))
     }
 }

@@ -131,7 +131,7 @@ impl Verification {
         let mut differs = false;
         for comparison in compare(stored, outputs) {
             let (kind, place) = match comparison {
-                Comparison::Same(_) => continue,
+                Comparison::Same(..) => continue,
                 Comparison::Changed(live, _) => (DifferenceKind::Stale, live.place),
                 Comparison::Added(output) => (DifferenceKind::Missing, output.place),
                 Comparison::Gone(live) => (DifferenceKind::Extra, live.place),

@@ -7,7 +7,7 @@ use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
 use itertools::Itertools;
 
 use crate::finding::Finding;
-use crate::rules::{ReaderIndex, visible_columns};
+use crate::rules::{ReaderIndex, views};
 
 /// A name in one definition that does not resolve, or not wholly.
 pub struct Unresolved {
@@ -40,12 +40,15 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
     for relation in &publication.unpublished {
         existing.insert(&relation.name);
         let names = || std::iter::once(&relation.name).chain(&relation.ancestors);
-        let served = match &relation.exclusion {
-            Exclusion::PartOf(whole) => by_name.get(whole).map(|whole| readers.of(whole.names())),
+        let whole = match &relation.exclusion {
+            Exclusion::PartOf(whole) => by_name.get(whole),
             _ => None,
         };
-        for definition in readers.of(names()).into_iter().filter(|it| !served.iter().flatten().contains(it)) {
-            let patterns = plan.definitions()[definition].tables.iter();
+        let is_served = |pattern: &TablePattern| {
+            whole.iter().flat_map(|it| it.names()).any(|name| pattern.matches(&name.schema, &name.name))
+        };
+        for definition in readers.of(names()) {
+            let patterns = plan.definitions()[definition].tables.iter().filter(|it| !is_served(it));
             let mut patterns = patterns.filter(|it| names().any(|name| it.matches(&name.schema, &name.name)));
             // A wildcard stands for tables.
             if let Some(pattern) =
@@ -76,16 +79,14 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
 
 fn missing_columns(plan: &Plan, readers: &ReaderIndex, table: &Table) -> Vec<Unresolved> {
     let mut found = Vec::new();
-    for (nth, name, definitions) in readers.by_nearest_name(table.names()) {
-        let columns = visible_columns(table, nth).map(|name| (name, Star::Never)).collect_vec();
-        for definition in definitions {
-            let bound = plan.bind_only(&name.schema, &name.name, &columns, [definition]);
-            found.extend(bound.missing_columns().iter().map(|column| {
-                let decides = column.remedy == Remedy::None;
-                let subject = if decides { Subject::Column } else { Subject::Output(table.name.clone()) };
-                Unresolved { definition, subject, finding: missing_column(table, column) }
-            }));
-        }
+    let views = views(table, |_| Star::Never);
+    for definition in readers.of(table.names()) {
+        let bound = plan.bind_views(&views, &[], [definition]);
+        found.extend(bound.missing_columns().iter().map(|column| {
+            let decides = column.remedy == Remedy::None;
+            let subject = if decides { Subject::Column } else { Subject::Output(table.name.clone()) };
+            Unresolved { definition, subject, finding: missing_column(table, column) }
+        }));
     }
     found
 }

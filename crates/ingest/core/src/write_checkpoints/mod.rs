@@ -178,6 +178,7 @@ impl WriteCheckpoints {
         };
         let output = bucketsync_rules::Output {
             definition: 0,
+            query: 0,
             parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],
             object_type: "",
             object_id: "",

@@ -24,7 +24,7 @@ pub struct NewRow<'a, I> {
 
 impl Writer {
     /// Appends the ops that take a row from its `stored` record to `new`, which may be none. Returns whether
-    /// any is in a bucket that is being served. Outputs of retired definitions are forgotten without an op.
+    /// any changes a bucket that is being served. Outputs of retired definitions are forgotten without an op.
     pub fn write<'a>(
         &mut self,
         rules: &Rules,
@@ -42,9 +42,16 @@ impl Writer {
             ..RowRecord::default()
         };
         let (mut is_visible, ops_before) = (false, self.batch.op_count());
+        let is_served =
+            |it: &Output| rules.target(it.place.definition).is_some_and(|target| target.is_active);
+        let mut contested = Vec::new();
         for comparison in compare(stored, new.outputs) {
+            if let Some(copy) = comparison.contested() {
+                contested.push(copy);
+                continue;
+            }
             let (old, output) = match comparison {
-                Comparison::Same(live) => {
+                Comparison::Same(live, _) => {
                     record.outputs.push(live);
                     continue;
                 }
@@ -62,13 +69,19 @@ impl Writer {
                 Comparison::Changed(live, output) => (Some(live), output),
                 Comparison::Added(output) => (None, output),
             };
-            let Output { place, bucket, row, digest } = output;
-            let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
-            // The record's own names are the same, and need not be parsed again.
-            let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
-            old.inspect(|old| assert_precedes(old, id));
-            record.outputs.push(Live { place, put: Replaced { id, digest, size: row.size() }, born });
-            is_visible |= rules.target(place.definition).is_some_and(|target| target.is_active);
+            is_visible |= is_served(&output);
+            record.outputs.push(self.push_put(old, output));
+        }
+        if !contested.is_empty() {
+            rules.overlaps().arrange(&mut contested);
+            for copy in contested {
+                is_visible |= copy.has_changed() && is_served(&copy.output);
+                record.outputs.push(match copy.live {
+                    Some(live) if !copy.has_changed() && !copy.is_overtaken => live,
+                    old => self.push_put(old, copy.output),
+                });
+            }
+            record.outputs.sort_unstable_by_key(|live| live.place);
         }
         debug_assert!(
             record.outputs.is_sorted_by(|a, b| a.place < b.place),
@@ -140,6 +153,15 @@ impl Writer {
             record.encode(bytes);
             self.overlay.put(key, bytes);
         }
+    }
+
+    fn push_put<'a>(&mut self, old: Option<Live<'a>>, output: Output<'a>) -> Live<'a> {
+        let Output { place, bucket, row, digest, .. } = output;
+        let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
+        // The record's own names are the same, and need not be parsed again.
+        let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
+        old.inspect(|old| assert_precedes(old, id));
+        Live { place, put: Replaced { id, digest, size: row.size() }, born }
     }
 
     fn push_remove(&mut self, prefix: &str, table: &str, key: Key, live @ Live { place, put, born }: &Live) {

@@ -2,6 +2,7 @@
 
 mod changeovers;
 mod columns;
+mod conditions;
 mod copies;
 mod copy_ddl;
 mod deploys;
@@ -14,6 +15,7 @@ mod left_out;
 mod masks;
 mod migrations;
 mod named_objects;
+mod overlaps;
 mod partitions;
 mod passing;
 mod positions;

@@ -91,6 +91,21 @@ impl Type {
         decoded.unwrap_or(Value::Text(text.into()))
     }
 
+    /// The text for conditions to read in place of one that would not compare as it does in Postgres once it is decoded:
+    /// NaN, or a time outside the years 1 to 9999. It sorts beyond the same ordinary values.
+    #[inline]
+    pub fn stand_in(&self, text: &str) -> Option<&'static str> {
+        match self {
+            Self::Float => (text == "NaN").then_some("Infinity"),
+            Self::Date | Self::Timestamp | Self::TimestampTz if text.ends_with("BC") => Some("-infinity"),
+            Self::Date | Self::Timestamp | Self::TimestampTz => {
+                text.as_bytes().get("9999".len())?.is_ascii_digit().then_some("infinity")
+            }
+            Self::Domain(base) => base.stand_in(text),
+            _ => None,
+        }
+    }
+
     /// Whether each enum label in a value is one of its type's, with an OID that is trusted.
     pub fn has_only_labels(&self, text: &str, is_trusted: &dyn Fn(u32) -> bool) -> bool {
         self.all_scalars(text, &|ty, text| match ty {

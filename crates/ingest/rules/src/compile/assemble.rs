@@ -97,6 +97,15 @@ struct Shared {
     /// The definitions so far, by their canonical form.
     definitions: IndexMap<String, Definition>,
     inputs: IndexSet<Input>,
+    /// How many selections of synced rows there have been.
+    selected: usize,
+}
+
+impl Shared {
+    fn numbered(&mut self, selection: Selection) -> Selection {
+        self.selected += 1;
+        Selection { order: self.selected, ..selection }
+    }
 }
 
 /// Builds one stream or bucket definition.
@@ -138,7 +147,8 @@ impl Builder<'_> {
     fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
         let entry = self.shared.definitions.entry(selections.keys().map(String::as_str).collect());
         let index = entry.index();
-        entry.or_insert_with_key(|canonical| {
+        let orders: Vec<_> = selections.values().map(|selection| selection.order).collect();
+        let definition = entry.or_insert_with_key(|canonical| {
             let allowed = |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
             let mut name = name.replace(|character| !allowed(character), "_");
             name.truncate(MAX_NAME_BYTES);
@@ -149,6 +159,7 @@ impl Builder<'_> {
             let fingerprint = fingerprint(self.config.options, canonical);
             Definition { name, kind, fingerprint, tables, selections: selections.into_values().collect() }
         });
+        definition.selections.iter_mut().zip(orders).for_each(|(selection, order)| selection.order = order);
         index
     }
 
@@ -189,7 +200,7 @@ impl Builder<'_> {
                     let output = Output::of(query, report)?;
                     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
                     part.merge_keys(&mut branch);
-                    let selection = output.selection(&part, query);
+                    let selection = self.shared.numbered(output.selection(&part, query));
                     let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
                     self.check_trust(query, &branch, &parameters, report);
                     let bridged = match self.planning {
@@ -201,11 +212,11 @@ impl Builder<'_> {
                         branch,
                         &parameters,
                     ));
-                    reached
-                        .entry(selection.canonical())
-                        .or_insert((selection, BTreeSet::new()))
-                        .1
-                        .insert(route.index());
+                    let order = selection.order;
+                    let (selection, reached_by) =
+                        reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
+                    selection.order = order;
+                    reached_by.insert(route.index());
                     route.or_insert_with(|| origin(sql, report));
                     Ok(())
                 },
@@ -266,8 +277,9 @@ impl Builder<'_> {
                 self.context(Language::Data, &with),
                 report,
                 |query, branch, report| {
-                    let selection = data_selection(query, branch, &names, report)?;
-                    selections.entry(selection.canonical()).or_insert(selection);
+                    let selection = self.shared.numbered(data_selection(query, branch, &names, report)?);
+                    let order = selection.order;
+                    selections.entry(selection.canonical()).or_insert(selection).order = order;
                     Ok(())
                 },
             ));

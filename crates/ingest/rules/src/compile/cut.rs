@@ -103,6 +103,7 @@ impl Part {
             keys: self.keys.iter().map(|key| self.on_row(&key.row)).collect(),
             shape,
             mentions: table.mentions.clone().into_iter().collect(),
+            order: 0,
         }
     }
 }

@@ -3,14 +3,12 @@
 //! The compiler has checked every call's number of arguments.
 
 use std::cmp::Ordering;
-use std::collections::HashSet;
 
 use bucketsync_model::Value;
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
 use super::{Expr, Failure, Function, Literal, Outcome, geometry, text, time};
-use crate::encode::push_key;
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -143,9 +141,11 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Like => boolean(text::like(a, second, c.unwrap_or_default())?),
         F::UuidBlob => text::uuid_blob(a)?,
         F::InJson => {
-            boolean(json::elements(second)?.iter().any(|each| compare(&a, each) == Some(Ordering::Equal)))
+            let mut is_found = false;
+            json::each_element(second, |each| is_found |= compare(&a, &each) == Some(Ordering::Equal))?;
+            boolean(is_found)
         }
-        F::Overlaps => boolean(!element_keys(&a)?.is_disjoint(&element_keys(second)?)),
+        F::Overlaps => boolean(overlaps([&a, second])?),
         F::JsonArray => json::require_array(a)?,
         F::JsonOfNumber if matches!(a, Value::Integer(_) | Value::Real(_)) => Value::Text(text::of(a)),
         F::JsonOfNumber => a,
@@ -168,12 +168,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
     })
 }
 
-fn element_keys(array: &Value) -> Result<HashSet<String>, Failure> {
-    let elements = json::elements(array)?;
-    let keys = elements.iter().filter(|element| **element != Value::Null).map(|element| {
-        let mut key = String::new();
-        push_key(&mut key, element);
-        key
-    });
-    Ok(keys.collect())
+fn overlaps(mut arrays: [&Value; 2]) -> Result<bool, Failure> {
+    arrays.sort_by_key(|array| if let Value::Text(json) = array { json.len() } else { 0 });
+    let (of_shorter, mut is_found) = (json::element_keys(arrays[0])?, false);
+    json::each_element_key(arrays[1], |key| is_found |= of_shorter.contains(key))?;
+    Ok(is_found)
 }

@@ -1,6 +1,7 @@
 //! Functions on JSON text. They work on slices of it, so numbers keep their digits and no tree is built.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::fmt;
 
 use bucketsync_model::Value;
@@ -11,7 +12,7 @@ use serde_json::value::RawValue;
 
 use super::scalar::boolean;
 use super::{Failure, Outcome, text};
-use crate::encode::{push_string, push_value};
+use crate::encode::{push_key, push_string, push_value};
 
 pub const MALFORMED: Failure = "the text is not valid JSON";
 const NOT_AN_ARRAY: Failure = "the value is not a JSON array";
@@ -133,35 +134,53 @@ fn respell(out: &mut String, json: &str, depth: usize) -> Result<(), Failure> {
 
 /// The rows of `json_each`: an array's elements, an object's values, or a lone scalar. NULL has none.
 pub fn elements<'a>(value: &'a Value) -> Result<Vec<Value<'a>>, Failure> {
+    let mut elements = Vec::new();
+    each_element(value, |element| elements.push(element)).map(|()| elements)
+}
+
+/// Visits the [`elements`] one at a time. A value of each takes many times the memory of its text.
+pub fn each_element<'a>(value: &'a Value, mut visit: impl FnMut(Value<'a>)) -> Result<(), Failure> {
     let json = match value {
-        Value::Null => return Ok(Vec::new()),
+        Value::Null => return Ok(()),
         Value::Text(json) => json,
         _ => return Err(NOT_AN_ARRAY),
     };
-    let mut elements = Vec::new();
-    children(json, |_, child| elements.push(to_value(child)))?;
-    if !opens_with(json, '[') && !opens_with(json, '{') {
-        elements.push(to_value(json));
-    }
-    elements.into_iter().collect()
+    let mut outcome = Ok(());
+    children(json, |_, child| outcome = outcome.and(to_value(child).map(&mut visit)))?;
+    if opens_with(json, '[') || opens_with(json, '{') { outcome } else { to_value(json).map(visit) }
+}
+
+/// Visits each of the [`elements`] but NULL, as text that is equal exactly when the values are.
+pub fn each_element_key(value: &Value, mut visit: impl FnMut(&str)) -> Result<(), Failure> {
+    let mut key = String::new();
+    each_element(value, |element| {
+        if element != Value::Null {
+            key.clear();
+            push_key(&mut key, &element);
+            visit(&key);
+        }
+    })
+}
+
+pub fn element_keys(value: &Value) -> Result<HashSet<Box<str>>, Failure> {
+    let mut keys = HashSet::new();
+    each_element_key(value, |key| _ = keys.insert(key.into())).map(|()| keys)
 }
 
 /// As [`elements`], each with its index or key. A lone scalar has neither.
 pub fn entries(value: &Value) -> Outcome<'static> {
     let Value::Text(json) = value else { return Err(NOT_AN_ARRAY) };
-    let mut entries = Vec::new();
+    let (mut entries, mut index) = (String::from("["), 0);
     children(json, |key, child| {
-        let mut name = String::new();
-        push_value(
-            &mut name,
-            &key.map_or(Value::Integer(entries.len() as i64), |key| Value::Text(key.into())),
-        );
-        entries.push(format!("[{name},{child}]"));
+        entries.push_str(if index > 0 { ",[" } else { "[" });
+        push_value(&mut entries, &key.map_or(Value::Integer(index), |key| Value::Text(key.into())));
+        entries.extend([",", child, "]"]);
+        index += 1;
     })?;
     if !opens_with(json, '[') && !opens_with(json, '{') {
-        entries.push(format!("[null,{json}]"));
+        entries.extend(["[null,", json, "]"]);
     }
-    Ok(Value::Text(format!("[{}]", entries.join(",")).into()))
+    Ok(Value::Text((entries + "]").into()))
 }
 
 /// Puts quotes around each null among the [`elements`].

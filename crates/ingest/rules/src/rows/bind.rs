@@ -2,8 +2,9 @@
 
 use indexmap::{IndexMap, IndexSet};
 
+use super::loops::level_of;
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
-use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star};
+use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
 use crate::selection::{Field, Member, Selection, Shape, mask};
@@ -12,56 +13,42 @@ use crate::{Place, Plan};
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
     pub fn bind(&self, schema: &str, table: &str, columns: &[impl AsRef<str>]) -> BoundTable {
-        let columns: Vec<_> = columns.iter().map(|name| (name.as_ref(), Star::Always)).collect();
-        self.bind_only(schema, table, &columns, 0..self.definitions.len())
+        let columns = columns.iter().map(|name| (name.as_ref(), Star::Always)).collect();
+        self.bind_views(&[View { schema, table, columns }], &[], 0..self.definitions.len())
     }
 
-    /// As [`Plan::bind`], for only some definition indexes, which must rise.
-    pub fn bind_only(
+    /// As [`Plan::bind`], for only some definition indexes, which must rise. Each query reads the table through the first
+    /// of `views` that it names. Some of the columns may have had other names.
+    pub fn bind_views(
         &self,
-        schema: &str,
-        table: &str,
-        columns: &[(&str, Star)],
-        definitions: impl IntoIterator<Item = usize>,
-    ) -> BoundTable {
-        self.bind_renamed(schema, table, columns, &[], definitions)
-    }
-
-    /// As [`Plan::bind_only`], for a table some of whose columns have had other names. One that has the empty name is
-    /// out of the queries' sight.
-    pub fn bind_renamed(
-        &self,
-        schema: &str,
-        table: &str,
-        columns: &[(&str, Star)],
+        views: &[View],
         renamed: &[Renamed],
         definitions: impl IntoIterator<Item = usize>,
     ) -> BoundTable {
-        let (columns, stars): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
         let mut bound = BoundTable {
             definitions: Vec::new(),
             selections: Vec::new(),
             objects: IndexSet::new(),
-            reads: vec![false; columns.len()],
+            reads: vec![false; views[0].columns.len()],
             missing: Vec::new(),
             hidden: Vec::new(),
         };
         for index in definitions {
-            let selections: Vec<_> = (self.definitions[index].selections.iter())
-                .filter(|selection| selection.table.matches(schema, table))
-                .map(|selection| {
-                    let respells = self.dialect.respells_numbers();
-                    Binder {
-                        schema,
-                        table,
+            let selections: Vec<_> = (self.definitions[index].selections.iter().enumerate())
+                .filter_map(|(query, selection)| {
+                    let view = views.iter().find(|it| selection.table.matches(it.schema, it.table))?;
+                    let (columns, stars): (Vec<_>, Vec<_>) = view.columns.iter().copied().unzip();
+                    let binder = Binder {
+                        schema: view.schema,
+                        table: view.table,
                         columns: &columns,
-                        stars: stars.clone(),
+                        stars,
                         renamed,
                         selection,
-                        respells,
+                        respells: self.dialect.respells_numbers(),
                         into: &mut bound,
-                    }
-                    .bind()
+                    };
+                    Some(binder.bind(query))
                 })
                 .collect();
             if !selections.is_empty() {
@@ -90,27 +77,30 @@ impl<'a> Binder<'a> {
         columns.filter(|(_, star)| is_wanted(**star)).map(|(name, _)| *name).collect()
     }
 
-    fn bind(mut self) -> BoundSelection {
-        let Selection { expansions, filters, keys, shape, .. } = self.selection;
+    fn bind(mut self, query: usize) -> BoundSelection {
+        let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         let expands = self.all(expansions).into_iter().map(Some).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         for filter in filters {
-            let mut level = 0;
-            filter.visit_leaves(&mut |field| {
-                if let Field::Element(index) = field {
-                    level = level.max(index + 1);
-                }
-            });
-            levels[level].filters.push(self.expr(filter));
+            let filter = self.expr(filter).tested();
+            levels[level_of(&filter.expr)].filters.push(filter);
         }
         let shape = match shape {
-            Shape::Tuple(values) => BoundShape::Tuple(self.all(values)),
+            Shape::Tuple(values) => {
+                BoundShape::Tuple(self.all(values).into_iter().map(Bound::tested).collect())
+            }
             Shape::Object { rename, members } => {
                 let object = self.object(rename.as_deref().unwrap_or(self.table), members);
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
         };
-        BoundSelection { line: self.selection.table.place.line, levels, keys: self.all(keys), shape }
+        // A value that merely stands in for another must not equal a parameter.
+        let as_key = |key: Bound| if matches!(key.expr, Expr::Leaf(_)) { key } else { key.tested() };
+        let keys = self.all(keys).into_iter().map(as_key).collect();
+        let (line, order) = (self.selection.table.place.line, *order);
+        let mut bound = BoundSelection { line, query, order, levels, keys, shape, shared: Vec::new() };
+        bound.hoist();
+        bound
     }
 
     fn object(&mut self, object_type: &str, members: &[Member]) -> Object {
@@ -192,7 +182,7 @@ impl<'a> Binder<'a> {
             }
             _ => self.field(field),
         });
-        is_whole.then(|| Bound { expr, text: value.to_string() })
+        is_whole.then(|| Bound { expr: with_tested_choices(expr), text: value.to_string(), in_loop: None })
     }
 
     fn all(&mut self, exprs: &[Expr<Field>]) -> Vec<Bound> {
@@ -200,7 +190,7 @@ impl<'a> Binder<'a> {
     }
 
     fn expr(&mut self, expr: &Expr<Field>) -> Bound {
-        Bound { expr: expr.map_leaves(&mut |field| self.field(field)), text: expr.to_string() }
+        Bound { expr: expr.map_leaves(&mut |field| self.field(field)), text: expr.to_string(), in_loop: None }
     }
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {
@@ -252,6 +242,30 @@ impl<'a> Binder<'a> {
         let mention = self.selection.mentions.iter().find(|(mentioned, _)| mentioned == column);
         mention.map_or(&self.selection.table.place, |(_, place)| place).clone()
     }
+}
+
+impl Bound {
+    fn tested(self) -> Self {
+        Self { expr: tested(&self.expr), ..self }
+    }
+}
+
+fn tested(condition: &Expr<Cell>) -> Expr<Cell> {
+    condition.map_leaves(&mut |&cell| match cell {
+        Cell::Column(index) => Expr::Leaf(Cell::Tested(index)),
+        other => Expr::Leaf(other),
+    })
+}
+
+/// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.
+fn with_tested_choices(value: Expr<Cell>) -> Expr<Cell> {
+    let Expr::Call(function, arguments) = value else { return value };
+    let count = arguments.len();
+    let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
+        let is_condition = function == Function::Case && nth.is_multiple_of(2) && nth + 1 < count;
+        if is_condition { tested(&argument) } else { with_tested_choices(argument) }
+    });
+    Expr::Call(function, arguments.collect())
 }
 
 /// Finds the columns that decide whether another column's value shows, as `private` does in

@@ -2,7 +2,7 @@
 
 use bucketsync_model::Value;
 
-use super::{BoundTable, Cell, Row};
+use super::{BoundShape, BoundTable, Cell};
 use crate::encode::read_tuple;
 use crate::expr::{Expr, as_text, is_true};
 
@@ -13,12 +13,21 @@ impl BoundTable {
         self
     }
 
+    /// Whether a condition reads this column.
+    pub fn tests(&self, column: usize) -> bool {
+        let of_queries = self.selections.iter().flatten().flat_map(|selection| {
+            let results = if let BoundShape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
+            selection.levels.iter().flat_map(|level| &level.filters).chain(&selection.keys).chain(results)
+        });
+        let selected = self.objects.iter().flat_map(|object| &object.members).map(|entry| &entry.value);
+        of_queries.chain(selected).any(|bound| bound.expr.any_leaf(|cell| *cell == Cell::Tested(column)))
+    }
+
     /// Each condition on the row that is not true of this one.
     pub fn failed_conditions(&self, row: &[Value]) -> Vec<&str> {
-        let row = &Row { values: row, unknown: &[] };
+        let row = &self.row(row, &[]);
         let conditions = self.selections.iter().flatten().flat_map(|selection| &selection.levels[0].filters);
-        let failed =
-            conditions.filter(|condition| !condition.eval(row, &[]).is_ok_and(|value| is_true(&value)));
+        let failed = conditions.filter(|condition| !condition.eval(row).is_ok_and(|value| is_true(&value)));
         failed.map(|condition| &*condition.text).collect()
     }
 

@@ -5,18 +5,17 @@
 
 mod bind;
 mod inspect;
-
-use std::ops::Range;
+mod loops;
+mod run;
 
 use bucketsync_model::Value;
 use indexmap::IndexSet;
 
+use self::loops::Part;
+use self::run::Run;
+pub use self::run::Scratch;
 use crate::Place;
-use crate::encode::{push_column, push_keys, push_value};
-use crate::expr::{Expr, Failure, as_text, is_true, json, read};
-
-/// How many combinations of array elements one query may try on one row.
-const MAX_COMBINATIONS: usize = 100_000;
+use crate::expr::{Expr, Failure, Outcome, is_true, read};
 
 /// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
 #[derive(Debug)]
@@ -66,6 +65,15 @@ pub struct HiddenColumn {
     pub place: Place,
 }
 
+/// A table under one of its names: its own, or that of a table which it is a partition or child of.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct View<'a> {
+    pub schema: &'a str,
+    pub table: &'a str,
+    /// One that has the empty name is out of the queries' sight.
+    pub columns: Vec<(&'a str, Star)>,
+}
+
 /// When `*` includes a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Star {
@@ -75,10 +83,12 @@ pub enum Star {
     Never,
 }
 
-/// A row in a bucket. Among one source row's outputs, all fields but `data` together are unique.
+/// A row in a bucket. Among one source row's outputs, all fields but `data` and `query` together are unique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Output<'a> {
     pub definition: usize,
+    /// Which of the definition's queries gave it: see [`SyncedQuery`](crate::SyncedQuery).
+    pub query: usize,
     /// A canonical JSON array: the end of the bucket's name.
     pub parameters: &'a str,
     /// The client's table for the row. Empty for a lookup.
@@ -98,32 +108,20 @@ pub struct EvalError {
     pub reason: String,
 }
 
-/// Buffers that one thread reuses from row to row, with any [`BoundTable`].
-#[derive(Debug, Default)]
-pub struct Scratch {
-    /// Every range below points into this.
-    text: String,
-    /// The JSON of each of [`BoundTable::objects`], once this row has needed it.
-    objects: Vec<Option<Payload>>,
-    /// The parameters and payload of the current definition's outputs.
-    outputs: Vec<(Range<usize>, Payload)>,
-}
-
-#[derive(Clone, Debug, Default)]
-struct Payload {
-    object: Option<usize>,
-    id: Range<usize>,
-    data: Range<usize>,
-}
-
 #[derive(Debug)]
 struct BoundSelection {
     /// Where the config names its table.
     line: usize,
+    /// Its index in its definition.
+    query: usize,
+    /// Its place among the config's queries.
+    order: usize,
     /// The first expands nothing; each later one is a loop inside the one before.
     levels: Vec<Level>,
     keys: Vec<Bound>,
     shape: BoundShape,
+    /// For each level, what it works out once for the loops inside it.
+    shared: Vec<Vec<Expr<Part>>>,
 }
 
 #[derive(Debug)]
@@ -160,11 +158,15 @@ struct Entry {
 struct Bound {
     expr: Expr<Cell>,
     text: String,
+    /// The same, if it is evaluated inside a loop.
+    in_loop: Option<Expr<Part>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Cell {
     Column(usize),
+    /// A column as conditions see it: see [`BoundTable::evaluate`].
+    Tested(usize),
     Element(usize),
 }
 
@@ -207,8 +209,11 @@ impl BoundTable {
     ///
     /// An output whose evaluation fails is left out. The others are still given, and the first failure is returned.
     ///
+    /// Tablets get some values as NULL that are not, such as NaN. A row with such a value is given twice over: first as it
+    /// is synced, and then as conditions are to see it.
+    ///
     /// # Panics
-    /// If `row` does not have one value for each bound column.
+    /// If `row` does not have one value or two for each bound column.
     pub fn evaluate(
         &self,
         row: &[Value],
@@ -226,18 +231,10 @@ impl BoundTable {
         scratch: &mut Scratch,
         mut sink: impl FnMut(Output<'_>),
     ) -> Result<(), EvalError> {
-        assert_eq!(row.len(), self.reads.len(), "a row must have the columns that were bound");
-        scratch.text.clear();
-        scratch.objects.clear();
-        scratch.objects.resize(self.objects.len(), None);
-        let row = &Row { values: row, unknown };
-        let mut run = Run { table: self, row, scratch, combinations: 0, failure: None };
+        let row = &self.row(row, unknown);
+        let mut run = Run::new(self, row, scratch);
         for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
-            run.scratch.outputs.clear();
-            for selection in selections {
-                run.select(selection);
-            }
-            self.emit(definition, run.scratch, &mut sink);
+            run.emit(definition, selections, &mut sink);
         }
         run.failure.map_or(Ok(()), |(bound, reason)| {
             Err(EvalError { expression: bound.text.clone(), reason: reason.to_owned() })
@@ -246,14 +243,14 @@ impl BoundTable {
 
     /// For each query that gives nothing for this row: its definition, its line in the config, and why.
     pub fn rejections(&self, row: &[Value]) -> Vec<(usize, usize, String)> {
-        let (row, mut rejections) = (&Row { values: row, unknown: &[] }, Vec::new());
+        let (row, mut rejections) = (&self.row(row, &[]), Vec::new());
         for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
             for selection in selections {
-                let scratch = &mut Scratch { objects: vec![None; self.objects.len()], ..Scratch::default() };
-                let mut run = Run { table: self, row, scratch, combinations: 0, failure: None };
-                run.select(selection);
+                let (scratch, mut has_output) = (&mut Scratch::default(), false);
+                let mut run = Run::new(self, row, scratch);
+                run.emit(definition, std::slice::from_ref(selection), &mut |_| has_output = true);
                 let why = match run.failure {
-                    _ if !run.scratch.outputs.is_empty() => continue,
+                    _ if has_output => continue,
                     Some((bound, reason)) => format!("cannot evaluate `{}`: {reason}", bound.text),
                     None => selection.why_empty(row),
                 };
@@ -263,19 +260,10 @@ impl BoundTable {
         rejections
     }
 
-    fn emit(&self, definition: usize, scratch: &mut Scratch, sink: &mut impl FnMut(Output<'_>)) {
-        let Scratch { text, outputs, .. } = scratch;
-        let fields = |(parameters, payload): &(Range<usize>, Payload)| {
-            let object_type = payload.object.map_or("", |object| &self.objects[object].object_type);
-            ([&text[parameters.clone()], object_type, &text[payload.id.clone()]], &text[payload.data.clone()])
-        };
-        outputs.sort_unstable_by_key(fields);
-        outputs.dedup_by(|a, b| fields(a) == fields(b));
-        let (mut previous, mut discriminator) = (None, 0);
-        for (key @ [parameters, object_type, object_id], data) in outputs.iter().map(fields) {
-            discriminator = if previous.replace(key) == Some(key) { discriminator + 1 } else { 0 };
-            sink(Output { definition, parameters, object_type, object_id, discriminator, data });
-        }
+    fn row<'r>(&self, values: &'r [Value], unknown: &'r [usize]) -> Row<'r> {
+        let width = self.reads.len();
+        assert!([width, 2 * width].contains(&values.len()), "a row must have the columns that were bound");
+        Row { values, tested: &values[values.len() - width..], unknown }
     }
 }
 
@@ -283,18 +271,29 @@ type Failed<'t> = (&'t Bound, Failure);
 
 struct Row<'r> {
     values: &'r [Value<'r>],
+    tested: &'r [Value<'r>],
     unknown: &'r [usize],
 }
 
-impl Bound {
+impl<'r> Row<'r> {
     #[inline]
-    fn eval<'t: 'v, 'v>(&'t self, row: &Row<'v>, elements: &'v [Value]) -> Result<Value<'v>, Failed<'t>> {
-        let read = |cell: &Cell| match *cell {
-            Cell::Column(index) if row.unknown.contains(&index) => Err("a value is not known"),
-            Cell::Column(index) => Ok(read(&row.values[index])),
-            Cell::Element(index) => Ok(elements[index].borrowed()),
-        };
-        self.expr.eval(&read).map_err(|reason| (self, reason))
+    fn read(&self, cell: Cell) -> Outcome<'r> {
+        match cell {
+            Cell::Column(index) | Cell::Tested(index) if self.unknown.contains(&index) => {
+                Err("a value is not known")
+            }
+            Cell::Column(index) => Ok(read(&self.values[index])),
+            Cell::Tested(index) => Ok(read(&self.tested[index])),
+            Cell::Element(_) => unreachable!("an element is read inside its loop"),
+        }
+    }
+}
+
+impl Bound {
+    /// It must read no array's element.
+    #[inline]
+    fn eval<'t: 'v, 'v>(&'t self, row: &Row<'v>) -> Result<Value<'v>, Failed<'t>> {
+        self.expr.eval(&|cell| row.read(*cell)).map_err(|reason| (self, reason))
     }
 }
 
@@ -302,12 +301,12 @@ impl BoundSelection {
     /// Says why the query gave nothing for this row, although nothing failed.
     fn why_empty(&self, row: &Row) -> String {
         let (outer, inner) = self.levels.split_first().expect("there is always an outer level");
-        let fails = |filter: &&Bound| !filter.eval(row, &[]).is_ok_and(|value| is_true(&value));
+        let fails = |filter: &&Bound| !filter.eval(row).is_ok_and(|value| is_true(&value));
         if let Some(filter) = outer.filters.iter().find(fails) {
             return format!("`{}` is not true", filter.text);
         }
         let of_row = |key: &&Bound| !key.expr.any_leaf(|cell| matches!(cell, Cell::Element(_)));
-        let is_null = |key: &&Bound| matches!(key.eval(row, &[]), Ok(Value::Null));
+        let is_null = |key: &&Bound| matches!(key.eval(row), Ok(Value::Null));
         match (self.keys.iter().filter(of_row).find(is_null), &outer.expands) {
             (Some(key), _) => format!("`{}` is NULL", key.text),
             (None, Some(array)) => {
@@ -317,106 +316,5 @@ impl BoundSelection {
             }
             (None, None) => "one of its bucket's parameters matches nothing".into(),
         }
-    }
-}
-
-/// The evaluation of one row.
-struct Run<'t, 'r> {
-    table: &'t BoundTable,
-    row: &'r Row<'r>,
-    scratch: &'r mut Scratch,
-    combinations: usize,
-    failure: Option<Failed<'t>>,
-}
-
-impl<'t> Run<'t, '_> {
-    fn select(&mut self, selection: &'t BoundSelection) {
-        let before = self.scratch.outputs.len();
-        self.combinations = 0;
-        self.attempt(selection, &[]);
-        if self.combinations > MAX_COMBINATIONS {
-            self.scratch.outputs.truncate(before);
-        }
-    }
-
-    fn attempt(&mut self, selection: &'t BoundSelection, elements: &[Value]) {
-        if let Err(failed) = self.descend(selection, elements) {
-            self.failure.get_or_insert(failed);
-        }
-    }
-
-    /// Runs the level that is inside the loops which chose `elements`.
-    fn descend(&mut self, selection: &'t BoundSelection, elements: &[Value]) -> Result<(), Failed<'t>> {
-        let (row, level) = (self.row, &selection.levels[elements.len()]);
-        for filter in &level.filters {
-            if !is_true(&filter.eval(row, elements)?) {
-                return Ok(());
-            }
-        }
-        let Some(expands) = &level.expands else { return self.output(selection, elements) };
-        let array = expands.eval(row, elements)?;
-        let mut inner: Vec<_> = elements.iter().map(Value::borrowed).collect();
-        for element in json::elements(&array).map_err(|reason| (expands, reason))? {
-            self.combinations += 1;
-            if self.combinations > MAX_COMBINATIONS {
-                return Err((expands, "the row has over 100,000 combinations of array elements"));
-            }
-            inner.push(element);
-            self.attempt(selection, &inner);
-            inner.pop();
-        }
-        Ok(())
-    }
-
-    fn output(&mut self, selection: &'t BoundSelection, elements: &[Value]) -> Result<(), Failed<'t>> {
-        let (row, Scratch { text, objects, outputs }) = (self.row, &mut *self.scratch);
-        let start = text.len();
-        if !push_keys(text, selection.keys.iter().map(|key| key.eval(row, elements)))? {
-            return Ok(());
-        }
-        let parameters = start..text.len();
-        let payload = match &selection.shape {
-            BoundShape::Object(index) => match &mut objects[*index] {
-                Some(written) => written.clone(),
-                empty => empty.insert(self.table.objects[*index].write(*index, row, text)?).clone(),
-            },
-            BoundShape::Tuple(values) => {
-                text.push('[');
-                for (nth, value) in values.iter().enumerate() {
-                    text.push_str(if nth > 0 { "," } else { "" });
-                    push_value(text, &value.eval(row, elements)?);
-                }
-                text.push(']');
-                Payload { data: parameters.end..text.len(), ..Payload::default() }
-            }
-        };
-        outputs.push((parameters, payload));
-        Ok(())
-    }
-}
-
-impl Object {
-    /// Blobs have no JSON form that tablets know, so they are left out.
-    fn write(&self, index: usize, row: &Row, text: &mut String) -> Result<Payload, Failed<'_>> {
-        let id_start = text.len();
-        match self.id.as_ref().map(|id| id.eval(row, &[])).transpose()? {
-            None | Some(Value::Blob(_)) => {}
-            Some(integer @ Value::Integer(_)) => push_value(text, &integer),
-            Some(id) => text.push_str(&as_text(id).unwrap_or_default()),
-        }
-        let data_start = text.len();
-        text.push('{');
-        for Entry { key, value, is_sparse } in &self.members {
-            let value = value.eval(row, &[])?;
-            if !matches!((&value, is_sparse), (Value::Blob(_), _) | (Value::Null, true)) {
-                if text.len() > data_start + 1 {
-                    text.push(',');
-                }
-                text.push_str(key);
-                push_column(text, &value);
-            }
-        }
-        text.push('}');
-        Ok(Payload { object: Some(index), id: id_start..data_start, data: data_start..text.len() })
     }
 }

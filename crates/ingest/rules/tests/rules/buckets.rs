@@ -171,7 +171,15 @@ fn binding_says_what_is_read_and_what_is_missing() {
 
     let lookup = plan.definitions().iter().position(|it| it.kind == DefinitionKind::Lookup);
     let starred = columns.map(|name| (name, bucketsync_rules::Star::Always));
-    assert_eq!(plan.bind_only("public", "t", &starred, lookup).reads(), [true, false, true, false]);
+    assert_eq!(
+        plan.bind_views(
+            &[bucketsync_rules::View { schema: "public", table: "t", columns: starred.to_vec() }],
+            &[],
+            lookup
+        )
+        .reads(),
+        [true, false, true, false]
+    );
     assert!(plan.bind("other", "t", &columns).is_empty());
 }
 

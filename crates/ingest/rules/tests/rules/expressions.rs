@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 use serde_json::json;
 
-use crate::world::{World, compile, user};
+use crate::world::{World, compile, stream, user};
 
 /// The JSON that a tablet gets for the expression, or `error`.
 fn value_of(edition: u32, expression: &str) -> String {
@@ -156,4 +156,12 @@ fn geometries_are_read_from_ewkb() {
             (&format!("ST_AsText(iif(seven, '{}', NULL))", "010700000001000000".repeat(3000)), "error"),
         ],
     );
+}
+
+#[test]
+fn a_double_in_a_request_finds_the_row_that_has_it() {
+    let mut world = World::new(compile(&stream("SELECT id FROM t WHERE x = auth.parameter('x')")));
+    world.fill(json!({"t": [{"id": 1, "x": 121.52807123852625}, {"id": 2, "x": 121.52807123852624}]}));
+    let request = serde_json::from_str(r#"{"claims": {"x": 121.52807123852625}}"#).unwrap();
+    assert_eq!(world.ids(&request), "1");
 }

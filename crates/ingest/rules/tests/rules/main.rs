@@ -7,6 +7,7 @@ mod editions;
 mod expressions;
 mod fingerprints;
 mod generate;
+mod large_rows;
 mod planner;
 mod refusals;
 mod review;

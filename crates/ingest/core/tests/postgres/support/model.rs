@@ -11,6 +11,8 @@ pub type RowKey = [String; 4];
 #[derive(Default)]
 pub struct Published {
     pub rows: BTreeMap<RowKey, String>,
+    /// The last op that put each of `rows`.
+    pub put_by: BTreeMap<RowKey, OpId>,
     pub catalog: Option<Catalog>,
     pub holds: Holds,
     pub confirmed_incarnation: Option<u64>,
@@ -59,7 +61,7 @@ pub struct Model {
     pub invariants: Vec<Invariant>,
     /// Each live PUT and the id at which its row was born, published or not.
     live: BTreeMap<RowKey, (Replaced, OpId)>,
-    staged: Vec<(RowKey, Option<String>)>,
+    staged: Vec<(RowKey, Option<(OpId, String)>)>,
     events: Vec<Event>,
 }
 
@@ -88,10 +90,14 @@ impl Model {
                 assert_eq!(Some(born), earlier.map(|(_, born)| born));
                 self.staged.push((key, None));
             } else {
-                assert_ne!(earlier.map(|(put, _)| put.digest), Some(op.digest), "{key:?} has not changed");
+                if let Some((put, _)) = earlier.filter(|(put, _)| put.digest == op.digest) {
+                    let mut copies = self.live.iter().filter(|(other, _)| other[1..3] == key[1..3]);
+                    let is_overtaken = copies.any(|(_, (other, _))| other.id > put.id);
+                    assert!(is_overtaken, "{key:?} has not changed, and no other copy has been put since");
+                }
                 let put = Replaced { id: op.id, digest: op.digest, size: row.size() };
                 self.live.insert(key.clone(), (put, earlier.map_or(op.id, |(_, born)| born)));
-                self.staged.push((key, Some(row.data.to_owned())));
+                self.staged.push((key, Some((op.id, row.data.to_owned()))));
             }
             *self.ops_by_prefix.entry(bucket_prefix(op.bucket).to_owned()).or_default() += 1;
             self.ops += u64::from(!op.bucket.starts_with('!'));
@@ -110,7 +116,10 @@ impl Model {
         published.checkpoint = self.last_id;
         for (key, data) in self.staged.drain(..) {
             match data {
-                Some(data) => published.rows.insert(key, data),
+                Some((id, data)) => {
+                    published.put_by.insert(key.clone(), id);
+                    published.rows.insert(key, data)
+                }
                 None => published.rows.remove(&key),
             };
         }

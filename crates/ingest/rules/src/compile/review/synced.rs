@@ -22,43 +22,43 @@ pub enum ClientType {
 }
 
 impl Plan {
-    /// For each of a definition's queries on `table`: the table that tablets get its rows in, and their columns but `id`.
+    /// For each of a definition's queries on a table: the table that tablets get its rows in, and their columns but `id`.
+    /// The table is given under each of its names, nearest first.
     pub fn synced_columns(
         &self,
         definition: usize,
-        table: &SourceTable,
+        names: &[SourceTable],
     ) -> Vec<(String, Vec<(String, ClientType)>)> {
         let no_parameters = BTreeMap::new();
-        let typing = Typing::of_table(table, &no_parameters);
-        let type_of = |expr: &Expr<Field>| {
-            typing.of(&expr.map_leaves(&mut |it| Expr::Leaf(Term::Field(0, it.clone())))).of
-        };
-        let all = || {
-            table.columns.iter().map(|it| (&it.name, type_of(&Expr::Leaf(Field::Column(it.name.clone())))))
-        };
-        let selections = self.definitions[definition].selections.iter();
-        let synced =
-            selections.filter(|it| it.table.matches(&table.schema, &table.name)).filter_map(|selection| {
-                let Shape::Object { rename, members } = &selection.shape else { return None };
-                let mut columns = IndexMap::<_, Type>::new();
-                for member in members {
-                    match member {
-                        Member::Named(name, value) => columns.extend([(name, type_of(value))]),
-                        Member::AllColumns => columns.extend(all()),
-                        Member::OtherColumns => {
-                            for (name, of) in all().filter(|(name, _)| !name.starts_with('_')) {
-                                columns
-                                    .entry(name)
-                                    .and_modify(|earlier| *earlier = earlier.or(of))
-                                    .or_insert(of);
-                            }
+        let synced = self.definitions[definition].selections.iter().filter_map(|selection| {
+            let table = names.iter().find(|it| selection.table.matches(&it.schema, &it.name))?;
+            let Shape::Object { rename, members } = &selection.shape else { return None };
+            let typing = Typing::of_table(table, &no_parameters);
+            let type_of = |expr: &Expr<Field>| {
+                typing.of(&expr.map_leaves(&mut |it| Expr::Leaf(Term::Field(0, it.clone())))).of
+            };
+            let all = || {
+                table
+                    .columns
+                    .iter()
+                    .map(|it| (&it.name, type_of(&Expr::Leaf(Field::Column(it.name.clone())))))
+            };
+            let mut columns = IndexMap::<_, Type>::new();
+            for member in members {
+                match member {
+                    Member::Named(name, value) => columns.extend([(name, type_of(value))]),
+                    Member::AllColumns => columns.extend(all()),
+                    Member::OtherColumns => {
+                        for (name, of) in all().filter(|(name, _)| !name.starts_with('_')) {
+                            columns.entry(name).and_modify(|earlier| *earlier = earlier.or(of)).or_insert(of);
                         }
                     }
                 }
-                let columns = columns.into_iter().filter(|(name, _)| *name != "id");
-                let columns = columns.filter_map(|(name, of)| Some((name.clone(), client_type(of)?)));
-                Some((rename.as_ref().unwrap_or(&table.name).clone(), columns.collect()))
-            });
+            }
+            let columns = columns.into_iter().filter(|(name, _)| *name != "id");
+            let columns = columns.filter_map(|(name, of)| Some((name.clone(), client_type(of)?)));
+            Some((rename.as_ref().unwrap_or(&table.name).clone(), columns.collect()))
+        });
         synced.collect()
     }
 }

@@ -1,0 +1,164 @@
+//! Decides which copy a tablet shows of a row that several queries give with different columns.
+//!
+//! A client shows the copy with the highest op id in any of its buckets, and that has to be the last query's. So a
+//! row's copies are put in the config's order, and one that has not changed is put again after an earlier one that has.
+//! Configs share buckets, so one order serves them all as far as it can.
+
+use bucketsync_model::OpId;
+use bucketsync_postgres_api::TableName;
+use bucketsync_rules::{Plan, TablePattern};
+use foldhash::HashMap;
+use itertools::Itertools;
+
+use crate::outputs::Output;
+use crate::record::{DefinitionId, Live};
+use crate::table::Urgency;
+
+/// A definition, and one of its queries.
+type QueryId = (DefinitionId, usize);
+
+/// The queries of one config whose rows tablets get, in its order.
+#[derive(Default)]
+pub struct Order {
+    is_active: bool,
+    queries: Vec<Query>,
+}
+
+struct Query {
+    id: QueryId,
+    table: TablePattern,
+    alias: Option<String>,
+    columns: u64,
+}
+
+impl Order {
+    /// `ids` has one for each of the plan's definitions that has buckets.
+    pub fn new(plan: &Plan, ids: &[Option<DefinitionId>], is_active: bool) -> Self {
+        let definitions = plan.definitions().iter().zip(ids).filter_map(|(it, id)| Some((it, (*id)?)));
+        let queries = definitions.flat_map(|(it, id)| it.synced_queries().map(move |query| (id, query)));
+        let queries = queries.sorted_by_key(|(_, query)| query.order).map(|(id, query)| Query {
+            id: (id, query.query),
+            table: query.table.clone(),
+            alias: query.alias.map(str::to_owned),
+            columns: query.columns,
+        });
+        Self { is_active, queries: queries.collect() }
+    }
+
+    /// The queries on a table with these names that differ from another for the same table of the client.
+    fn rivals(&self, names: &[&TableName]) -> Vec<(DefinitionId, u64)> {
+        let readers = self.queries.iter().filter_map(|query| {
+            let name = names.iter().find(|name| query.table.matches(&name.schema, &name.name))?;
+            Some((query.alias.as_ref().unwrap_or(&name.name), query))
+        });
+        let readers = readers.collect_vec();
+        let has_rival = |(into, query): &&(_, &Query)| {
+            readers.iter().any(|(also_into, other)| also_into == into && other.columns != query.columns)
+        };
+        readers.iter().filter(has_rival).map(|(_, query)| (query.id.0, query.columns)).collect()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Rank {
+    position: usize,
+    /// One bit for each of [`Overlaps::orders`] that has the query.
+    orders: u32,
+}
+
+#[derive(Default)]
+pub struct Overlaps {
+    /// Those that rows are kept in. Any that contradicts the ones before it is left out.
+    orders: Vec<Order>,
+    ranks: HashMap<QueryId, Rank>,
+}
+
+/// One of a row's outputs, with the op that has put it so far.
+pub struct Placed<'a> {
+    pub live: Option<Live<'a>>,
+    pub output: Output<'a>,
+    /// Whether it has not changed, and yet has to be put again.
+    pub is_overtaken: bool,
+}
+
+impl Placed<'_> {
+    pub fn has_changed(&self) -> bool {
+        self.live.is_none_or(|live| live.put.digest != self.output.digest)
+    }
+}
+
+impl Overlaps {
+    /// The active config's order comes first.
+    pub fn new(orders: impl Iterator<Item = Order>) -> Self {
+        let (mut overlaps, mut merged) = (Self::default(), Vec::new());
+        for order in orders {
+            let ranks = &mut overlaps.ranks;
+            let ids = || order.queries.iter().map(|query| query.id);
+            if !ids().filter_map(|id| Some(ranks.get(&id)?.position)).is_sorted() {
+                continue;
+            }
+            let mut rest = std::mem::take(&mut merged).into_iter();
+            for id in ids() {
+                match ranks.contains_key(&id) {
+                    true => merged.extend(rest.by_ref().take_while_inclusive(|other| *other != id)),
+                    false => merged.push(id),
+                }
+                ranks.entry(id).or_default().orders |= 1 << overlaps.orders.len();
+            }
+            merged.extend(rest);
+            merged.iter().enumerate().for_each(|(nth, id)| ranks.entry(*id).or_default().position = nth);
+            overlaps.orders.push(order);
+        }
+        overlaps
+    }
+
+    /// Whether some config gives the rows of a table with these names in more than one form.
+    pub fn concern(&self, names: &[&TableName]) -> bool {
+        self.orders.iter().any(|order| !order.rivals(names).is_empty())
+    }
+
+    /// How urgently a table has to be copied, if its rows have been kept in the `earlier` orders and not in all of these.
+    pub fn urgency_after(&self, earlier: &Self, names: &[&TableName]) -> Option<Urgency> {
+        let is_kept = |rivals: &[_]| {
+            rivals.is_empty()
+                || earlier.orders.iter().any(|order| {
+                    let mut kept = order.rivals(names).into_iter();
+                    rivals.iter().all(|rival| kept.any(|it| it == *rival))
+                })
+        };
+        let first = self.orders.iter().find(|order| !is_kept(&order.rivals(names)))?;
+        Some(if first.is_active { Urgency::Repair } else { Urgency::Extend })
+    }
+
+    /// Sorts one row's copies into the order in which to put them, and marks those that are overtaken.
+    pub fn arrange(&self, copies: &mut [Placed]) {
+        let rank = |output: &Output| {
+            self.ranks.get(&(output.place.definition, output.query)).copied().unwrap_or_default()
+        };
+        copies.sort_by_key(|Placed { output, .. }| {
+            (output.row.object_type, output.row.object_id, rank(output).position)
+        });
+        let is_same_object = |a: &Placed, b: &Placed| {
+            (a.output.row.object_type, a.output.row.object_id)
+                == (b.output.row.object_type, b.output.row.object_id)
+        };
+        for object in
+            copies.chunk_by_mut(is_same_object).filter(|it| !it[0].output.row.object_type.is_empty())
+        {
+            // For each query so far: its data, its orders, and its newest op.
+            let mut earlier: Vec<(&str, u32, OpId)> = Vec::new();
+            for query in object.chunk_by_mut(|a, b| rank(&a.output).position == rank(&b.output).position) {
+                let (data, orders) = (query[0].output.row.data, rank(&query[0].output).orders);
+                let rivals =
+                    earlier.iter().filter(|(other, shared, _)| shared & orders != 0 && *other != data);
+                let (to_beat, mut newest) = (rivals.map(|(.., id)| *id).max(), OpId::ZERO);
+                for copy in query {
+                    let id = copy.live.filter(|_| !copy.has_changed()).map(|live| live.put.id);
+                    copy.is_overtaken = id.is_some() && id < to_beat;
+                    newest = newest.max(id.filter(|_| !copy.is_overtaken).unwrap_or(OpId(u64::MAX)));
+                }
+                earlier.push((data, orders, newest));
+            }
+        }
+    }
+}

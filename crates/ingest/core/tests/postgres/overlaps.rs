@@ -1,0 +1,134 @@
+//! Several queries that read one row.
+
+use std::collections::BTreeMap;
+
+use bucketsync_model::bucket_prefix;
+use itertools::Itertools;
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::support::{Published, Rig, setting};
+
+const USERS: &str = "CREATE TABLE users (id int PRIMARY KEY, a int, b int, c int);
+    INSERT INTO users SELECT n, n, n, n FROM generate_series(1, 12) n";
+const COLUMNS: [&str; 4] = ["a", "b", "c", "a, b"];
+
+/// A query that gives the rows whose `c` is a multiple of a number, and says which columns it has.
+type Query = (usize, i64);
+
+fn config(streams: &[(usize, Vec<Query>)]) -> String {
+    let query = |&(nth, every): &Query| {
+        format!("SELECT id, {nth} AS form, {} FROM users WHERE c % {every} = 0", COLUMNS[nth])
+    };
+    let streams = streams.iter().map(|(name, queries)| {
+        format!(
+            "  s{name}: {{auto_subscribe: true, queries: {}}}\n",
+            json!(queries.iter().map(query).collect_vec())
+        )
+    });
+    format!("config: {{edition: 3}}\nstreams:\n{}", streams.collect::<String>())
+}
+
+/// For each row, its copies in the buckets that are served, from the oldest to the one that a client shows.
+fn copies(published: &Published) -> BTreeMap<&str, Vec<Value>> {
+    let prefixes = published.catalog.iter().flat_map(|it| it.prefixes.values()).collect_vec();
+    let served = published
+        .rows
+        .iter()
+        .filter(|([bucket, ..], _)| prefixes.iter().any(|it| *it == bucket_prefix(bucket)));
+    let mut copies = BTreeMap::<_, Vec<_>>::new();
+    for (key, data) in served.sorted_by_key(|(key, _)| published.put_by[*key]) {
+        copies.entry(key[2].as_str()).or_default().push(serde_json::from_str(data).unwrap());
+    }
+    copies
+}
+
+async fn assert_last_query_shows(rig: &Rig, streams: &[(usize, Vec<Query>)]) {
+    rig.catch_up().await;
+    let mut expected = BTreeMap::new();
+    for (nth, every) in streams.iter().flat_map(|(_, queries)| queries) {
+        let query = format!("SELECT id, {nth} AS form, {} FROM users WHERE c % {every} = 0", COLUMNS[*nth]);
+        for row in rig.sql(&format!("SELECT to_jsonb(r) FROM ({query}) r")).lines() {
+            let row: Value = serde_json::from_str(row).unwrap();
+            expected.insert(row["id"].to_string(), row);
+        }
+    }
+    let model = rig.disks.model.lock();
+    let shown = copies(&model.published).into_iter().map(|(id, mut all)| (id.to_owned(), all.pop().unwrap()));
+    assert_eq!(shown.collect::<BTreeMap<_, _>>(), expected, "{}", config(streams));
+}
+
+#[tokio::test]
+async fn the_last_query_wins_whatever_is_written_or_deployed() {
+    let seed = setting("SEED").unwrap_or(1);
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut streams = vec![(0, vec![(0, 1)]), (1, vec![(1, 2)])];
+    let mut rig = Rig::start(USERS, &config(&streams)).await;
+    // No checkpoint on the way shows another copy either. Each config gives a form once at most.
+    rig.at_every_checkpoint(|published| {
+        let config = &published.catalog.as_ref().unwrap().config;
+        let place = |copy: &Value| config.find(&format!("{} AS form", copy["form"])).unwrap();
+        for (id, copies) in copies(published) {
+            assert!(copies.iter().map(place).is_sorted(), "row {id} has {copies:?} under {config}");
+        }
+    });
+    let mut earlier = streams.clone();
+    for step in 0..setting("STEPS").unwrap_or(40) as usize {
+        let before = streams.clone();
+        let unused =
+            (0..COLUMNS.len()).filter(|nth| streams.iter().flat_map(|it| &it.1).all(|it| it.0 != *nth));
+        let new = unused.choose(&mut random).map(|nth| (nth, random.random_range(1..3)));
+        let at = random.random_range(..streams.len());
+        match (random.random_range(0..8), new) {
+            (0, Some(new)) => streams.insert(at, (step + 2, vec![new])),
+            (1, Some(new)) => streams[at].1.push(new),
+            (2, Some(new)) => streams[at].1[0] = new,
+            (3, _) => streams.shuffle(&mut random),
+            (4, _) => streams[at].1.reverse(),
+            (5, _) => streams = earlier.clone(),
+            (6, _) => rig.change_leader().await,
+            _ if streams.len() > 1 => _ = streams.remove(at),
+            _ => {}
+        }
+        if streams != before {
+            rig.deploy(&config(&streams)).await;
+            assert_last_query_shows(&rig, &streams).await;
+            earlier = before;
+        }
+        let (column, some) = (["a", "b", "c"].choose(&mut random).unwrap(), random.random_range(0..3));
+        rig.sql(&format!("UPDATE users SET {column} = {column} + 1 WHERE id % 3 = {some}"));
+        assert_last_query_shows(&rig, &streams).await;
+    }
+}
+
+#[tokio::test]
+async fn a_change_to_the_winning_copy_alone_puts_no_other() {
+    let rig = Rig::start(USERS, &config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])])).await;
+    for (column, ops) in [("b", 1), ("a", 2)] {
+        rig.catch_up().await;
+        let before = rig.ops();
+        rig.sql(&format!("UPDATE users SET {column} = 0 WHERE id = 1"));
+        rig.catch_up().await;
+        assert_eq!(rig.ops() - before, ops, "{column}");
+    }
+}
+
+#[tokio::test]
+async fn a_query_of_a_partition_or_child_takes_no_row_from_its_parents() {
+    let schema = "CREATE TABLE jobs (id int PRIMARY KEY, title text) PARTITION BY RANGE (id);
+        CREATE TABLE jobs_old PARTITION OF jobs FOR VALUES FROM (0) TO (10);
+        CREATE TABLE jobs_new PARTITION OF jobs FOR VALUES FROM (10) TO (20);
+        CREATE TABLE tasks (id int PRIMARY KEY); CREATE TABLE repairs (part text, PRIMARY KEY (id)) INHERITS (tasks);
+        INSERT INTO jobs VALUES (1, 'a'), (11, 'b'); INSERT INTO repairs VALUES (21, 'pump')";
+    let queries = [
+        "SELECT id FROM jobs",
+        "SELECT * FROM jobs_new AS jobs",
+        "SELECT * FROM tasks",
+        "SELECT * FROM repairs",
+    ];
+    let rig = Rig::start(schema, &format!("bucket_definitions: {{all: {{data: {}}}}}", json!(queries))).await;
+    rig.sql("INSERT INTO jobs VALUES (12, 'c'); INSERT INTO repairs VALUES (22, 'valve')");
+    let rows = queries.map(|query| format!("SELECT '[]'::jsonb, to_jsonb(r) FROM ({query}) r"));
+    rig.assert_serves("all", &rows.join(" UNION ALL ")).await;
+    assert_eq!(rig.verify(false).await.rows_differing, 0);
+}

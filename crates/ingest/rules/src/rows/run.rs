@@ -1,0 +1,237 @@
+//! The evaluation of one row. Each limit is checked as its outputs are made, so that no row can exhaust a node.
+
+use std::cell;
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bucketsync_model::Value;
+
+use super::loops::{Frame, TOO_MUCH_WORK};
+use super::{BoundSelection, BoundShape, BoundTable, Entry, Failed, Object, Output, Row};
+use crate::encode::{push_column, push_keys, push_value};
+use crate::expr::{Failure, as_text, is_true, json};
+
+/// How many combinations of array elements one query may try on one row.
+const MAX_COMBINATIONS: usize = 100_000;
+const TOO_MANY: Failure = "the row has over 100,000 combinations of array elements";
+/// What one query may make of one row with its arrays. It is above all that could be stored.
+const MAX_OUTPUT_BYTES: usize = 40 << 20;
+const TOO_LARGE: Failure = "the row's copies in all its buckets add up to over 30 MiB";
+
+/// Buffers that one thread reuses from row to row, with any [`BoundTable`].
+#[derive(Debug, Default)]
+pub struct Scratch {
+    /// The id and JSON of each of [`BoundTable::objects`] that this row has needed.
+    object_text: String,
+    objects: Vec<Option<Payload>>,
+    /// The parameters and lookup results of the current definition's outputs.
+    text: String,
+    outputs: Vec<Made>,
+}
+
+#[derive(Debug)]
+struct Made {
+    parameters: Range<usize>,
+    payload: Payload,
+    /// An index into its definition's [`BoundSelection`]s.
+    selection: usize,
+}
+
+/// An object's ranges are in [`Scratch::object_text`], and a lookup result's in [`Scratch::text`].
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Payload {
+    object: Option<usize>,
+    id: Range<usize>,
+    data: Range<usize>,
+}
+
+pub struct Run<'t, 'r> {
+    table: &'t BoundTable,
+    row: &'r Row<'r>,
+    scratch: &'r mut Scratch,
+    /// Of the current query.
+    selection: usize,
+    combinations: usize,
+    text_start: usize,
+    /// Whether the current query is to give nothing, and try no further element.
+    is_abandoned: bool,
+    pub failure: Option<Failed<'t>>,
+}
+
+impl<'t, 'r> Run<'t, 'r> {
+    pub fn new(table: &'t BoundTable, row: &'r Row, scratch: &'r mut Scratch) -> Self {
+        scratch.object_text.clear();
+        scratch.objects.clear();
+        scratch.objects.resize(table.objects.len(), None);
+        let (selection, combinations, text_start) = (0, 0, 0);
+        Self { table, row, scratch, selection, combinations, text_start, is_abandoned: false, failure: None }
+    }
+
+    /// Gives `sink` each distinct output of these queries of one definition.
+    pub fn emit(
+        &mut self,
+        definition: usize,
+        selections: &'t [BoundSelection],
+        sink: &mut impl FnMut(Output<'_>),
+    ) {
+        self.scratch.text.clear();
+        self.scratch.outputs.clear();
+        for (nth, selection) in selections.iter().enumerate() {
+            self.selection = nth;
+            self.select(selection);
+        }
+        let Scratch { object_text, text, outputs, .. } = &mut *self.scratch;
+        let fields = |Made { parameters, payload, .. }: &Made| {
+            let (object_type, within) = match payload.object {
+                Some(object) => (&*self.table.objects[object].object_type, &*object_text),
+                None => ("", &*text),
+            };
+            (
+                [&text[parameters.clone()], object_type, &within[payload.id.clone()]],
+                &within[payload.data.clone()],
+            )
+        };
+        let compare = |a: &Made, b: &Made| match a.payload == b.payload {
+            true => text[a.parameters.clone()].cmp(&text[b.parameters.clone()]),
+            false => fields(a).cmp(&fields(b)),
+        };
+        // Of equal outputs, the last query's is kept.
+        let order = |made: &Made| selections[made.selection].order;
+        outputs.sort_unstable_by(|a, b| compare(a, b).then(order(b).cmp(&order(a))));
+        outputs.dedup_by(|a, b| compare(a, b) == Ordering::Equal);
+        let (mut previous, mut discriminator) = (None, 0);
+        for made in outputs.iter() {
+            let (key @ [parameters, object_type, object_id], data) = fields(made);
+            discriminator = if previous.replace(key) == Some(key) { discriminator + 1 } else { 0 };
+            let query = selections[made.selection].query;
+            sink(Output { definition, query, parameters, object_type, object_id, discriminator, data });
+        }
+    }
+
+    fn select(&mut self, selection: &'t BoundSelection) {
+        let before = self.scratch.outputs.len();
+        (self.combinations, self.text_start, self.is_abandoned) = (0, self.scratch.text.len(), false);
+        let scanned_bytes = cell::Cell::new(0);
+        self.attempt(selection, &Frame::outermost(selection, self.row, &scanned_bytes));
+        if let Some(array) = &selection.levels[0].expands
+            && !self.is_abandoned
+            && self.has_too_many_copies(before)
+        {
+            (self.failure, self.is_abandoned) = (Some((array, TOO_LARGE)), true);
+        }
+        if self.is_abandoned {
+            self.scratch.outputs.truncate(before);
+            self.scratch.text.truncate(self.text_start);
+        }
+    }
+
+    /// Whether the outputs from `first` on, which share one object, would be too much for whoever takes each apart.
+    fn has_too_many_copies(&mut self, first: usize) -> bool {
+        let Scratch { text, outputs, .. } = &mut *self.scratch;
+        let Some(Payload { object: Some(_), id, data }) = outputs.get(first).map(|it| &it.payload) else {
+            return false;
+        };
+        let most = (MAX_OUTPUT_BYTES / (id.len() + data.len())).max(1);
+        if outputs.len() - first > most {
+            let mut own = outputs.split_off(first);
+            own.sort_unstable_by_key(|it| &text[it.parameters.clone()]);
+            own.dedup_by_key(|it| &text[it.parameters.clone()]);
+            outputs.append(&mut own);
+        }
+        outputs.len() - first > most
+    }
+
+    fn attempt(&mut self, selection: &'t BoundSelection, frame: &Frame) {
+        if let Err(failed) = self.descend(selection, frame) {
+            self.is_abandoned |= [TOO_MANY, TOO_LARGE, TOO_MUCH_WORK].contains(&failed.1);
+            self.failure.get_or_insert(failed);
+        }
+    }
+
+    fn descend(&mut self, selection: &'t BoundSelection, frame: &Frame) -> Result<(), Failed<'t>> {
+        let level = &selection.levels[frame.level];
+        for filter in &level.filters {
+            if !is_true(&frame.eval(filter)?) {
+                return Ok(());
+            }
+        }
+        let Some(expands) = &level.expands else { return self.output(selection, frame) };
+        let array = frame.eval(expands)?;
+        let (mut elements, room) = (Vec::new(), MAX_COMBINATIONS.saturating_sub(self.combinations));
+        let counted = json::each_element(&array, |element| {
+            self.combinations += 1;
+            elements.extend((elements.len() < room).then_some(element));
+        });
+        counted.map_err(|reason| (expands, reason))?;
+        if self.combinations > MAX_COMBINATIONS {
+            return Err((expands, TOO_MANY));
+        }
+        for element in elements {
+            if self.scratch.text.len() - self.text_start > MAX_OUTPUT_BYTES {
+                return Err((expands, TOO_LARGE));
+            }
+            if !self.is_abandoned {
+                self.attempt(selection, &frame.inner(element));
+            }
+        }
+        Ok(())
+    }
+
+    fn output(&mut self, selection: &'t BoundSelection, frame: &Frame) -> Result<(), Failed<'t>> {
+        let Scratch { object_text, objects, text, outputs } = &mut *self.scratch;
+        let start = text.len();
+        if !push_keys(text, selection.keys.iter().map(|key| frame.eval(key)))? {
+            text.truncate(start);
+            return Ok(());
+        }
+        let parameters = start..text.len();
+        let payload = match &selection.shape {
+            BoundShape::Object(index) => match &mut objects[*index] {
+                Some(written) => written.clone(),
+                empty => {
+                    let written = self.table.objects[*index].write(*index, self.row, object_text);
+                    // It would fail for every other element too.
+                    self.is_abandoned |= written.is_err();
+                    empty.insert(written?).clone()
+                }
+            },
+            BoundShape::Tuple(values) => {
+                text.push('[');
+                for (nth, value) in values.iter().enumerate() {
+                    text.push_str(if nth > 0 { "," } else { "" });
+                    push_value(text, &frame.eval(value)?);
+                }
+                text.push(']');
+                Payload { data: parameters.end..text.len(), ..Payload::default() }
+            }
+        };
+        outputs.push(Made { parameters, payload, selection: self.selection });
+        Ok(())
+    }
+}
+
+impl Object {
+    /// Blobs have no JSON form that tablets know, so they are left out.
+    fn write(&self, index: usize, row: &Row, text: &mut String) -> Result<Payload, Failed<'_>> {
+        let id_start = text.len();
+        match self.id.as_ref().map(|id| id.eval(row)).transpose()? {
+            None | Some(Value::Blob(_)) => {}
+            Some(integer @ Value::Integer(_)) => push_value(text, &integer),
+            Some(id) => text.push_str(&as_text(id).unwrap_or_default()),
+        }
+        let data_start = text.len();
+        text.push('{');
+        for Entry { key, value, is_sparse } in &self.members {
+            let value = value.eval(row)?;
+            if !matches!((&value, is_sparse), (Value::Blob(_), _) | (Value::Null, true)) {
+                if text.len() > data_start + 1 {
+                    text.push(',');
+                }
+                text.push_str(key);
+                push_column(text, &value);
+            }
+        }
+        text.push('}');
+        Ok(Payload { object: Some(index), id: id_start..data_start, data: data_start..text.len() })
+    }
+}
