@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail};
 use axum::Router;
 use bucketsync_cluster::{Cluster, Peering, Role};
 use bucketsync_config::{Config, Loaded};
-use bucketsync_rules::Plan;
+use bucketsync_model::Catalog;
+use bucketsync_rules::{Plan, Revision};
 use bucketsync_server::{Drain, Server, Unavailable};
 use bucketsync_store::Maintenance;
 use bucketsync_stream::Hub;
@@ -104,6 +105,7 @@ fn check_sync_config(config: &mut Config) -> Result<()> {
     let compiled = config.sync_config.as_ref().map(|file| (file, Plan::compile(&file.text)));
     if let Some((file, Err(errors))) = &compiled
         && file.exit_on_error
+        && !may_be_deployed_already(&file.text)
     {
         bail!("the sync config is invalid\n{}", errors.render(&file.text, &file.origin, false));
     }
@@ -119,6 +121,12 @@ fn check_sync_config(config: &mut Config) -> Result<()> {
         None => {}
     }
     Ok(())
+}
+
+/// An earlier release took some configs that are now refused. A node has to start in order to hold their definitions.
+fn may_be_deployed_already(config: &str) -> bool {
+    let language_revision = Revision::Current as u32;
+    Plan::compile_stored(&Catalog { config: config.into(), language_revision, ..Catalog::default() }).is_ok()
 }
 
 /// Sockets and tasks that `make` creates belong to `runtime`.

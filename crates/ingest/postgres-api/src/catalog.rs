@@ -256,6 +256,12 @@ pub struct Column {
     pub type_modifier: i32,
     /// As SQL writes it, such as `numeric(10,2)`.
     pub type_name: String,
+    /// The same for the type beneath its domains, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_type_name: Option<String>,
+    /// `None` if it has no text, or compares that by its bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collation: Option<Collation>,
     pub ty: Type,
     #[serde(default)]
     pub not_null: bool,
@@ -271,6 +277,14 @@ pub struct Column {
     /// What its values may name, by the OID of each type within its own that is `regclass` or the like.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub named_objects: BTreeMap<ObjectId, NamedObjects>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Collation {
+    /// Text sorts as in some language, and is equal only if its bytes are.
+    Linguistic,
+    /// Different bytes can be equal, as when case is ignored.
+    Nondeterministic,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ mod value;
 mod visibility;
 
 pub use catalog::{
-    CatalogScope, CatalogVersion, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity,
+    CatalogScope, CatalogVersion, Collation, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity,
     RowVersion, StaleRoutes, Table, TableName, Unpublished, Unstreamed, Wanted,
 };
 pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};

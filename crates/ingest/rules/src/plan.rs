@@ -39,14 +39,15 @@ pub enum Revision {
 impl Plan {
     /// Reports every problem that it finds, not only the first.
     pub fn compile(config: &str) -> Result<Self, Diagnostics> {
-        crate::compile::compile(config, Revision::Current)
+        crate::compile::compile(config, None)
     }
 
-    /// Compiles a config that has been deployed, as it was compiled then.
+    /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
+    /// [`Plan::faults`].
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
         let mut revisions = [Revision::Original, Revision::Current].into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
-            Some(revision) => crate::compile::compile(&catalog.config, revision),
+            Some(revision) => crate::compile::compile(&catalog.config, Some(revision)),
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
                 message: "a newer release deployed this config".into(),

@@ -173,6 +173,8 @@ impl FakeTable {
             version: Some(column.version),
             type_versions: BTreeMap::new(),
             named_objects: BTreeMap::new(),
+            base_type_name: None,
+            collation: None,
         };
         let (oid, name) = (self.oid, self.table_name());
         let attachment = String::new();

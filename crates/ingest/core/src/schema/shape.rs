@@ -69,6 +69,8 @@ fn unknown(streamed: &RelationColumn, evolution: &Evolution) -> Column {
         type_oid: streamed.type_oid,
         type_modifier: streamed.type_modifier,
         type_name: String::new(),
+        base_type_name: None,
+        collation: None,
         ty: Type::Text,
         not_null: false,
         is_backfilled: false,

@@ -1,4 +1,6 @@
-//! Conditions on values that tablets do not get as Postgres has them.
+//! Conditions on values that would not compare as they do in Postgres.
+
+use bucketsync_ingest::{Refusal, Request};
 
 use crate::support::Rig;
 
@@ -22,4 +24,31 @@ async fn nan_and_far_times_pass_the_conditions_that_they_pass_in_postgres() {
     }
     rig.deploy("bucket_definitions: {all: {data: ['SELECT id, f, at FROM t WHERE f > 5']}}").await;
     rig.assert_serves("all", r#"SELECT '[]'::jsonb, '{"id": 1}'::jsonb"#).await;
+}
+
+#[tokio::test]
+async fn a_domain_or_a_collation_hides_no_difference_from_postgres() {
+    let rig = Rig::start(
+        "CREATE EXTENSION citext; CREATE DOMAIN email AS citext; CREATE DOMAIN work_email AS email; CREATE DOMAIN label AS text;
+         CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+         CREATE TABLE t (id int PRIMARY KEY, mail work_email, nick text COLLATE caseless, name text COLLATE \"und-x-icu\",
+           code label COLLATE \"C\")",
+        &filtered("code != 'a' AND code < 'm' AND name != 'a'"),
+    )
+    .await;
+    for (condition, words) in [
+        ("mail != 'banned'", "ignores case"),
+        ("nick != 'banned'", "ignores case"),
+        ("name < 'm'", "its collation"),
+    ] {
+        let reply = rig.ask(Request::Deploy { config: filtered(condition) }).await;
+        assert!(
+            matches!(&reply, Err(Refusal::Invalid(why)) if why.contains(words)),
+            "{condition}: {reply:?}"
+        );
+    }
+}
+
+fn filtered(condition: &str) -> String {
+    format!("bucket_definitions: {{all: {{data: [\"SELECT id FROM t WHERE {condition}\"]}}}}")
 }

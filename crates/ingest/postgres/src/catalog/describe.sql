@@ -43,7 +43,17 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                 SELECT attnum AS number, attname AS name, atttypid::int8 AS type_oid, atttypmod AS type_modifier,
                        format_type(atttypid, atttypmod) AS type_name, attgenerated AS generated,
                        attisdropped AS is_dropped, attnotnull AS not_null, atthasmissing AS has_missing,
-                       attinhcount > 0 AS is_inherited, xmin::text::int8 AS writer
+                       attinhcount > 0 AS is_inherited, xmin::text::int8 AS writer,
+                       -- The column that names a database's provider is missing from Postgres 14.
+                       (SELECT CASE WHEN NOT collisdeterministic THEN 'Nondeterministic'
+                                    WHEN provider = 'i' OR provider = 'c' AND locale !~* '^(c|posix|c[.]utf-?8)$'
+                                    THEN 'Linguistic' END
+                        FROM pg_collation, pg_database d,
+                             LATERAL (SELECT CASE collprovider WHEN 'd' THEN coalesce(to_json(d) ->> 'datlocprovider', 'c')
+                                                               ELSE collprovider::text END AS provider,
+                                             CASE collprovider WHEN 'd' THEN datcollate::text
+                                                               ELSE collcollate::text END AS locale) effective
+                        WHERE pg_collation.oid = attcollation AND datname = current_database()) AS collation
                 FROM pg_attribute WHERE attrelid = relation AND attnum >= -1) attribute) AS rows
             FROM unnest($relations, $versions) wanted (relation, known),
                  LATERAL (SELECT bit_xor(hashtextextended(xmin::text || CASE WHEN atttypid < 16384 THEN ''

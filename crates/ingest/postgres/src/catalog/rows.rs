@@ -105,6 +105,7 @@ struct AttributeRow {
     type_oid: Oid,
     type_modifier: i32,
     type_name: String,
+    collation: Option<bucketsync_postgres_api::Collation>,
     /// Empty, `s` for stored or `v` for virtual.
     generated: String,
     is_dropped: bool,
@@ -579,6 +580,8 @@ impl<'c> PgCatalog<'c> {
                 type_oid: column.type_oid,
                 type_modifier: column.type_modifier,
                 type_name: column.type_name.clone(),
+                base_type_name: types.base_name(column.type_oid),
+                collation: column.collation,
                 ty: types.resolve(column.type_oid),
                 not_null: column.not_null,
                 is_backfilled: backfilled.contains(&column.name),

@@ -33,6 +33,8 @@ struct TypeRow {
     kind: char,
     /// A domain's base, an array's element, or the bounds of a range or multirange.
     inner: Option<Oid>,
+    /// A domain's base, as SQL writes it.
+    base_name: Option<String>,
     delimiter: char,
     /// Where a composite's fields are.
     relation: Option<Oid>,
@@ -96,6 +98,16 @@ impl Types {
         own.chain(row.parts().flat_map(|part| self.versions(part))).collect()
     }
 
+    /// See [`Column::base_type_name`](crate::Column).
+    pub fn base_name(&self, oid: Oid) -> Option<String> {
+        let row = self.rows.get(&oid)?;
+        match row.kind {
+            'a' => Some(self.base_name(row.inner?)? + "[]"),
+            'd' => self.base_name(row.inner?).or_else(|| row.base_name.clone()),
+            _ => None,
+        }
+    }
+
     pub fn resolve(&self, oid: Oid) -> Type {
         self.resolve_with(oid, &|oid| BuiltIn::from_oid(oid).map_or(Type::Text, scalar))
     }
@@ -142,6 +154,7 @@ fn scalar(built_in: BuiltIn) -> Type {
 /// `point` and `int2vector` have an element type too, so an array is known by how it is printed.
 const TYPES: &str = "
     SELECT t.oid::int8, t.typdelim AS delimiter, nullif(t.typrelid, 0)::int8 AS relation,
+           format_type(nullif(t.typbasetype, 0), t.typtypmod) AS base_name,
            CASE WHEN t.typtype = 'b' AND t.typoutput = 'array_out'::regproc THEN 'a' ELSE t.typtype END AS kind,
            coalesce(nullif(t.typbasetype, 0), nullif(t.typelem, 0),
                     (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))::int8 AS inner,

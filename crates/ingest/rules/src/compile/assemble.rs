@@ -19,6 +19,7 @@ use super::report::{Checked, Problem, Report};
 use super::review::{Queries, Split};
 use super::route::{self, Registry};
 use super::sql::Sql;
+use crate::expr::{Expr, Function};
 use crate::plan::{Document, Grant, Input, Origin, Route, Slot, Stream};
 use crate::selection::{Selection, fingerprint};
 use crate::{Definition, DefinitionKind, Plan, Revision};
@@ -64,8 +65,9 @@ pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Pla
 
 /// Checks the first set of `with` entries, even those that nothing uses.
 fn check_named_queries(config: &Config, with: &[&NamedQueries], report: &mut Report) {
-    let Config { dialect, fixed_json_extract, .. } = *config;
-    let context = Context { language: Language::Stream, dialect, fixed_json_extract, with, is_named: true };
+    let Config { dialect, options, fixed_json_extract, .. } = *config;
+    let context =
+        Context { language: Language::Stream, dialect, options, fixed_json_extract, with, is_named: true };
     for sql in with[0].values() {
         each_branch(sql, context, report, |_, _, _| Ok(()));
     }
@@ -140,8 +142,8 @@ impl Registry for Builder<'_> {
 
 impl Builder<'_> {
     fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w> {
-        let Config { dialect, fixed_json_extract, .. } = *self.config;
-        Context { language, dialect, fixed_json_extract, with, is_named: false }
+        let Config { dialect, options, fixed_json_extract, .. } = *self.config;
+        Context { language, dialect, options, fixed_json_extract, with, is_named: false }
     }
 
     fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
@@ -167,10 +169,8 @@ impl Builder<'_> {
         let arrays = branch.sources.iter().filter_map(|id| query.sources.array(*id));
         let values: Vec<_> =
             branch.tests.iter().map(|test| &test.value).chain(arrays).chain(parameters).collect();
-        let reads =
-            |document| values.iter().any(|value| value.any_leaf(|term| *term == Term::Document(document)));
         let trusts_client =
-            (reads(Document::Connection) || reads(Document::Subscription)) && !reads(Document::Claims);
+            values.iter().any(|it| reads_the_client(it)) && !values.iter().any(|it| needs_a_claim(it));
         if trusts_client && !self.entry.accepts_danger {
             report.warn(Problem::new(
                 query.span.clone(),
@@ -311,4 +311,22 @@ impl Builder<'_> {
 
 fn origin(sql: &Sql, report: &Report) -> Origin {
     Origin { query: sql.text.clone(), line: report.place(&sql.whole()).line }
+}
+
+fn reads_the_client(value: &Scalar) -> bool {
+    value.any_leaf(|term| matches!(term, Term::Document(Document::Connection | Document::Subscription)))
+}
+
+/// Whether it reads the token, and no choice within it lets a client's parameter do instead.
+fn needs_a_claim(value: &Scalar) -> bool {
+    let Expr::Call(function, arguments) = value else {
+        return *value == Expr::Leaf(Term::Document(Document::Claims));
+    };
+    let choices = match function {
+        Function::Or | Function::SqlOr | Function::Coalesce => &arguments[..],
+        Function::InList if !needs_a_claim(&arguments[0]) => &arguments[1..],
+        _ => return arguments.iter().any(needs_a_claim),
+    };
+    let (needing, others): (Vec<_>, Vec<_>) = choices.iter().partition(|it| needs_a_claim(it));
+    !needing.is_empty() && !others.into_iter().any(reads_the_client)
 }

@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 
-use sqlparser::ast::{Expr, InTarget, Value};
+use sqlparser::ast::{BinaryOperator, Expr, InTarget, Value};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -129,4 +129,61 @@ fn position(parser: &mut Parser) -> Result<Expr, ParserError> {
     let text = parser.parse_expr()?;
     parser.expect_token(&Token::RParen)?;
     Ok(Expr::Position { expr: Box::new(needle), r#in: Box::new(text) })
+}
+
+/// How tightly SQL binds an operator, from the loosest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Binding {
+    Logic,
+    Is,
+    Equality,
+    Ordering,
+    Membership,
+    Bitwise,
+    /// This grammar agrees with Postgres, or else with SQLite, on all of these.
+    Tighter,
+}
+
+/// An operator's binding, and the operands that nothing closes off on its left and on its right.
+fn operator(expr: &Expr) -> Option<(Binding, &Expr, Option<&Expr>)> {
+    use BinaryOperator as B;
+    Some(match expr {
+        Expr::BinaryOp { left, op, right } => {
+            let binding = match op {
+                B::And | B::Or => Binding::Logic,
+                B::Eq | B::NotEq => Binding::Equality,
+                B::Lt | B::LtEq | B::Gt | B::GtEq => Binding::Ordering,
+                B::BitwiseAnd | B::BitwiseOr | B::PGBitwiseShiftLeft | B::PGBitwiseShiftRight => {
+                    Binding::Bitwise
+                }
+                _ => Binding::Tighter,
+            };
+            (binding, left, Some(right))
+        }
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
+            (Binding::Is, left, Some(right))
+        }
+        Expr::IsNull(left)
+        | Expr::IsNotNull(left)
+        | Expr::IsTrue(left)
+        | Expr::IsNotTrue(left)
+        | Expr::IsFalse(left)
+        | Expr::IsNotFalse(left) => (Binding::Is, left, None),
+        Expr::In { expr, target: InTarget::Unnest(array), .. } => (Binding::Membership, expr, Some(array)),
+        Expr::In { expr, .. } => (Binding::Membership, expr, None),
+        Expr::Between { expr, high: right, .. }
+        | Expr::Like { expr, pattern: right, .. }
+        | Expr::ILike { expr, pattern: right, .. } => (Binding::Membership, expr, Some(right)),
+        _ => return None,
+    })
+}
+
+/// Whether SQL would group this operator and one of its operands otherwise than this grammar has.
+pub fn needs_parentheses(expr: &Expr) -> bool {
+    let Some((own, left, right)) = operator(expr) else { return false };
+    let loses_left = operator(left).is_some_and(|(inner, _, its_right)| inner < own && its_right.is_some());
+    loses_left
+        || right
+            .and_then(operator)
+            .is_some_and(|(inner, ..)| inner <= own && inner != Binding::Tighter && own != Binding::Logic)
 }

@@ -13,8 +13,8 @@ use super::query::{Condition, Form, Item, ItemKind, Query, Source, SourceId, Sou
 use super::report::{Checked, Problem, Report, Span};
 use super::scope::Relation;
 use super::sql::{self, NO_COLUMNS, Sql};
-use crate::TablePattern;
 use crate::expr::Function;
+use crate::{TablePattern, ValueOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -27,6 +27,7 @@ pub enum Language {
 pub struct Context<'a> {
     pub language: Language,
     pub dialect: Dialect,
+    pub options: ValueOptions,
     pub fixed_json_extract: bool,
     /// The stream's `with` entries, which win, and then the config's.
     pub with: &'a [&'a NamedQueries],
@@ -43,21 +44,25 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         scopes: Vec::new(),
         keyed_arrays: BTreeSet::new(),
         notes: Vec::new(),
+        refusals: Vec::new(),
+        is_selecting: false,
         depth: 0,
         test_depth: None,
         is_under_not: false,
     };
-    let mut lowered = lowerer.query(&sql.query)?;
+    let mut lowered = lowerer.whole_query()?;
     if !lowerer.keyed_arrays.is_empty() {
-        (lowerer.sources, lowerer.notes) = Default::default();
-        lowered = lowerer.query(&sql.query)?;
+        (lowerer.sources, lowerer.notes, lowerer.refusals) = Default::default();
+        lowered = lowerer.whole_query()?;
     }
-    let (Context { language, dialect, .. }, (items, condition)) = (context, lowered);
+    let (Context { language, dialect, options, .. }, (items, condition)) = (context, lowered);
     Ok(Query {
         dialect,
+        options,
         language,
         sources: lowerer.sources,
         notes: lowerer.notes,
+        refusals: lowerer.refusals,
         items,
         condition,
         span: sql.whole(),
@@ -74,6 +79,9 @@ pub struct Lowerer<'a, 'r, 't> {
     /// Each `json_each` whose `key` is read. Its elements are then pairs, so the query is lowered again.
     pub keyed_arrays: BTreeSet<SourceId>,
     pub notes: Vec<(Form, Test)>,
+    pub refusals: Vec<Problem>,
+    /// Whether a `SELECT` list is being lowered.
+    pub is_selecting: bool,
     /// How deeply the expression that is being lowered is nested.
     pub depth: usize,
     /// The depth of the current test, if only `AND` and `OR` join it to its `WHERE`.
@@ -91,6 +99,22 @@ impl Lowerer<'_, '_, '_> {
         fix: impl Into<String>,
     ) -> Problem {
         Problem::new(self.sql.span(node), message, fix)
+    }
+
+    /// Refuses a form that an earlier release took. A config that was stored with it keeps that reading, so that its
+    /// buckets can be told and held.
+    pub fn refuse_anew(&mut self, problem: Problem) -> Checked<()> {
+        if !self.report.is_stored {
+            return Err(problem);
+        }
+        self.refusals.push(problem);
+        Ok(())
+    }
+
+    pub fn whole_query(&mut self) -> Checked<(Vec<Item>, Condition)> {
+        let sql = self.sql;
+        sql.hidden.iter().try_for_each(|problem| self.refuse_anew(problem.clone()))?;
+        self.query(&sql.query)
     }
 
     /// Refuses the first clause that is present.
@@ -180,9 +204,11 @@ impl Lowerer<'_, '_, '_> {
             conditions.push(self.condition(constraint)?);
         }
         let mut items = Vec::new();
+        self.is_selecting = true;
         for item in projection {
             items.extend(self.item(item)?);
         }
+        self.is_selecting = false;
         self.scopes.pop();
         Ok((items, Condition::All(conditions)))
     }

@@ -45,8 +45,9 @@ const MAX_CONFIG_BYTES: usize = 1 << 20;
 /// cost nothing.
 const STACK_BYTES: usize = 256 << 20;
 
-pub fn compile(text: &str, revision: Revision) -> Result<Plan, Diagnostics> {
-    match compile_in_part(text, revision, revision) {
+/// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
+pub fn compile(text: &str, stored_as: Option<Revision>) -> Result<Plan, Diagnostics> {
+    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current)) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
@@ -54,7 +55,11 @@ pub fn compile(text: &str, revision: Revision) -> Result<Plan, Diagnostics> {
 
 /// Reads queries as one revision does, and orders their lookups as another does. If there are errors, the plan lacks
 /// the queries that have them, and must not be served.
-pub fn compile_in_part(text: &str, reading: Revision, planning: Revision) -> (Option<Plan>, Vec<Diagnostic>) {
+pub fn compile_in_part(
+    text: &str,
+    stored_as: Option<Revision>,
+    planning: Revision,
+) -> (Option<Plan>, Vec<Diagnostic>) {
     let refuse = |problem| {
         let mut report = Report::new(text);
         report.error(problem);
@@ -69,18 +74,19 @@ pub fn compile_in_part(text: &str, reading: Revision, planning: Revision) -> (Op
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, reading, planning)) {
+        match thread.spawn_scoped(scope, || run(text, stored_as, planning)) {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
     })
 }
 
-fn run(text: &str, reading: Revision, planning: Revision) -> (Option<Plan>, Vec<Diagnostic>) {
+fn run(text: &str, stored_as: Option<Revision>, planning: Revision) -> (Option<Plan>, Vec<Diagnostic>) {
     let mut report = Report::new(text);
+    report.is_stored = stored_as.is_some();
     let document = yaml::parse(text);
     let plan = report.check(document).map(|document| {
-        let config = config::read(&document, reading, &mut report);
+        let config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
         assemble::assemble(&config, planning, &mut report)
     });
     if report.has_errors() {

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Value;
 use indexmap::IndexMap;
 
 use super::dialect::Dialect;
 use super::lower::Language;
-use super::report::Span;
+use super::report::{Problem, Span};
 use crate::expr::{Expr, Function};
 use crate::plan::Document;
 use crate::selection::Field;
-use crate::{Place, TablePattern};
+use crate::{Place, TablePattern, ValueOptions};
 
 /// An index into [`Sources`].
 pub type SourceId = usize;
@@ -30,9 +31,14 @@ pub enum Term {
 impl Scalar {
     /// Whether this is the token's `sub`.
     pub fn is_subject(&self) -> bool {
+        self.is_claim("sub")
+    }
+
+    pub fn is_claim(&self, name: &str) -> bool {
         matches!(self, Expr::Call(Function::JsonValue | Function::LegacyJsonValue, arguments)
             if arguments[0] == Expr::Leaf(Term::Document(Document::Claims))
-                && ["sub", "$.sub"].iter().any(|key| arguments[1] == Expr::text(key)))
+                && matches!(arguments[1].as_literal(), Some(Value::Text(key))
+                    if key.strip_prefix("$.").unwrap_or(key) == name))
     }
 }
 
@@ -43,12 +49,15 @@ pub fn equal(a: Scalar, b: Scalar) -> Scalar {
 #[derive(Debug)]
 pub struct Query {
     pub dialect: Dialect,
+    pub options: ValueOptions,
     pub language: Language,
     pub sources: Sources,
     pub items: Vec<Item>,
     pub condition: Condition,
     /// Operands of forms that the review needs to know of, and that lowering has taken apart.
     pub notes: Vec<(Form, Test)>,
+    /// What a deploy would refuse, in a config that an earlier release has stored.
+    pub refusals: Vec<Problem>,
     pub span: Span,
 }
 

@@ -43,6 +43,8 @@ pub fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> Stri
 
 pub struct Report<'a> {
     pub text: &'a str,
+    /// Whether the config has been deployed already.
+    pub is_stored: bool,
     line_starts: Vec<usize>,
     /// Sets, because a `with` entry is checked at each use.
     errors: IndexSet<Problem>,
@@ -56,7 +58,14 @@ impl<'a> Report<'a> {
         let breaks = text.match_indices(['\n', '\r']).map(|(at, _)| at).filter(|at| ends_line(*at));
         let first = text.len() - text.trim_start_matches('\u{feff}').len();
         let line_starts = [first].into_iter().chain(breaks.map(|at| at + 1)).collect();
-        Self { text, line_starts, errors: IndexSet::new(), warnings: IndexSet::new(), work: 0 }
+        Self {
+            text,
+            is_stored: false,
+            line_starts,
+            errors: IndexSet::new(),
+            warnings: IndexSet::new(),
+            work: 0,
+        }
     }
 
     pub fn place(&self, span: &Span) -> Place {

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, BinaryOperator as Operator};
 use super::calls::user_id;
 use super::condition::chain;
 use super::dialect::{Dialect, Logic};
+use super::grammar::needs_parentheses;
 use super::lower::{Context, Language, Lowerer};
 use super::query::{Form, Scalar, Test};
 use super::report::{Checked, Problem, Span};
@@ -129,6 +130,11 @@ impl Lowerer<'_, '_, '_> {
             return misplaced_subquery();
         }
         let (dialect, Logic { and, not, .. }) = (self.context.dialect, self.context.dialect.logic());
+        if dialect != Dialect::Original && needs_parentheses(expr) {
+            let message = "these operators bind in one order in SQL, and in another on PowerSync Service";
+            let fix = "add parentheses, as in `(flags >> 2) & 1` or `(level = 3) IS TRUE`";
+            self.refuse_anew(Problem::new(self.sql.span(expr), message, fix))?;
+        }
         if dialect.is_edition_3() && self.test_depth != Some(self.depth) && searches_an_array(expr) {
             let there = "under NOT, or as a value, it tries each element apart and gives a result for each";
             self.report.differs(&self.sql.span(expr), there, "write `x NOT IN array`, or `x IN ARRAY[a, b]`");

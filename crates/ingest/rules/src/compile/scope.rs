@@ -68,7 +68,7 @@ impl<'a> Lowerer<'a, '_, '_> {
     pub fn inline(&mut self, named: &'a Sql) -> Checked<(Vec<Item>, Condition)> {
         let outer = (self.sql, self.context, std::mem::take(&mut self.scopes));
         (self.sql, self.context.is_named) = (named, true);
-        let lowered = self.query(&named.query);
+        let lowered = self.whole_query();
         (self.sql, self.context, self.scopes) = outer;
         lowered
     }
@@ -152,6 +152,19 @@ impl<'a> Lowerer<'a, '_, '_> {
     pub fn column(&mut self, qualifier: Option<&str>, name: &str, span: Span) -> Checked<Scalar> {
         if let Some(value) = self.other_json_each_column(qualifier, name, &span) {
             return Ok(value);
+        }
+        let is_own = self.scope().iter().any(|relation| relation.column(name).is_some());
+        if self.is_selecting
+            && qualifier.is_none()
+            && !is_own
+            && !self.scope().is_empty()
+            && self.scopes.len() > 1
+        {
+            let message = format!(
+                "nothing in this subquery's FROM has a column `{name}`, so it would be the outer row's own"
+            );
+            let fix = "select a column that the `with` entry or subquery has, or `value` of `json_each`";
+            self.refuse_anew(Problem::new(span.clone(), message, fix))?;
         }
         let mut candidates: Vec<_> = match qualifier {
             Some(qualifier) => self.relation_named(qualifier).into_iter().collect(),

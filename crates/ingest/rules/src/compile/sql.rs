@@ -27,6 +27,8 @@ pub const NO_COLUMNS: &str = "";
 pub struct Sql {
     pub query: Box<Query>,
     pub text: Arc<str>,
+    /// Where a comment hides a part of the query.
+    pub hidden: Option<Problem>,
     map: SourceMap,
 }
 
@@ -59,7 +61,7 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
             "move long lists of values into a table",
         ));
     }
-    let map = SourceMap::new(text, config, written);
+    let map = SourceMap::new(text, config, written.clone());
     let syntax_error = |at: Location, message: &str| {
         let span = map.span(tokenizer::Span::new(at, at)).unwrap_or(map.end..map.end);
         Problem::new(
@@ -73,9 +75,8 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
     let mut tokens = Tokenizer::new(&grammar, text)
         .tokenize_with_location()
         .map_err(|error| syntax_error(error.location, &error.message))?;
-    if revision != Revision::Original {
-        tokens.iter().try_for_each(|token| check_comment(token, &map, config))?;
-    }
+    let comments = tokens.iter().try_for_each(|token| check_comment(token, &map, config));
+    let hidden = comments.and(check_end(config, written)).err().filter(|_| revision != Revision::Original);
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let mut precedes_text = false;
     for TokenWithSpan { token, .. } in tokens.iter_mut().rev() {
@@ -104,7 +105,8 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
         parser.expect_token(&Token::EOF).map(|_| query)
     });
     match parsed {
-        Ok(query) => Ok(Sql { query, text: text.trim().into(), map }),
+        Ok(query) => Ok(Sql { query, text: text.trim().into(), hidden, map }),
+        Err(_) if let Some(cause) = hidden => Err(cause),
         Err(ParserError::RecursionLimitExceeded) => {
             Err(syntax_error(Location::new(1, 1), "it is nested more than 64 levels deep"))
         }
@@ -129,13 +131,26 @@ fn check_comment(token: &TokenWithSpan, map: &SourceMap, config: &str) -> Checke
         return Ok(());
     };
     let Some(span) = map.span(token.span) else { return Ok(()) };
-    let written = &config[span.clone()];
-    let mut later_lines = written.split(['\n', '\r']).skip(1).map(str::trim);
-    if written.contains(comment.trim()) || later_lines.all(|line| line.is_empty() || line.starts_with("--")) {
+    let mut lines = config[span.clone()].split(['\n', '\r']).map(str::trim);
+    let is_on_one_line = lines.next().is_some_and(|first| first.contains(comment.trim()));
+    if is_on_one_line || lines.all(|line| line.is_empty() || line.starts_with("--")) {
         return Ok(());
     }
     let message = "YAML joins the lines of this query, so this comment hides the SQL on the lines after it";
     Err(Problem::new(span, message, "put the query in a `|` block, or write the comment as `/* … */`"))
+}
+
+/// Outside quotes and blocks, YAML takes the operators that start with `#` for the start of a comment.
+fn check_end(config: &str, written: Span) -> Checked<()> {
+    let rest = config.get(written.end..).unwrap_or_default().trim_start();
+    let is_operator = rest.starts_with("#>")
+        || rest.strip_prefix("#-").is_some_and(|it| it.trim_start_matches(' ').starts_with('\''));
+    if !is_operator || config[written].starts_with(['"', '\'']) {
+        return Ok(());
+    }
+    let at = config.len() - rest.len();
+    let message = "YAML takes this operator for the start of a comment, which hides the rest of the query";
+    Err(Problem::new(at..at + 2, message, "use `->` and `->>`, with one key for each"))
 }
 
 pub fn keyword(token: Option<&TokenWithSpan>) -> Keyword {

@@ -17,6 +17,10 @@ use crate::against_sqlite::seeds;
 use crate::typed::{Case, KINDS, schema};
 use crate::world::World;
 
+/// What PowerSync takes, and is refused here without the columns' types.
+const MISTAKES: [&str; 5] =
+    ["the id is a blob", "lacks the claim", "bind in one order", "a number in JSON", "values of two types"];
+
 /// A row as a tablet sees it, without its NULLs. Each value is a letter for its type, and then its text.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 struct Synced {
@@ -108,7 +112,7 @@ fn judge(seed: u64, oracle: &mut Oracle) -> Result<Verdict, String> {
 
     let plan = match Plan::compile(config) {
         Ok(plan) => plan,
-        Err(errors) if errors.to_string().contains("the id is a blob") => {
+        Err(errors) if MISTAKES.iter().any(|words| errors.to_string().contains(words)) => {
             return Ok(Verdict::RefusedAsAMistake);
         }
         Err(errors) => return Err(format!("{config}\n  is refused: {errors}")),

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bucketsync_model::Value;
-use bucketsync_rules::Plan;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::Value as Sqlite;
 use rusqlite::{Connection, params_from_iter};
 use serde_json::{Value as Json, json};
 
 use crate::generate::{COLUMNS, Generator, Sql, TABLES};
-use crate::world::{World, stream, to_value, user};
+use crate::world::{World, compile_stored, stream, to_value, user};
 
 pub fn seeds() -> Range<u64> {
     0..std::env::var("RULES_SEEDS").map_or(2000, |count| count.parse().unwrap())
@@ -30,7 +29,7 @@ fn to_sqlite(value: &Value) -> Sqlite {
 /// The value of the column `v` for one row, as both sides can tell it, or nothing if evaluation fails.
 fn our_value(expression: &str, row: &[Value]) -> Option<Sqlite> {
     let query = format!("SELECT 1 AS id, typeof({expression}) AS kind, hex({expression}) AS bytes FROM t");
-    let mut world = World::new(Plan::compile(&stream(&query)).ok()?);
+    let mut world = World::new(compile_stored(&stream(&query)).ok()?);
     world.insert("t", &["a", "b", "c", "doc"], row);
     let data: Json = serde_json::from_str(&world.rows(&user("ada")).pop_first()?.data).unwrap();
     let bytes = hex::decode(data["bytes"].as_str().unwrap()).unwrap();
@@ -123,7 +122,7 @@ impl Twins {
     /// Nothing if the config is refused, which only a doubtful or an enormous one may be.
     fn new(config: &Json, generator: &mut Generator) -> Option<Self> {
         let config = serde_json::to_string_pretty(config).unwrap();
-        let plan = Plan::compile(&config).inspect_err(|errors| {
+        let plan = compile_stored(&config).inspect_err(|errors| {
             let is_excused = generator.is_doubtful || errors.to_string().contains("256 branches");
             assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
         });

@@ -44,7 +44,7 @@ fn every_form_of_parameter_query_gives_its_rows() {
         ("SELECT request.jwt() ->> 'absent' AS p", ""),
         ("SELECT value AS p FROM json_each(request.parameters() -> 'lists')", "a e"),
         ("SELECT each.value AS p FROM json_each('[1, 2]') AS each WHERE each.value > 1", "b"),
-        ("SELECT true AS p WHERE NOT token_parameters.banned", "a"),
+        ("SELECT true AS p WHERE token_parameters.banned IS NOT TRUE", "a"),
     ] {
         let world = World::of(&definition(parameters, "SELECT * FROM items WHERE list = bucket.p"), tables());
         assert_eq!(world.ids(&request), expected, "{parameters}");

@@ -45,7 +45,7 @@ fn null_and_what_is_no_array_follow_the_edition() {
         ("s != 'a'", ["3", "1 3", "3"]),
         ("NOT (s != 'a')", ["1 2", "2", "2"]),
         ("NOT flag", ["1 2", "1 2", "2"]),
-        ("auth.parameter('absent') != 'guest'", ["", "1 2 3", ""]),
+        ("connection.parameter('absent') != 'guest'", ["", "1 2 3", ""]),
         ("auth.user_id() IN acl", ["3", "1 2 3", "1 2 3"]),
         ("'bo' NOT IN acl", ["3", "3", "3"]),
         ("id IN auth.parameter('n')", ["", "", "2"]),

@@ -4,7 +4,7 @@ use bucketsync_rules::Severity::{self, Error, Warning};
 use bucketsync_rules::{ColumnType, Diagnostic, Plan, SourceColumn, SourceTable};
 
 use crate::typed::schema;
-use crate::world::{compile, config, definition, stream};
+use crate::world::{compile, compile_stored, config, definition, stream};
 
 fn findings(config: &str) -> Vec<Diagnostic> {
     let column = |name: &str, class| SourceColumn {
@@ -14,13 +14,26 @@ fn findings(config: &str) -> Vec<Diagnostic> {
         is_nullable: true,
     };
     let mut tables = schema();
-    tables[0]
-        .columns
-        .extend([column("mail", ColumnType::CaselessText), column("code", ColumnType::PaddedText(5))]);
+    tables[0].columns.extend([
+        column("mail", ColumnType::CaselessText),
+        column("code", ColumnType::PaddedText(5)),
+        column("passwordHash", ColumnType::Text),
+        column("name", ColumnType::CollatedText),
+        column("day", ColumnType::Date),
+        column("starts", ColumnType::Time),
+        column("local", ColumnType::LocalTimestamp),
+        column("level", ColumnType::Enum(vec!["low".into(), "high".into()])),
+    ]);
     let columns = vec![column("url", ColumnType::Text)];
     tables.push(SourceTable { schema: "public".into(), name: "links".into(), columns });
-    let plan = compile(config);
-    [plan.warnings(), &plan.review(&tables)].concat()
+    Plan::compile(config)
+        .map_or_else(|errors| errors.0, |plan| [plan.warnings(), &plan.review(&tables)].concat())
+}
+
+/// The worst finding, but for differences from PowerSync.
+fn verdict(config: &str) -> Option<Severity> {
+    let found = findings(config).into_iter().filter(|it| !it.message.starts_with("PowerSync"));
+    found.map(|it| it.severity).min_by_key(|it| *it == Warning)
 }
 
 #[track_caller]
@@ -85,9 +98,9 @@ fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
 }
 
 #[test]
-fn a_test_that_a_token_passes_by_lacking_a_claim_is_warned_of() {
-    let warns =
-        |config: &str| compile(config).warnings().iter().any(|it| it.message.contains("lacks the claim"));
+fn a_test_that_a_token_passes_by_lacking_a_claim_is_refused() {
+    let is_refused =
+        |config: &str| Plan::compile(config).is_err_and(|it| it.to_string().contains("lacks the claim"));
     for (filter, in_edition_2, in_edition_3) in [
         ("auth.parameter('role') != 'guest'", false, true),
         ("owner = auth.user_id() OR lower(auth.parameter('role')) <> 'guest'", false, true),
@@ -99,13 +112,21 @@ fn a_test_that_a_token_passes_by_lacking_a_claim_is_warned_of() {
         ("auth.parameter('role') IS DISTINCT FROM 'guest'", false, false),
         ("auth.parameter('role') IS NOT NULL AND lower(auth.parameter('role')) != 'guest'", false, false),
         ("ifnull(auth.parameter('role'), 'guest') != 'guest'", false, false),
-        ("NOT auth.parameter('banned')", false, false),
+        ("NOT auth.parameter('banned')", true, true),
+        ("'guest' NOT IN auth.parameter('roles')", true, true),
+        ("coalesce(auth.parameter('role') != 'guest', false)", false, true),
+        ("auth.parameter('banned') IS NOT TRUE", false, false),
+        ("(auth.parameter('role') = 'guest') IS NOT TRUE", false, false),
         ("auth.user_id() != 'guest' AND s != 'a'", false, false),
     ] {
-        let found = [2, 3].map(|edition| warns(&config(edition, &format!("SELECT * FROM t WHERE {filter}"))));
+        let found =
+            [2, 3].map(|edition| is_refused(&config(edition, &format!("SELECT * FROM t WHERE {filter}"))));
         assert_eq!(found, [in_edition_2, in_edition_3], "{filter}");
     }
-    assert!(warns(&definition("SELECT WHERE NOT request.jwt() ->> 'role' = 'guest'", "SELECT * FROM t")));
+    assert!(is_refused(&definition(
+        "SELECT WHERE NOT request.jwt() ->> 'role' = 'guest'",
+        "SELECT * FROM t"
+    )));
 }
 
 #[test]
@@ -126,9 +147,12 @@ fn a_comment_may_not_swallow_the_lines_that_yaml_joins_to_it() {
         let query = format!("{open}SELECT * FROM t {comment}\n      WHERE owner = auth.user_id(){close}");
         format!("config: {{edition: 3}}\nstreams:\n  s:\n    query: {query}\n")
     };
-    for (open, close) in [(">\n      ", ""), (">-\n      ", ""), ("", ""), ("\"", "\""), ("'", "'")] {
-        for ending in ["\n", "\r\n"] {
-            let config = styled(open, "-- mine", close).replace('\n', ending);
+    let styles = [(">\n      ", ""), (">-\n      ", ""), ("", ""), ("\"", "\""), ("'", "'")];
+    for (open, close) in styles {
+        for (ending, comment) in
+            [("\n", "-- mine"), ("\r\n", "-- mine"), ("\n", "--"), ("\r\n", "\n      --")]
+        {
+            let config = styled(open, comment, close).replace('\n', ending);
             let error = &Plan::compile(&config).unwrap_err().0[0];
             assert!(
                 error.message.contains("hides the SQL")
@@ -164,4 +188,159 @@ fn a_difference_from_powersync_is_named_at_its_line() {
         found.to_string().starts_with("line 6, column 13: warning: PowerSync Service differs here"),
         "{found}"
     );
+}
+
+#[test]
+fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
+    for (filter, expected) in [
+        ("mail != 'banned'", Some(Error)),
+        ("mail NOT IN ('a', 'b')", Some(Error)),
+        ("mail NOT LIKE '%@rival.com'", Some(Error)),
+        ("mail IS DISTINCT FROM 'banned'", Some(Error)),
+        ("CASE WHEN mail = 'banned' THEN 0 ELSE 1 END", Some(Error)),
+        ("NOT (mail != 'ann')", Some(Warning)),
+        ("lower(mail) != 'banned'", None),
+        ("code != 'ab'", Some(Error)),
+        ("price != '5'", Some(Error)),
+        ("level < 'high'", Some(Error)),
+        ("level != 'renamed'", Some(Error)),
+        ("level != 'high'", None),
+        ("name < 'm'", Some(Error)),
+        ("name >= '2024-03' AND name != 'm'", None),
+        ("doc ->> 'private' != 'true'", Some(Error)),
+        ("lower(coalesce(doc ->> 'private', 'false')) != 'true'", Some(Error)),
+        ("doc ->> 'n' != '5'", Some(Error)),
+        ("doc ->> 'private' = 'false'", Some(Warning)),
+        ("doc ->> 'private' != true AND doc ->> 'secret' NOT IN (true, 'true')", None),
+        ("CAST(doc ->> 'n' AS text) != '5'", None),
+        ("CAST(flag AS text) != 'true'", Some(Error)),
+        ("n::numeric / 4 <= 1", Some(Error)),
+        ("at > '2024-03-06 12:00'", Some(Error)),
+        ("at >= '2024-03-06T12:00'", None),
+        ("at != day", Some(Error)),
+        ("day < at", Some(Error)),
+        ("at = day", Some(Warning)),
+        ("at >= day", None),
+        ("at > local", Some(Error)),
+        ("day < '2024-03-06 00:00:00'", Some(Error)),
+        ("starts > '9:30'", Some(Error)),
+        ("starts > '09:30'", Some(Error)),
+        ("starts = '09:30:00'", Some(Warning)),
+        ("starts >= '09:30' AND starts < '17:00'", None),
+    ] {
+        assert_eq!(verdict(&stream(&format!("SELECT * FROM t WHERE {filter}"))), expected, "{filter}");
+    }
+    let two_times = "SELECT a.* FROM t AS \"a\" WHERE a.at < a.at";
+    assert_eq!([1, 3].map(|edition| verdict(&config(edition, two_times))), [Some(Error), None]);
+    assert_eq!(verdict(&stream("SELECT id, iif(mail = 'private', NULL, s) AS s FROM t")), Some(Error));
+    assert_eq!(verdict(&stream("SELECT id, mail != 'a' AS other FROM t")), Some(Warning));
+}
+
+#[test]
+fn an_expiry_that_every_row_passes_is_refused() {
+    for (condition, expected) in [
+        ("at > auth.parameter('iat')", Some(Error)),
+        ("day > auth.parameter('$.exp')", Some(Error)),
+        ("s > auth.parameter('iat')", Some(Error)),
+        ("auth.parameter('issued') <= at", Some(Error)),
+        ("unixepoch(at) > auth.parameter('iat')", None),
+    ] {
+        let query = format!(
+            "SELECT * FROM u WHERE n IN (SELECT n FROM t WHERE owner = auth.user_id() AND {condition})"
+        );
+        assert_eq!(verdict(&stream(&query)), expected, "{condition}");
+    }
+}
+
+#[test]
+fn a_mask_that_would_not_hold_is_refused() {
+    for (columns, in_edition_2, in_edition_3) in [
+        ("'hidden' AS s, *", false, true),
+        ("*, 'hidden' AS s, *", false, true),
+        ("NULL AS s, *", true, true),
+        ("CASE WHEN flag THEN s END AS s, *", true, true),
+        ("substring(s, 1, 1) AS s, *", false, true),
+        ("*, NULL AS passwordHash", true, true),
+        ("*, NULL AS \"S\"", true, true),
+        ("*, NULL AS \"passwordHash\", 'hidden' AS s", false, false),
+        ("*, \"passwordHash\" AS passwordHash", false, false),
+        ("s, 1 AS extra, *", false, false),
+    ] {
+        let query = format!("SELECT {columns} FROM t");
+        let found = [2, 3].map(|edition| verdict(&config(edition, &query)) == Some(Error));
+        assert_eq!(found, [in_edition_2, in_edition_3], "{columns}");
+    }
+    assert_found(&stream("SELECT * FROM (SELECT 'hidden' AS s, * FROM t) AS t"), Error, "replaces `s`");
+}
+
+#[test]
+fn operators_that_sql_would_group_otherwise_need_parentheses() {
+    for filter in [
+        "n >> 2 & 1 = 1",
+        "n < rank >> 1",
+        "n = 3 IS TRUE",
+        "n = 3 IS NOT TRUE",
+        "n = 3 IS NULL",
+        "n & 6 IN (4, 6)",
+        "n BETWEEN 1 AND 2 << 1",
+        "n IS DISTINCT FROM 1 = flag",
+    ] {
+        for edition in [1, 3] {
+            assert_found(
+                &config(edition, &format!("SELECT * FROM t WHERE {filter}")),
+                Error,
+                "bind in one order",
+            );
+        }
+    }
+    for filter in [
+        "(n >> 2) & 1 = 1 OR (n = 3) IS NOT TRUE",
+        "n & 4 >> 2 = 1 AND n + 1 << 2 > 3",
+        "n IS DISTINCT FROM 1 AND flag OR n + 1 IS NULL",
+        "n IS NULL = flag AND n IN (1, 2) = flag",
+        "s || doc ->> 'k' IN tags AND n BETWEEN 1 AND rank + 2",
+    ] {
+        assert_eq!(verdict(&stream(&format!("SELECT * FROM t WHERE {filter}"))), None, "{filter}");
+    }
+}
+
+#[test]
+fn a_side_of_an_or_that_the_client_chooses_is_warned_of() {
+    for (filter, expected) in [
+        ("auth.parameter('role') = 'admin' OR connection.parameter('support') = true", Some(Warning)),
+        ("owner = coalesce(connection.parameter('owner'), auth.user_id())", Some(Warning)),
+        ("owner = auth.user_id() AND (auth.parameter('a') = 1 OR connection.parameter('b') = 1)", None),
+        ("s = connection.parameter('s') AND (auth.parameter('a') = 1 OR auth.parameter('b') = 1)", None),
+    ] {
+        assert_eq!(verdict(&stream(&format!("SELECT * FROM t WHERE {filter}"))), expected, "{filter}");
+    }
+}
+
+#[test]
+fn a_stored_config_that_is_now_refused_still_compiles_and_has_faults() {
+    let plain = |query: &str| {
+        format!(
+            "config: {{edition: 3}}\nwith: {{mine: SELECT n FROM u}}\nstreams:\n  other: {{query: SELECT id FROM w}}\n  s:\n    query: {query}\n"
+        )
+    };
+    for (query, words) in [
+        ("SELECT * FROM t --\n      WHERE owner = auth.user_id()", "hides the SQL"),
+        ("SELECT * FROM t WHERE rank #>> '{a}' = auth.user_id()", "start of a comment"),
+        ("SELECT * FROM t WHERE id IN (SELECT id FROM mine)", "the outer row's own"),
+        (
+            "SELECT * FROM t WHERE id IN (SELECT id FROM json_each(auth.parameter('ids')))",
+            "the outer row's own",
+        ),
+        ("SELECT * FROM t WHERE auth.parameter('role') != 'guest'", "lacks the claim"),
+        ("SELECT * FROM t WHERE n = 3 IS TRUE", "bind in one order"),
+        ("SELECT 'hidden' AS s, * FROM t", "replaces `s`"),
+    ] {
+        let config = plain(query);
+        assert_found(&config, Error, words);
+        let plan = compile_stored(&config).unwrap();
+        let faults = plan.faults(&schema());
+        assert!(faults.iter().any(|it| it.error.message.contains(words)), "{query}: {faults:?}");
+        assert!(faults.iter().all(|it| plan.definitions()[it.definition].name == "s"), "{query}: {faults:?}");
+    }
+    compile(&plain("SELECT * FROM t WHERE id IN (SELECT n FROM mine) # a comment"));
 }

@@ -2,12 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::Value;
-use bucketsync_rules::{Bucket, EvalError, LimitError, Limits, Plan, Querier, Scratch, Subscription};
+use bucketsync_model::{Catalog, Value};
+use bucketsync_rules::{
+    Bucket, Diagnostics, EvalError, LimitError, Limits, Plan, Querier, Revision, Scratch, Subscription,
+};
 use serde_json::{Value as Json, json};
 
 pub fn compile(config: &str) -> Plan {
     Plan::compile(config).unwrap_or_else(|errors| panic!("{}", errors.render(config, "sync.yaml", false)))
+}
+
+/// Compiles a config as if it had been deployed, and so also one that a deploy would refuse as a mistake.
+pub fn compile_stored(config: &str) -> Result<Plan, Diagnostics> {
+    let language_revision = Revision::Current as u32;
+    Plan::compile_stored(&Catalog { config: config.into(), language_revision, ..Catalog::default() })
 }
 
 /// A config with one default stream, `s`.

@@ -135,7 +135,7 @@ fn is_free_text(typed: &Typed) -> bool {
             _,
         ) => typed.arguments.iter().any(is_free_text),
         (Some(Function::Hex | Function::Base64 | Function::Typeof), _) => false,
-        (_, Some(C::Numeric | C::Uuid | C::Date | C::Timestamp)) => false,
+        (_, Some(C::Numeric | C::Uuid | C::Time | C::Date | C::Timestamp | C::LocalTimestamp)) => false,
         _ => typed.of.may_be(TEXT | BLOB),
     }
 }
@@ -368,7 +368,7 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
             let modifiers: Vec<_> = arguments[1..].iter().filter_map(Typed::constant_text).collect();
             let is_ordered =
                 modifiers.len() < 2 || modifiers[0] == "unixepoch" && modifiers[1] != "unixepoch";
-            let is_safe = matches!(first.of.class, Some(C::Date | C::Timestamp))
+            let is_safe = matches!(first.of.class, Some(C::Date | C::Timestamp | C::LocalTimestamp))
                 || !first.of.may_be(TEXT | REAL) && modifiers.first() == Some(&"unixepoch");
             if is_ordered && (is_safe || !first.of.is_known()) {
                 return None;

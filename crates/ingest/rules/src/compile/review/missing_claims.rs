@@ -1,56 +1,73 @@
-//! Warns of a test that shuts some users out by a claim, and so lets in every token that lacks the claim.
+//! Refuses a test that shuts some users out by a claim, and so lets in every token that lacks the claim.
 //!
-//! PowerSync's `NOT` takes NULL as false, and its edition 3 reads `a != b` as `NOT a = b`. Apps that move here must keep
-//! their rows, so such a test is not refused.
+//! PowerSync's `NOT` takes NULL as false, and its edition 3 reads `a != b` as `NOT a = b`.
 
 use bucketsync_model::Value;
 
 use super::super::branch::Branch;
-use super::super::query::{Scalar, Term};
+use super::super::query::{Form, ItemKind, Query, Scalar, Term, Test};
 use super::super::report::{Problem, Report};
 use super::types::{NULL, Typed, Typing};
 use crate::expr::{Expr, Function};
 use crate::plan::Document;
 
-pub fn check(branch: &Branch, typing: &Typing, report: &mut Report) {
-    for test in &branch.tests {
+pub fn check(query: &Query, branch: &Branch, typing: &Typing, report: &mut Report) {
+    // A parameter query may select the outcome of a test.
+    let selected = query.items.iter().filter_map(|item| match &item.kind {
+        ItemKind::Value { value, .. } => Some((value, &item.span)),
+        ItemKind::AllOf(_) => None,
+    });
+    for (value, span) in branch.tests.iter().map(|test| (&test.value, &test.span)).chain(selected) {
         let mut claims = Vec::new();
-        find_negated_claims(&typing.of(&test.value), false, &mut claims);
+        find_negated_claims(query, &typing.of(value), false, &mut claims);
         // Whoever has written `IS NOT NULL` or `IS NULL` has decided what a missing claim means.
-        let is_decided = |claim| branch.tests.iter().any(|it| tests_for_null(&it.value, claim));
+        let is_decided = |claim| {
+            tests_for_null(value, claim) || branch.tests.iter().any(|it| tests_for_null(&it.value, claim))
+        };
         if !claims.into_iter().all(is_decided) {
-            report.warn(Problem::new(
-                test.span.clone(),
+            report.error(Problem::new(
+                span.clone(),
                 "this is true for a token that lacks the claim",
-                "list the allowed values with IN, or write IS DISTINCT FROM if such a token should get the rows",
+                "list the allowed values with IN, or add that the claim IS NOT NULL; if such a token should get the \
+                 rows, write IS DISTINCT FROM or IS NOT TRUE",
             ));
         }
     }
 }
 
-/// Collects the operands that come from a claim and may be NULL, of the comparisons whose failure helps `condition` hold.
-fn find_negated_claims<'e>(condition: &Typed<'e, '_>, is_negated: bool, claims: &mut Vec<&'e Scalar>) {
+/// Collects what comes from a claim and may be NULL, where a NULL counts as a failure and so helps `condition` hold.
+fn find_negated_claims<'e>(
+    query: &Query,
+    condition: &Typed<'e, '_>,
+    is_negated: bool,
+    claims: &mut Vec<&'e Scalar>,
+) {
     use Function as F;
-    let operands = condition.arguments.iter();
-    match condition.function() {
-        Some(F::Not) => operands.for_each(|it| find_negated_claims(it, !is_negated, claims)),
-        Some(F::And | F::Or) => operands.for_each(|it| find_negated_claims(it, is_negated, claims)),
-        Some(
-            F::Equal
-            | F::NotEqual
-            | F::Less
-            | F::LessOrEqual
-            | F::Greater
-            | F::GreaterOrEqual
-            | F::Like
-            | F::InList
-            | F::InJson
-            | F::Overlaps,
-        ) if is_negated => {
-            let is_claim = |it: &&Typed| it.expr.any_leaf(|term| *term == Term::Document(Document::Claims));
-            claims.extend(operands.filter(is_claim).filter(|it| it.of.may_be(NULL)).map(|it| it.expr));
+    // `IS NOT TRUE` takes a NULL for false in SQL too.
+    let is_asked =
+        |(form, operand): &(Form, Test)| *form == Form::TruthTest && operand.value == *condition.expr;
+    let is_negated = is_negated && !query.notes.iter().any(is_asked);
+    let is_negated = match condition.function() {
+        Some(F::Not) => !is_negated,
+        Some(F::And | F::Or) => is_negated,
+        _ => {
+            if is_negated {
+                find_null_claims(condition, claims);
+            }
+            false
         }
-        _ => {}
+    };
+    condition.arguments.iter().for_each(|it| find_negated_claims(query, it, is_negated, claims));
+}
+
+/// Collects the claims whose absence may make `value` NULL.
+fn find_null_claims<'e>(value: &Typed<'e, '_>, claims: &mut Vec<&'e Scalar>) {
+    if !value.of.may_be(NULL) || !value.expr.any_leaf(|term| *term == Term::Document(Document::Claims)) {
+        return;
+    }
+    match value.function() {
+        Some(function) if function.extraction().is_some() => claims.push(value.expr),
+        _ => value.arguments.iter().for_each(|it| find_null_claims(it, claims)),
     }
 }
 
@@ -58,7 +75,7 @@ fn find_negated_claims<'e>(condition: &Typed<'e, '_>, is_negated: bool, claims: 
 fn tests_for_null(condition: &Scalar, value: &Scalar) -> bool {
     match condition {
         Expr::Call(Function::Is, sides) if sides[1].as_literal() == Some(&Value::Null) => {
-            contains(value, &sides[0])
+            contains(value, &sides[0]) || contains(&sides[0], value)
         }
         Expr::Call(_, operands) => operands.iter().any(|it| tests_for_null(it, value)),
         _ => false,

@@ -4,10 +4,11 @@
 //! It runs once with no tables, when a config is compiled, and again whenever the source's tables are at hand. Nothing
 //! is said of a column that is not known.
 
+mod columns;
+mod comparisons;
 mod differences;
 mod faults;
 mod missing_claims;
-mod mistakes;
 mod synced;
 mod ties;
 mod types;
@@ -15,6 +16,7 @@ mod types;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use self::comparisons::{Judge, Stake};
 pub use self::faults::Fault;
 pub use self::synced::ClientType;
 pub use self::types::{ColumnType, SourceColumn, SourceTable};
@@ -51,8 +53,13 @@ impl Queries {
         self.entries.push(queries);
     }
 
+    /// A stored config must compile even so. What is wrong with it is among its [faults](crate::Plan::faults).
     pub(super) fn review_offline(&self, report: &mut Report) {
+        let is_excused = report.is_stored && !report.has_errors();
         self.review_into(&[], report);
+        if is_excused {
+            report.take_errors();
+        }
     }
 
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
@@ -132,10 +139,16 @@ fn review_query<'q, 't>(
     report: &mut Report,
 ) -> Vec<(&'q str, Type<'t>)> {
     let Split { query, branches } = split;
+    query.refusals.iter().for_each(|problem| report.error(problem.clone()));
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
     let mut review = |typed: &Typed, role, is_optional, span| {
-        mistakes::check_expression(typed, role, span, report);
+        let stake = match role {
+            Role::Condition => Stake::True,
+            Role::Compared | Role::Searched => Stake::Either,
+            Role::Value => Stake::Neither,
+        };
+        Judge { options: query.options, span, report }.check(typed, role, stake);
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
@@ -159,13 +172,13 @@ fn review_query<'q, 't>(
         }
     }
     if query.language != Language::Parameters {
-        mistakes::check_columns(query, typing, report);
+        columns::check(query, typing, report);
     }
     differences::check_query(query, typing, report);
     for branch in branches {
         let typing = typing.within(branch);
         ties::check(query, branch, &typing, report);
-        missing_claims::check(branch, &typing, report);
+        missing_claims::check(query, branch, &typing, report);
     }
     selected
 }

@@ -36,17 +36,24 @@ pub enum ColumnType {
     Blob,
     // Queries see all of the rest as text.
     Text,
-    /// `citext`.
+    /// Text that sorts as in some language.
+    CollatedText,
+    /// `citext`, or text whose collation is not deterministic.
     CaselessText,
     /// `char(n)`, with its length.
     PaddedText(usize),
     Numeric,
     Uuid,
     Date,
+    Time,
+    /// With a time zone.
     Timestamp,
+    LocalTimestamp,
+    /// With its labels.
+    Enum(Vec<String>),
     Json,
     Array(Box<ColumnType>),
-    /// Any other type, such as an enum or an interval. Its text sorts otherwise than its values.
+    /// Any other type, such as an interval. Its text sorts otherwise than its values.
     Other,
 }
 
@@ -213,6 +220,12 @@ impl<'t, 'p> Typing<'t, 'p> {
         typing
     }
 
+    pub fn assuming_not_null(&self, term: Term) -> Self {
+        let mut typing = self.clone();
+        typing.not_null.insert(term);
+        typing
+    }
+
     pub fn tables(&self, source: SourceId) -> &[&'t SourceTable] {
         &self.tables[source]
     }
@@ -295,6 +308,9 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
             return Type { is_double, ..Type::of_class(&ColumnType::Json, true) };
         }
         F::JsonValue | F::LegacyJsonValue if expr.is_subject() => TEXT,
+        F::JsonValue | F::LegacyJsonValue if ["iat", "exp", "nbf"].iter().any(|it| expr.is_claim(it)) => {
+            return Type { is_double, ..Type::plain(NUMBER | NULL) };
+        }
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue => {
             return Type { is_double, ..Type::plain(JSON_MEMBER) };
@@ -318,7 +334,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::CastBlob | F::UuidBlob => BLOB | null,
         F::Substring if first.may_be(BLOB) => first.kinds | null,
         F::Hex | F::Base64 | F::Typeof => return Type::of_class(&ColumnType::Other, false),
-        F::Datetime => return Type::of_class(&ColumnType::Timestamp, true),
+        F::Datetime => return Type::of_class(&ColumnType::LocalTimestamp, true),
         F::JsonKeys => return Type::of_class(&ColumnType::Json, true),
         F::CastText | F::Concat => return Type { is_wide: any(|it| it.is_wide), ..Type::plain(TEXT | null) },
         F::Upper | F::Lower | F::Substring | F::Replace => TEXT | null,

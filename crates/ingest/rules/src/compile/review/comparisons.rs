@@ -1,0 +1,438 @@
+//! Judges comparisons by their operands' types. One that can hold where it does not in Postgres, or fail under a `NOT`
+//! where it holds there, would give out rows and is refused. One that can only miss rows gets a warning.
+
+use bucketsync_model::Value;
+
+use super::super::query::Term;
+use super::super::report::{Problem, Report, Span};
+use super::Role;
+use super::types::{BLOB, ColumnType, INTEGER, NUMBER, TEXT, Type, Typed};
+use crate::ValueOptions;
+use crate::expr::{Function, json};
+use crate::plan::Document;
+
+/// Which of an expression's outcomes gives out a row or a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stake {
+    True,
+    False,
+    Either,
+    /// It is only synced.
+    Neither,
+}
+
+impl Stake {
+    fn opposite(self) -> Self {
+        match self {
+            Self::True => Self::False,
+            Self::False => Self::True,
+            other => other,
+        }
+    }
+
+    fn of_argument(self, call: &Typed, nth: usize) -> Self {
+        use Function as F;
+        let other = call.arguments.get(1 - nth.min(1)).and_then(Typed::constant_integer);
+        match (call.function(), other) {
+            (Some(F::Not | F::SqlNot), _) | (Some(F::Equal | F::Is), Some(0)) => self.opposite(),
+            (Some(F::And | F::Or | F::SqlAnd | F::SqlOr | F::Coalesce), _)
+            | (Some(F::Equal | F::Is), Some(1)) => self,
+            (Some(F::Case), _) if Role::of_argument(call, nth, Role::Value) == Role::Value => self,
+            (Some(F::Case), _) => Self::Either,
+            _ if self == Self::Neither => self,
+            _ => Self::Either,
+        }
+    }
+}
+
+/// How the first operand is compared with the second.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Comparison {
+    Equality,
+    /// `<` or `>=`, which both put equal values with the greater ones.
+    Below,
+    /// `>` or `<=`.
+    Above,
+    Pattern,
+}
+
+#[derive(Clone, Copy)]
+struct Operand<'a> {
+    of: Type<'a>,
+    constant: Option<&'a str>,
+    is_claim: bool,
+}
+
+impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
+    fn from(typed: &'a Typed) -> Self {
+        Self { of: typed.of, constant: typed.constant_text(), is_claim: reads(typed, Document::Claims) }
+    }
+}
+
+fn reads(typed: &Typed, document: Document) -> bool {
+    typed.expr.any_leaf(|term| *term == Term::Document(document))
+}
+
+/// How a comparison departs from Postgres's.
+#[derive(Clone, Copy)]
+enum Flaw {
+    /// It cannot mean what it says.
+    Always,
+    /// It may be false where it is true there.
+    Misses,
+    /// It may be true where it is false there.
+    Exceeds,
+    /// It may be either.
+    Strays,
+}
+
+/// The flaw, what is wrong to follow a column's name and type, and the fix.
+type Verdict = (Flaw, &'static str, &'static str);
+
+pub struct Judge<'a, 'r> {
+    pub options: ValueOptions,
+    pub span: &'a Span,
+    pub report: &'a mut Report<'r>,
+}
+
+impl Judge<'_, '_> {
+    pub fn check(&mut self, typed: &Typed, role: Role, stake: Stake) {
+        use Comparison::*;
+        use Function as F;
+        if let (Role::Condition, Some(TEXT)) = (role, typed.of.sort()) {
+            // A flag that says 'true' or 'yes' counts as false, so `NOT flag` would pass every row.
+            let what = "and text is true only if it starts with a number other than 0";
+            let is_numeric = typed.of.is(&ColumnType::Numeric);
+            let (flaw, stake) = if is_numeric { (Flaw::Misses, Stake::True) } else { (Flaw::Always, stake) };
+            self.blame(typed.of, (flaw, what, "compare it with a value"), stake);
+        }
+        let Some(function) = typed.function() else { return };
+        let (how, at_stake) = match function {
+            F::NotEqual => (Equality, stake.opposite()),
+            F::Nullif => (Equality, stake.of_argument(typed, 0)),
+            F::Less => (Below, stake),
+            F::GreaterOrEqual => (Below, stake.opposite()),
+            F::Greater => (Above, stake),
+            F::LessOrEqual => (Above, stake.opposite()),
+            F::Like => (Pattern, stake),
+            _ => (Equality, stake),
+        };
+        match (function, &typed.arguments[..]) {
+            (F::Equal | F::NotEqual | F::Is | F::InList | F::Nullif, [a, others @ ..]) => {
+                for other in others.iter().filter(|other| other.expr.as_literal() != Some(&Value::Null)) {
+                    self.compare_values(how, at_stake, [a, other], others);
+                }
+            }
+            (F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual | F::Like, [a, b, ..]) => {
+                self.compare_values(how, at_stake, [a, b], &[]);
+            }
+            (F::InJson, [a, array]) => self.compare(how, at_stake, a.into(), element_of(array)),
+            (F::Overlaps, [a, b]) => self.compare(how, at_stake, element_of(a), element_of(b)),
+            (F::Divide, sides) if divides_a_numeric(sides) && stake != Stake::Neither => {
+                let message = "a whole number stays an integer when it is cast to numeric, so this division drops the fraction";
+                self.record(message.into(), "cast it to real".into(), Flaw::Strays, stake);
+            }
+            _ => {}
+        }
+        for (nth, argument) in typed.arguments.iter().enumerate() {
+            self.check(argument, Role::of_argument(typed, nth, role), stake.of_argument(typed, nth));
+        }
+    }
+
+    /// `list` is all that the first side is compared with.
+    fn compare_values(&mut self, how: Comparison, stake: Stake, [a, b]: [&Typed; 2], list: &[Typed]) {
+        self.compare(how, stake, a.into(), b.into());
+        for (side, other) in [(a, b), (b, a)] {
+            let Some(text) = other.constant_text() else { continue };
+            if let Some((flaw, message, fix)) = judge_spelling(how, side, text, list)
+                // A claim that is compared with text is most likely text.
+                && !(stake == Stake::True && matches!(flaw, Flaw::Misses) && reads(side, Document::Claims))
+            {
+                self.record(message.into(), fix.into(), flaw, stake);
+            }
+        }
+    }
+
+    fn compare(&mut self, how: Comparison, stake: Stake, a: Operand, b: Operand) {
+        let mirrored = match how {
+            Comparison::Below => Comparison::Above,
+            Comparison::Above => Comparison::Below,
+            other => other,
+        };
+        let mut sides = [(how, a, b), (mirrored, b, a)];
+        // Blame the side whose type is the surprise.
+        sides.sort_by_key(|(_, side, _)| !side.of.is(&ColumnType::Numeric));
+        let mut of_columns = sides.iter().filter(|(_, side, _)| side.of.column.is_some());
+        let found = of_columns.find_map(|&(how, side, other)| {
+            let verdict =
+                judge(how, side.of, other).or_else(|| judge_time(how, side.of, other, self.options));
+            Some((side.of, verdict?))
+        });
+        match (found, a.of.sort().zip(b.of.sort())) {
+            (Some((column, verdict)), _) => self.blame(column, verdict, stake),
+            (None, Some((a, b))) if a != b && how != Comparison::Pattern => self.record(
+                "this compares values of two types, which are never equal and sort by type alone".into(),
+                "cast one side to the other's type; `->` gives text, and `->>` a value".into(),
+                if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays },
+                stake,
+            ),
+            _ => {}
+        }
+    }
+
+    fn blame(&mut self, of: Type, (flaw, what, fix): Verdict, stake: Stake) {
+        let Some(column) = of.column else { return };
+        let message = format!("`{}` has the type {}, {what}", column.name, column.type_name);
+        self.record(message, fix.replace("COLUMN", &column.name), flaw, stake);
+    }
+
+    fn record(&mut self, message: String, fix: String, flaw: Flaw, stake: Stake) {
+        let problem = Problem::new(self.span.clone(), message, fix);
+        match (flaw, stake) {
+            (Flaw::Always, _) => self.report.error(problem),
+            (_, Stake::Neither) | (Flaw::Misses, Stake::True) | (Flaw::Exceeds, Stake::False) => {
+                self.report.warn(problem)
+            }
+            _ => self.report.error(problem),
+        }
+    }
+}
+
+fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
+    Operand { of: array.of.element(), constant: None, is_claim: false }
+}
+
+fn divides_a_numeric(sides: &[Typed]) -> bool {
+    sides.iter().any(|it| it.function() == Some(Function::CastNumeric))
+        && sides.iter().all(|it| it.of.is_known() && it.of.may_be(INTEGER))
+}
+
+/// Postgres gives a JSON member, or a boolean that is cast, as its text. Here each is a number, where it can be one.
+fn judge_spelling(how: Comparison, mut value: &Typed, text: &str, list: &[Typed]) -> Option<Verdict> {
+    use Function as F;
+    let mut is_text = how == Comparison::Pattern;
+    while let Some(function @ (F::CastText | F::Lower | F::Upper | F::Trim | F::Coalesce | F::Nullif)) =
+        value.function()
+    {
+        is_text |= !matches!(function, F::Coalesce | F::Nullif);
+        value = &value.arguments[0];
+    }
+    let flag = text.to_ascii_lowercase().parse::<bool>().ok();
+    let number = flag.map(f64::from).or_else(|| serde_json::from_str(text).ok());
+    let as_number = |it: &Typed| match it.expr.as_literal()? {
+        Value::Integer(integer) => Some(*integer as f64),
+        Value::Real(real) => Some(*real),
+        _ => None,
+    };
+    // What a client chooses protects nothing.
+    let is_member = matches!(value.function(), Some(F::JsonValue | F::LegacyJsonValue))
+        && !value.of.is_subject
+        && ![Document::Connection, Document::Subscription].iter().any(|it| reads(value, *it));
+    let is_ordering = matches!(how, Comparison::Below | Comparison::Above);
+    let flaw = if is_ordering { Flaw::Strays } else { Flaw::Misses };
+    Some(match (flag, number) {
+        (Some(_), _) if is_text && value.of.is(&ColumnType::Boolean) => (
+            Flaw::Always,
+            "a boolean is '1' or '0' as text, so it never equals 'true' or 'false'",
+            "compare the boolean itself with true or false, without quotes",
+        ),
+        _ if !is_member || !is_text && list.iter().any(|it| number.is_some() && as_number(it) == number) => {
+            return None;
+        }
+        (Some(_), _) => (
+            flaw,
+            "JSON's true and false are read as 1 and 0, so they never equal 'true' or 'false'",
+            "write true or false without quotes; if the JSON may have text too, write `IN (true, 'true')`",
+        ),
+        (None, Some(_)) if !is_text => (
+            flaw,
+            "a number in JSON is read as a number, which never equals text and sorts below it",
+            "write the number without quotes, or cast the member to text",
+        ),
+        _ => return None,
+    })
+}
+
+fn judge(how: Comparison, column: Type, other: Operand) -> Option<Verdict> {
+    use ColumnType as C;
+    use Comparison::*;
+    use Flaw::*;
+    const AS_REAL: &str = "write `CAST(COLUMN AS real)`";
+    let (class, sorts) = (column.class?, (column.sort(), other.of.sort()));
+    let is_ordering = matches!(how, Below | Above);
+    let inexact = if is_ordering { Strays } else { Misses };
+    let has_the_same_digits = || {
+        let [own, others] = [column, other.of].map(|it| it.column.map(|it| &it.type_name));
+        own == others && own.is_some_and(|name| name != "numeric")
+    };
+    Some(match (class, how, other.constant) {
+        (C::CaselessText, ..) => (
+            inexact,
+            "which ignores case, but queries compare it case-sensitively",
+            "write `lower(COLUMN)`, and put the other side in lower case too",
+        ),
+        (C::PaddedText(length), _, Some(text)) if text.chars().count() == *length => return None,
+        (C::PaddedText(_), ..) if other.of.class != Some(class) && sorts.1 != Some(NUMBER) => {
+            (inexact, "and queries compare the spaces that pad it too", "write `rtrim(COLUMN)`")
+        }
+        (_, Pattern, _) => return None,
+        (C::Numeric, Below | Above, _) => {
+            (Always, "which queries see as text, so it does not sort as a number", AS_REAL)
+        }
+        (C::Numeric, ..) if sorts.1 == Some(NUMBER) => {
+            (Always, "which queries see as text, so it equals no number", AS_REAL)
+        }
+        (C::Numeric, ..) if !has_the_same_digits() => {
+            (Misses, "which queries see as text, so it equals only text with the same digits", AS_REAL)
+        }
+        _ if sorts.0 == Some(NUMBER) && other.of.is_subject => {
+            (inexact, "so it never equals a token's subject that is text", "write `CAST(COLUMN AS text)`")
+        }
+        _ if sorts.0 == Some(NUMBER) && matches!(sorts.1, Some(TEXT | BLOB)) => (
+            Always,
+            "which queries see as a number, and never convert to compare it with text",
+            match class {
+                C::Boolean => "write true or false without quotes",
+                _ => "write a number without quotes, or `CAST(COLUMN AS text)`",
+            },
+        ),
+        _ if sorts.0 == Some(TEXT) && matches!(sorts.1, Some(NUMBER | BLOB)) => (
+            Always,
+            "which queries see as text, and never convert to compare it with another type",
+            match class {
+                C::Date | C::Timestamp | C::LocalTimestamp => "write `unixepoch(COLUMN)`",
+                _ => "put the other side in quotes or cast it to text; for a time, write `unixepoch(COLUMN)`",
+            },
+        ),
+        _ if sorts.0 == Some(BLOB) && matches!(sorts.1, Some(NUMBER | TEXT)) => {
+            (Always, "which queries never convert to compare it with another type", "write `hex(COLUMN)`")
+        }
+        (C::Uuid, Equality, Some(text)) if !is_canonical_uuid(text) => {
+            (Always, "so it never equals this text", "write the UUID in lower case, with hyphens")
+        }
+        (C::Array(_), Equality, Some(text)) if !text.starts_with('[') => (
+            Always,
+            "which queries see as JSON, so it never equals this text",
+            "write a JSON array such as '[]', or use IN",
+        ),
+        (C::Json, Equality, Some(text)) if !json::is_valid(text) => {
+            (Always, "so it never equals text that is not JSON", "compare one member, using `->>`")
+        }
+        (C::Json, Equality, Some(text)) if text.contains([',', ':']) => (
+            Misses,
+            "which queries compare as text, spaces and order included",
+            "compare its members, using `->>`",
+        ),
+        (C::Enum(labels), Equality, Some(text)) if !labels.iter().any(|label| label == text) => {
+            (Misses, "which has no such label", "use one of its labels")
+        }
+        (C::Other, Equality, Some(_)) => (
+            Misses,
+            "which queries compare as text, so it equals only the text that Postgres prints",
+            "write `CAST(COLUMN AS text)` and that text",
+        ),
+        (C::Enum(_) | C::Other | C::Json | C::Array(_), Below | Above, _) => {
+            (Strays, "but queries sort it as text", "list the values with IN, or compare a number")
+        }
+        // Digits sort alike in every language.
+        (C::CollatedText, Below | Above, text)
+            if text.is_none_or(|it| it.starts_with(|it: char| !it.is_ascii_digit())) =>
+        {
+            (
+                Strays,
+                "which its collation sorts, but queries sort it by its bytes",
+                "list the values with IN; for a time, write `unixepoch(COLUMN)`; to sort by bytes, put both sides in `hex(…)`",
+            )
+        }
+        _ => return None,
+    })
+}
+
+fn is_canonical_uuid(text: &str) -> bool {
+    uuid::Uuid::try_parse(text).is_ok_and(|uuid| uuid.hyphenated().to_string() == text)
+}
+
+const DATE: &str = "0000-00-00";
+
+/// Times are compared as text, which is right only if both sides are written alike.
+fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptions) -> Option<Verdict> {
+    use ColumnType as C;
+    use Comparison::*;
+    use Flaw::*;
+    const AS_TEXT: &str =
+        "which queries compare as text, so the zone, the separator and the digits must be as in synced rows";
+    let class = column.class?;
+    let form = form_of(class, options).filter(|_| how != Pattern)?;
+    let fix = match class {
+        C::Time => "use `>=` and `<`, with a time such as '09:30'",
+        _ => "put both sides in `unixepoch(…)`, with 'subsec' if fractions of a second matter",
+    };
+    // A value sorts above the first part of its own text.
+    let against_a_part = match how {
+        Below => None,
+        Above => Some((Exceeds, AS_TEXT, fix)),
+        _ => Some((Misses, AS_TEXT, fix)),
+    };
+    let otherwise = Some((if how == Equality { Misses } else { Strays }, AS_TEXT, fix));
+    let other_class = other.of.class.filter(|it| form_of(it, options).is_some());
+    match (other.constant, other_class) {
+        (Some(text), _) if *class != C::Time && !starts_with_a_date(text, how) => Some((
+            Always,
+            "which queries compare as text, and this text is no date of the same form",
+            "write it as '2024-03-06'",
+        )),
+        (Some(text), _) if text.len() > form.len() || !starts_like(text, &form) => otherwise,
+        (Some(text), _)
+            if text.len() == form.len() && (options.timestamps_iso8601 || *class != C::Timestamp) =>
+        {
+            None
+        }
+        (Some(text), _) if *class != C::Time && text.len() <= DATE.len() && how != Equality => None,
+        (Some(_), _) => against_a_part,
+        (None, None) if other.is_claim && other.of.may_be(NUMBER) && how != Equality => Some((
+            Strays,
+            "which queries see as text, so it sorts above any claim that is a number",
+            "write `unixepoch(COLUMN)`, and put the claim in `unixepoch(…)` too if it is text",
+        )),
+        (None, None) => None,
+        (None, Some(C::Date)) if *class != C::Date => against_a_part,
+        // The other side is judged in its turn, if it is a column.
+        (None, Some(other_class)) if *class == C::Date => {
+            otherwise.filter(|_| *other_class != C::Date && other.of.column.is_none())
+        }
+        (None, Some(other_class)) if other_class != class => otherwise,
+        (None, Some(_)) if options.timestamps_iso8601 => otherwise.filter(|_| other.of.column.is_none()),
+        // `…:00Z` sorts after `…:00.5Z`.
+        (None, Some(_)) => otherwise.filter(|_| *class == C::Timestamp && how != Equality),
+    }
+}
+
+/// How a whole second of this type is written, with `0` for each digit. An older timestamp's zone is left out, since a
+/// fraction may come before it.
+fn form_of(class: &ColumnType, options: ValueOptions) -> Option<String> {
+    let is_iso = options.timestamps_iso8601;
+    let clock = match if is_iso { options.max_subsecond_digits.unwrap_or(6).min(6) } else { 0 } {
+        0 => "00:00:00".to_owned(),
+        digits => format!("00:00:00.{}", "0".repeat(digits.into())),
+    };
+    Some(match class {
+        ColumnType::Date => DATE.into(),
+        ColumnType::Time => clock,
+        ColumnType::Timestamp if is_iso => format!("{DATE}T{clock}Z"),
+        ColumnType::LocalTimestamp if is_iso => format!("{DATE}T{clock}"),
+        ColumnType::Timestamp | ColumnType::LocalTimestamp => format!("{DATE} {clock}"),
+        _ => return None,
+    })
+}
+
+fn starts_like(text: &str, form: &str) -> bool {
+    let fits =
+        |(found, wanted): (u8, u8)| if wanted == b'0' { found.is_ascii_digit() } else { found == wanted };
+    text.bytes().zip(form.bytes()).all(fits)
+}
+
+/// A year or a month is enough to sort by.
+fn starts_with_a_date(text: &str, how: Comparison) -> bool {
+    let is_whole = text.len() >= DATE.len() || how != Comparison::Equality && [0, 4, 7].contains(&text.len());
+    is_whole && starts_like(text, DATE)
+}
