@@ -16,6 +16,7 @@ mod rotation;
 mod setup;
 mod source_settings;
 mod stored_config;
+mod stored_mistakes;
 mod support;
 mod upgrade;
 mod write_checkpoints;

@@ -374,6 +374,8 @@ impl Layer {
 /// A table under each of its names, nearest first. Through a table that it inherits from, a query sees only that one's
 /// columns.
 pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
+    let timestamps = table.columns.iter().enumerate().filter_map(|(nth, it)| Some((nth, is_zoned(&it.ty)?)));
+    let timestamps = timestamps.collect_vec();
     let views = table.names().enumerate().map(|(nth, name)| {
         let inherited = nth.checked_sub(1).and_then(|ancestor| table.inherited_columns.get(ancestor));
         let columns = table.columns.iter().map(|Column { name, .. }| match inherited {
@@ -381,9 +383,22 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             Some(names) if !names.contains(name) => ("", Star::Never),
             _ => (name.as_str(), star(name)),
         });
-        View { schema: &name.schema, table: &name.name, columns: columns.collect() }
+        View {
+            schema: &name.schema,
+            table: &name.name,
+            columns: columns.collect(),
+            timestamps: timestamps.clone(),
+        }
     });
     views.collect()
+}
+
+/// `None` unless it is a timestamp.
+fn is_zoned(ty: &Type) -> Option<bool> {
+    match ty {
+        Type::Domain(base) => is_zoned(base),
+        _ => matches!(ty, Type::Timestamp | Type::TimestampTz).then(|| *ty == Type::TimestampTz),
+    }
 }
 
 /// The [`views`], with what one definition's `*` makes of each column.

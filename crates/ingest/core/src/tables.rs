@@ -29,7 +29,7 @@ pub struct Tables {
     #[serde(default)]
     tidies_values: bool,
     /// False in a state of release 0.2, which filed some rows wrongly: see [`Self::check_earlier_filing`].
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_filed_anew: bool,
     #[serde(skip)]
     layout_version: u64,

@@ -92,6 +92,17 @@ pub struct ValueOptions {
     pub custom_postgres_types: bool,
 }
 
+impl ValueOptions {
+    /// What comes between a timestamp's date and its zone, at the start of a day.
+    pub(crate) fn midnight(self) -> String {
+        match (self.timestamps_iso8601, self.max_subsecond_digits.unwrap_or(6).min(6)) {
+            (false, _) => " 00:00:00".into(),
+            (true, 0) => "T00:00:00".into(),
+            (true, digits) => format!("T00:00:00.{}", "0".repeat(digits.into())),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DefinitionKind {

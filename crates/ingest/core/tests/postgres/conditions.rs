@@ -5,7 +5,7 @@ use bucketsync_ingest::{Refusal, Request};
 use crate::support::Rig;
 
 #[tokio::test]
-async fn nan_and_far_times_pass_the_conditions_that_they_pass_in_postgres() {
+async fn nan_far_times_and_midnight_pass_the_conditions_that_they_pass_in_postgres() {
     let rig = Rig::new(
         "CREATE TABLE t (id serial PRIMARY KEY, f float8, at timestamptz, day date);
          INSERT INTO t (f, at, day) VALUES ('NaN', '10000-01-01', '10000-01-01'), (1, '2020-01-01', '2020-01-01'),
@@ -16,6 +16,8 @@ async fn nan_and_far_times_pass_the_conditions_that_they_pass_in_postgres() {
         "SELECT id FROM t WHERE f > 2",
         "SELECT id FROM t WHERE at IS NULL",
         "SELECT id FROM t WHERE at < '2024-01-01'",
+        "SELECT id FROM t WHERE at > '2020-01-01'",
+        "SELECT id FROM t WHERE '2020-01-01' >= at",
         "SELECT id FROM t WHERE day >= '2024-01-01'",
         "SELECT id, CASE WHEN at IS NULL THEN 'shown' END AS body FROM t",
     ] {

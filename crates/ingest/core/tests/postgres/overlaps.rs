@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::support::{Published, Rig, setting};
+use crate::support::{Disks, Published, Rig, setting};
 
 const USERS: &str = "CREATE TABLE users (id int PRIMARY KEY, a int, b int, c int);
     INSERT INTO users SELECT n, n, n, n FROM generate_series(1, 12) n";
@@ -131,4 +131,35 @@ async fn a_query_of_a_partition_or_child_takes_no_row_from_its_parents() {
     let rows = queries.map(|query| format!("SELECT '[]'::jsonb, to_jsonb(r) FROM ({query}) r"));
     rig.assert_serves("all", &rows.join(" UNION ALL ")).await;
     assert_eq!(rig.verify(false).await.rows_differing, 0);
+}
+
+#[tokio::test]
+async fn a_table_that_an_earlier_release_may_have_filed_otherwise_is_checked_once() {
+    let schema = format!(
+        "{USERS}; CREATE TABLE plain (id int PRIMARY KEY, at date); INSERT INTO plain SELECT generate_series(1, 1000);
+         CREATE TABLE timed (id int PRIMARY KEY, at date); INSERT INTO timed SELECT generate_series(1, 100)"
+    );
+    let others =
+        "  t: {auto_subscribe: true, queries: [SELECT * FROM plain, SELECT * FROM timed WHERE at IS NULL]}";
+    let mut first = Rig::start(&schema, &(config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])]) + others)).await;
+    first.catch_up().await;
+    first.stop().await;
+    let mut entries = first.disks.entries.lock().clone();
+    for (_, changes) in &mut entries {
+        let mut bytes = changes.to_vec();
+        while let Some(at) = bytes.windows(13).position(|it| it == b"is_filed_anew") {
+            bytes[at] = b'_';
+        }
+        *changes = bytes.into();
+    }
+    let mut rig = first.beside(Disks::holding(&entries));
+    rig.incarnation = first.incarnation;
+    for rows in [12 + 100, 0] {
+        rig.lead();
+        // It waits for every copy, and then reads all 1,112 rows itself.
+        rig.verify(false).await;
+        rig.catch_up().await;
+        assert_eq!(rig.handle().status().counters.rows_copied, rows + 1112);
+        rig.stop().await;
+    }
 }

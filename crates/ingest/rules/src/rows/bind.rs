@@ -1,5 +1,6 @@
 //! Fits a plan's selections to the columns of one table.
 
+use bucketsync_model::Value;
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
@@ -8,13 +9,17 @@ use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
 use crate::selection::{Field, Member, Selection, Shape, mask};
-use crate::{Place, Plan};
+use crate::{Place, Plan, ValueOptions};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
     pub fn bind(&self, schema: &str, table: &str, columns: &[impl AsRef<str>]) -> BoundTable {
         let columns = columns.iter().map(|name| (name.as_ref(), Star::Always)).collect();
-        self.bind_views(&[View { schema, table, columns }], &[], 0..self.definitions.len())
+        self.bind_views(
+            &[View { schema, table, columns, timestamps: Vec::new() }],
+            &[],
+            0..self.definitions.len(),
+        )
     }
 
     /// As [`Plan::bind`], for only some definition indexes, which must rise. Each query reads the table through the first
@@ -43,6 +48,8 @@ impl Plan {
                         table: view.table,
                         columns: &columns,
                         stars,
+                        timestamps: &view.timestamps,
+                        options: self.options,
                         renamed,
                         selection,
                         respells: self.dialect.respells_numbers(),
@@ -65,6 +72,8 @@ struct Binder<'a> {
     table: &'a str,
     columns: &'a [&'a str],
     stars: Vec<Star>,
+    timestamps: &'a [(usize, bool)],
+    options: ValueOptions,
     renamed: &'a [Renamed<'a>],
     selection: &'a Selection,
     respells: bool,
@@ -82,12 +91,12 @@ impl<'a> Binder<'a> {
         let expands = self.all(expansions).into_iter().map(Some).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         for filter in filters {
-            let filter = self.expr(filter).tested();
+            let filter = self.condition(filter);
             levels[level_of(&filter.expr)].filters.push(filter);
         }
         let shape = match shape {
             Shape::Tuple(values) => {
-                BoundShape::Tuple(self.all(values).into_iter().map(Bound::tested).collect())
+                BoundShape::Tuple(values.iter().map(|value| self.condition(value)).collect())
             }
             Shape::Object { rename, members } => {
                 let object = self.object(rename.as_deref().unwrap_or(self.table), members);
@@ -95,8 +104,8 @@ impl<'a> Binder<'a> {
             }
         };
         // A value that merely stands in for another must not equal a parameter.
-        let as_key = |key: Bound| if matches!(key.expr, Expr::Leaf(_)) { key } else { key.tested() };
-        let keys = self.all(keys).into_iter().map(as_key).collect();
+        let as_key = |key| if matches!(key, &Expr::Leaf(_)) { self.expr(key) } else { self.condition(key) };
+        let keys = keys.iter().map(as_key).collect();
         let (line, order) = (self.selection.table.place.line, *order);
         let mut bound = BoundSelection { line, query, order, levels, keys, shape, shared: Vec::new() };
         bound.hoist();
@@ -182,7 +191,11 @@ impl<'a> Binder<'a> {
             }
             _ => self.field(field),
         });
-        is_whole.then(|| Bound { expr: with_tested_choices(expr), text: value.to_string(), in_loop: None })
+        is_whole.then(|| Bound {
+            expr: self.with_tested_choices(expr),
+            text: value.to_string(),
+            in_loop: None,
+        })
     }
 
     fn all(&mut self, exprs: &[Expr<Field>]) -> Vec<Bound> {
@@ -191,6 +204,44 @@ impl<'a> Binder<'a> {
 
     fn expr(&mut self, expr: &Expr<Field>) -> Bound {
         Bound { expr: expr.map_leaves(&mut |field| self.field(field)), text: expr.to_string(), in_loop: None }
+    }
+
+    fn condition(&mut self, expr: &Expr<Field>) -> Bound {
+        let bound = self.expr(expr);
+        Bound { expr: self.tested(bound.expr), ..bound }
+    }
+
+    /// Makes a condition see NaN, far times and midnight as Postgres does.
+    fn tested(&self, condition: Expr<Cell>) -> Expr<Cell> {
+        use Function as F;
+        let (function, mut arguments) = match condition {
+            Expr::Call(function, arguments) => (function, arguments),
+            Expr::Leaf(Cell::Column(index)) => return Expr::Leaf(Cell::Tested(index)),
+            other => return other,
+        };
+        // As text, a day's first moment sorts after its date.
+        if let (F::Greater | F::LessOrEqual, [Expr::Leaf(Cell::Column(index)), date])
+        | (F::Less | F::GreaterOrEqual, [date, Expr::Leaf(Cell::Column(index))]) =
+            (function, &mut arguments[..])
+            && let Some(&(_, is_zoned)) = self.timestamps.iter().find(|(column, _)| column == index)
+            && let Some(Value::Text(day)) = date.as_literal()
+            && day.len() == "2024-03-06".len()
+        {
+            let zone = if is_zoned { "Z" } else { "" };
+            *date = Expr::text(&format!("{day}{}{zone}", self.options.midnight()));
+        }
+        Expr::Call(function, arguments.into_iter().map(|argument| self.tested(argument)).collect())
+    }
+
+    /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.
+    fn with_tested_choices(&self, value: Expr<Cell>) -> Expr<Cell> {
+        let Expr::Call(function, arguments) = value else { return value };
+        let count = arguments.len();
+        let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
+            let is_condition = function == Function::Case && nth.is_multiple_of(2) && nth + 1 < count;
+            if is_condition { self.tested(argument) } else { self.with_tested_choices(argument) }
+        });
+        Expr::Call(function, arguments.collect())
     }
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {
@@ -242,30 +293,6 @@ impl<'a> Binder<'a> {
         let mention = self.selection.mentions.iter().find(|(mentioned, _)| mentioned == column);
         mention.map_or(&self.selection.table.place, |(_, place)| place).clone()
     }
-}
-
-impl Bound {
-    fn tested(self) -> Self {
-        Self { expr: tested(&self.expr), ..self }
-    }
-}
-
-fn tested(condition: &Expr<Cell>) -> Expr<Cell> {
-    condition.map_leaves(&mut |&cell| match cell {
-        Cell::Column(index) => Expr::Leaf(Cell::Tested(index)),
-        other => Expr::Leaf(other),
-    })
-}
-
-/// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.
-fn with_tested_choices(value: Expr<Cell>) -> Expr<Cell> {
-    let Expr::Call(function, arguments) = value else { return value };
-    let count = arguments.len();
-    let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
-        let is_condition = function == Function::Case && nth.is_multiple_of(2) && nth + 1 < count;
-        if is_condition { tested(&argument) } else { with_tested_choices(argument) }
-    });
-    Expr::Call(function, arguments.collect())
 }
 
 /// Finds the columns that decide whether another column's value shows, as `private` does in

@@ -72,6 +72,8 @@ pub struct View<'a> {
     pub table: &'a str,
     /// One that has the empty name is out of the queries' sight.
     pub columns: Vec<(&'a str, Star)>,
+    /// The indexes of its timestamps, each with whether it has a time zone.
+    pub timestamps: Vec<(usize, bool)>,
 }
 
 /// When `*` includes a column.

@@ -173,7 +173,12 @@ fn binding_says_what_is_read_and_what_is_missing() {
     let starred = columns.map(|name| (name, bucketsync_rules::Star::Always));
     assert_eq!(
         plan.bind_views(
-            &[bucketsync_rules::View { schema: "public", table: "t", columns: starred.to_vec() }],
+            &[bucketsync_rules::View {
+                schema: "public",
+                table: "t",
+                columns: starred.to_vec(),
+                timestamps: Vec::new()
+            }],
             &[],
             lookup
         )

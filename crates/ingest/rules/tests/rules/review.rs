@@ -77,7 +77,7 @@ fn a_comparison_that_the_type_defeats_is_refused_or_warned_of() {
 #[test]
 fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
     for filter in [
-        "owner = auth.user_id() AND NOT flag AND s != 'a' AND s IN ('a', 'b') AND at > '2024-03-06'",
+        "owner = auth.user_id() AND NOT flag AND s != 'a' AND s IN ('a', 'b') AND at >= '2024-03-06'",
         "rank IN (SELECT id FROM u WHERE owner = auth.user_id())",
         "s IN (SELECT s FROM u WHERE owner = auth.user_id() AND s IS NOT NULL)",
         "auth.user_id() IN tags OR n = auth.parameter('n')",

@@ -410,17 +410,12 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
 /// How a whole second of this type is written, with `0` for each digit. An older timestamp's zone is left out, since a
 /// fraction may come before it.
 fn form_of(class: &ColumnType, options: ValueOptions) -> Option<String> {
-    let is_iso = options.timestamps_iso8601;
-    let clock = match if is_iso { options.max_subsecond_digits.unwrap_or(6).min(6) } else { 0 } {
-        0 => "00:00:00".to_owned(),
-        digits => format!("00:00:00.{}", "0".repeat(digits.into())),
-    };
+    let midnight = options.midnight();
     Some(match class {
         ColumnType::Date => DATE.into(),
-        ColumnType::Time => clock,
-        ColumnType::Timestamp if is_iso => format!("{DATE}T{clock}Z"),
-        ColumnType::LocalTimestamp if is_iso => format!("{DATE}T{clock}"),
-        ColumnType::Timestamp | ColumnType::LocalTimestamp => format!("{DATE} {clock}"),
+        ColumnType::Time => midnight[1..].into(),
+        ColumnType::Timestamp if options.timestamps_iso8601 => format!("{DATE}{midnight}Z"),
+        ColumnType::Timestamp | ColumnType::LocalTimestamp => format!("{DATE}{midnight}"),
         _ => return None,
     })
 }

@@ -21,6 +21,9 @@ pub const CHECK: &str = "check that the app does not rely on that";
 const NULL_IN_NO_ARRAY: Difference =
     ("a NULL is in nothing, and here what is no array is an error even then", CHECK);
 
+const AT_MIDNIGHT: Difference =
+    ("it takes a day's midnight for later than its date", "use `>=` and `<`, which both read alike");
+
 /// JavaScript finds these in an array, a string or any object.
 const BUILT_IN_MEMBERS: [&str; 2] = ["length", "constructor"];
 
@@ -328,6 +331,13 @@ fn with_sqlite(typed: &Typed, role: Role) -> Option<Difference> {
     })
 }
 
+fn is_a_timestamp_and_a_date(time: &Typed, date: &Typed) -> bool {
+    matches!(
+        (time.expr, time.of.class),
+        (Expr::Leaf(Term::Field(..)), Some(ColumnType::Timestamp | ColumnType::LocalTimestamp))
+    ) && date.constant_text().is_some_and(|text| text.len() == "2024-03-06".len())
+}
+
 fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
     use ColumnType as C;
     use Function as F;
@@ -364,6 +374,8 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
             "it rounds a number above 2^53 in a request or an array, which can match another's rows",
             "if the numbers can be that large, send them as text and cast them to integer",
         ),
+        F::Greater | F::LessOrEqual if is_a_timestamp_and_a_date(first, &arguments[1]) => AT_MIDNIGHT,
+        F::Less | F::GreaterOrEqual if is_a_timestamp_and_a_date(&arguments[1], first) => AT_MIDNIGHT,
         F::Datetime | F::Unixepoch => {
             let modifiers: Vec<_> = arguments[1..].iter().filter_map(Typed::constant_text).collect();
             let is_ordered =
