@@ -18,7 +18,8 @@ warned. It judged a domain by its own name, and knew nothing of collations.
   One that can only miss rows gets a warning, and any other is refused. So `mail = x` stays, and `mail != x` does not.
 - **A column's description has its base type and its collation.**
 - **What cannot be refused is evaluated as in Postgres.** Every app has `deleted_at IS NULL`. A row with NaN or a far time is
-  decoded a second time, with the nearest infinity in its place, and conditions read that. Synced values do not change. A date after
+  decoded a second time, with the nearest infinity in its place, and conditions read that. A `numeric` NaN or infinity
+  that a condition casts is treated alike. Synced values do not change. A date after
   `>` or `<=` becomes that day's midnight when the query is bound to a timestamp, since the manual had recommended that form.
 
 After an upgrade, each table with a condition on a float or a time is checked once, in the background.

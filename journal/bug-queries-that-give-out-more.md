@@ -10,6 +10,7 @@ the mask before `*` as limits, with a warning.
 | a bare `--` before the `WHERE`'s line | everyone got every row | The check proved that a comment lay on one line by finding its text in the file. A bare comment's text is the next line. |
 | `#>>` in a plain scalar | the condition lost its end | YAML starts a comment there. |
 | `id IN (SELECT id FROM entry)`, with no `id` in the entry | every row passed | The name fell through to the outer row, as it does in SQL. |
+| `FROM "Project"` beside an entry `project` | rows had only the entry's columns | Entries are found in any letter case, even by a quoted name. |
 | `auth.parameter('role') != 'guest'`, `NOT claim` | a token with no such claim passed | PowerSync's `NOT` takes NULL for false. |
 | `'hidden' AS email, *` | the real column was sent | The later member wins. The warning also missed a second `*`, a subquery, and a mask that is NULL only for some rows. |
 | `*, NULL AS passwordHash` | the real column was sent | The alias folds to lower case. |

@@ -163,7 +163,7 @@ impl Tables {
     }
 
     /// Has each table checked whose rows an earlier release may have filed otherwise: one that several queries give in
-    /// different forms, one that a definition reads under several names, and one with a condition on a float or a time.
+    /// different forms, one that a definition reads under several names, and one with a condition on a fraction or a time.
     pub fn check_earlier_filing(&mut self, rules: &Rules) {
         self.is_filed_anew = true;
         self.require(Urgency::Check, "an earlier release may have filed its rows otherwise", |table| {
@@ -172,7 +172,9 @@ impl Tables {
             let tests_a_stand_in = |description: &Table| {
                 let bindings = rules.bind(description, &table.evolution, |_| true);
                 description.columns.iter().enumerate().any(|(nth, column)| {
-                    ["NaN", "BC"].iter().any(|text| column.ty.stand_in(text).is_some())
+                    let is_numeric =
+                        column.base_type_name.as_ref().unwrap_or(&column.type_name).starts_with("numeric");
+                    (is_numeric || ["NaN", "BC"].iter().any(|text| column.ty.stand_in(text).is_some()))
                         && bindings.iter().any(|binding| binding.table.tests(nth))
                 })
             };

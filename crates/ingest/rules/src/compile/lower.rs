@@ -322,6 +322,16 @@ impl Lowerer<'_, '_, '_> {
                 return Ok((Relation { name, json_each: Some(id), items }, Condition::Present(id, span)));
             }
             ([table], None) if let Some(named) = self.named_relation(table, &span)? => {
+                let is_quoted =
+                    path.0.iter().any(|it| it.as_ident().is_some_and(|it| it.quote_style.is_some()));
+                if is_quoted && !self.context.with.iter().any(|entries| entries.contains_key(table)) {
+                    let message = format!(
+                        "`\"{table}\"` would be read as the `with` entry whose name differs only in case"
+                    );
+                    let fix =
+                        format!("for the table, write `public.\"{table}\"`; for the entry, drop the quotes");
+                    self.refuse_anew(Problem::new(span.clone(), message, fix))?;
+                }
                 let (items, condition) = self.inline(named)?;
                 return Ok((Relation { name, json_each: None, items }, condition));
             }

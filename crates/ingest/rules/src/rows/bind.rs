@@ -219,6 +219,17 @@ impl<'a> Binder<'a> {
             Expr::Leaf(Cell::Column(index)) => return Expr::Leaf(Cell::Tested(index)),
             other => return other,
         };
+        // A `numeric` is text, which would be cast to 0 if it is no finite number.
+        if let (F::CastReal | F::CastNumeric, &[Expr::Leaf(Cell::Column(index))]) = (function, &arguments[..])
+        {
+            let column = || Expr::Leaf(Cell::Tested(index));
+            let infinities =
+                [("NaN", f64::INFINITY), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];
+            let arms = infinities.into_iter().flat_map(|(text, real)| {
+                [Expr::Call(F::Equal, vec![column(), Expr::text(text)]), Expr::literal(Value::Real(real))]
+            });
+            return Expr::Call(F::Case, arms.chain([Expr::Call(function, vec![column()])]).collect());
+        }
         // As text, a day's first moment sorts after its date.
         if let (F::Greater | F::LessOrEqual, [Expr::Leaf(Cell::Column(index)), date])
         | (F::Less | F::GreaterOrEqual, [date, Expr::Leaf(Cell::Column(index))]) =

@@ -206,6 +206,8 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         ("level != 'renamed'", Some(Error)),
         ("level != 'high'", None),
         ("name < 'm'", Some(Error)),
+        ("lower(name) < 'm'", Some(Error)),
+        ("code::text != 'ab'", Some(Error)),
         ("name >= '2024-03' AND name != 'm'", None),
         ("doc ->> 'private' != 'true'", Some(Error)),
         ("lower(coalesce(doc ->> 'private', 'false')) != 'true'", Some(Error)),
@@ -332,6 +334,7 @@ fn a_stored_config_that_is_now_refused_still_compiles_and_has_faults() {
             "the outer row's own",
         ),
         ("SELECT * FROM t WHERE auth.parameter('role') != 'guest'", "lacks the claim"),
+        ("SELECT * FROM t WHERE n IN (SELECT n FROM \"Mine\")", "differs only in case"),
         ("SELECT * FROM t WHERE n = 3 IS TRUE", "bind in one order"),
         ("SELECT 'hidden' AS s, * FROM t", "replaces `s`"),
     ] {

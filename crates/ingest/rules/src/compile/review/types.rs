@@ -332,6 +332,11 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         }
         F::Unixepoch => INTEGER | NULL,
         F::CastBlob | F::UuidBlob => BLOB | null,
+        // Postgres would take the padding off.
+        F::CastText if matches!(first.class, Some(ColumnType::PaddedText(_))) => return first,
+        F::Upper | F::Lower | F::Substring | F::Trim if first.is(&ColumnType::CollatedText) => {
+            return Type { kinds: TEXT | null, ..first };
+        }
         F::Substring if first.may_be(BLOB) => first.kinds | null,
         F::Hex | F::Base64 | F::Typeof => return Type::of_class(&ColumnType::Other, false),
         F::Datetime => return Type::of_class(&ColumnType::LocalTimestamp, true),
