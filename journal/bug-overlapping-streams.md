@@ -28,6 +28,9 @@ at the switch while its readers wait.
 - **One order over all definitions.** An edited definition sorts beside the one that it replaces, so each deploy would send the
   old buckets again. Two queries are now ordered only if some config has both.
 
+The random test found a fault in the first version. A query of a standby whose order could not be kept had the same rank as the
+first active query, and hid it.
+
 ## Cost
 
 One more op for each overtaken copy. Adding a stream before another that overlaps it sends the later one's rows again. A row with

@@ -61,6 +61,7 @@ impl Order {
 
 #[derive(Clone, Copy, Default)]
 struct Rank {
+    /// From 1. A query that no order has gets 0.
     position: usize,
     /// One bit for each of [`Overlaps::orders`] that has the query.
     orders: u32,
@@ -106,7 +107,7 @@ impl Overlaps {
                 ranks.entry(id).or_default().orders |= 1 << overlaps.orders.len();
             }
             merged.extend(rest);
-            merged.iter().enumerate().for_each(|(nth, id)| ranks.entry(*id).or_default().position = nth);
+            merged.iter().zip(1..).for_each(|(id, nth)| ranks.entry(*id).or_default().position = nth);
             overlaps.orders.push(order);
         }
         overlaps

@@ -60,7 +60,13 @@ async fn assert_last_query_shows(rig: &Rig, streams: &[(usize, Vec<Query>)]) {
 
 #[tokio::test]
 async fn the_last_query_wins_whatever_is_written_or_deployed() {
-    let seed = setting("SEED").unwrap_or(1);
+    for seed in setting("SEED").map_or(1..=4, |seed| seed..=seed) {
+        println!("seed {seed}");
+        write_and_deploy_at_random(seed).await;
+    }
+}
+
+async fn write_and_deploy_at_random(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut streams = vec![(0, vec![(0, 1)]), (1, vec![(1, 2)])];
     let mut rig = Rig::start(USERS, &config(&streams)).await;
@@ -91,6 +97,7 @@ async fn the_last_query_wins_whatever_is_written_or_deployed() {
             _ => {}
         }
         if streams != before {
+            println!("step {step} deploys {streams:?}");
             rig.deploy(&config(&streams)).await;
             assert_last_query_shows(&rig, &streams).await;
             earlier = before;
