@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "{{ $value }} rows are missing from their buckets. `bucketsync status` names them."
 
+      - alert: BucketsyncStoreCannotWrite
+        expr: bucketsync_store_problems > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or writes to it fail. `bucketsync status` says which."
+
       - alert: BucketsyncRewriteFailedItsProof
         expr: bucketsync_compaction_failed_proofs_total > 0
         labels: { severity: critical }

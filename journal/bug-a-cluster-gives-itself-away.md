@@ -30,6 +30,11 @@ that was not a member became a read replica, whatever it held.
 - Forbidding any change of history would strand every replica after the voters' disks are all lost, which needs no operator.
 - An empty node first waited a second for the record. It was refused, its reading expired three seconds later, and it then
   followed the wrong seeds as if Postgres were down. Now a node that has once read the record does not go without it.
+- With strangers counted as silent, 3 of 3,000 simulation seeds never recovered. Voters that could not start without one
+  waited for it, and did not ask for an operator. And a voter whose cluster had been founded anew stayed in Raft for ever.
+  Both now say what is wrong.
+- A further seed restored two voters and the record to before a rebuild. They started beside the third, which held the later
+  cluster. So a stranger still stops a cold start if it is a fellow voter by its own log, and of a later generation.
 
 ## Cost
 
@@ -39,4 +44,4 @@ Calls gain an optional field, which older releases ignore.
 
 ## Tests
 
-`crates/cluster/raft/tests/nodes/strangers.rs`.
+`crates/cluster/raft/tests/nodes/strangers.rs`, and the tests of strangers in `crates/cluster/recovery/src/step/tests.rs`.

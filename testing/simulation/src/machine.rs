@@ -227,6 +227,22 @@ impl Machine for SimMachine {
         Ok(self.dir.remove_dir(STAGED_CHAIN)?)
     }
 
+    fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()> {
+        self.store.scrub_staged().map_err(io::Error::other)?;
+        if with_voter_part { self.index.scrub_staged().map_err(io::Error::other) } else { Ok(()) }
+    }
+
+    /// No bit flips in these files.
+    fn scrub(&self) {}
+
+    fn clear(&self) -> io::Result<()> {
+        self.has_begun_import.store(true, Ordering::Relaxed);
+        self.store.clear().map_err(io::Error::other)?;
+        self.index.clear(0).map_err(io::Error::other)?;
+        self.shared.lock().0 = Chain::default();
+        self.save_shared_chain()
+    }
+
     fn import(&self, with_voter_part: bool) -> io::Result<()> {
         self.has_begun_import.store(true, Ordering::Relaxed);
         let reached = self.store.import().map_err(io::Error::other)?;

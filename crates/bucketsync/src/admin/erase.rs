@@ -6,7 +6,8 @@
 //! 4. Each node [erases each part](crate::node::erasure) of its data directory, and checks the outcome against its list.
 //! 5. Each node confirms that it has taken no files from a peer meanwhile.
 //!
-//! A node that is away finds no log that reaches back to its own, so a copy replaces its files when it returns.
+//! A node that is away finds no log that reaches back to its own, so a copy replaces its files when it returns. Until then it
+//! fails the erasure, unless the operator says that its disk is gone.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,12 +32,16 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 const ERASE_LIMIT: Duration = Duration::from_secs(4 * 3600);
 /// The most bytes of ids in one erasure, which is about 100,000 UUIDs. The ids go to each node in one message.
 const MAX_ID_BYTES: usize = 4 << 20;
+const NEWCOMER: &str = "it joined meanwhile, and may have copied files that were not yet erased";
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EraseRequest {
     /// The deleted rows whose ids must go too. Absent for all.
     pub ids: Option<Vec<String>>,
+    /// Read replicas that are down, and whose disks the operator has deleted.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub forget: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +62,7 @@ pub struct NodeErasure {
 }
 
 pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>>>) -> Answer<Erasure> {
-    let EraseRequest { ids } = request.and_then(|Json(request)| request).unwrap_or_default();
+    let EraseRequest { ids, forget } = request.and_then(|Json(request)| request).unwrap_or_default();
     if ids.as_ref().is_some_and(Vec::is_empty) {
         return Err(Refused::invalid("nothing was erased: the list of ids is empty"));
     } else if ids.iter().flatten().map(|id| id.len() + 1).sum::<usize>() > MAX_ID_BYTES {
@@ -65,7 +70,9 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     }
     info!("an operator is erasing deleted data");
     let checkpoint = settle(&node).await?;
-    let names = node.cluster.known_names().await;
+    let absent = node.cluster.absent_replicas(&forget).await;
+    let gone = node.cluster.absent(forget).await;
+    let names = known_names(&node, &gone).await;
     let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
     // An older leader does not report its leftovers.
     if let Some(Err(why)) = seals.iter().find(|seal| matches!(seal, Err(Refusal::Invalid(_)))) {
@@ -91,7 +98,13 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
         }
     };
     let mut nodes = join_all(names.iter().zip(outcomes).map(confirm)).await;
-    nodes.extend(newcomers(&node, &names).await);
+    let newcomers = known_names(&node, &gone).await.into_iter().filter(|name| !names.contains(name));
+    nodes.extend(newcomers.map(|name| NodeErasure::failed(name, NEWCOMER)));
+    for name in absent {
+        nodes.retain(|node| node.name != name);
+        let why = format!("it is down; start it, or delete its disk and add `--forget {name}`");
+        nodes.push(NodeErasure::failed(name, why));
+    }
     Ok(Json(Erasure { done: nodes.iter().all(|node| node.problem.is_none()), nodes }))
 }
 
@@ -101,11 +114,11 @@ impl NodeErasure {
     }
 }
 
-async fn newcomers(node: &Arc<Node>, names: &[String]) -> impl Iterator<Item = NodeErasure> {
-    let new = node.cluster.known_names().await.into_iter().filter(|name| !names.contains(name));
-    new.map(|name| {
-        NodeErasure::failed(name, "it joined meanwhile, and may have copied files that were not yet erased")
-    })
+/// A replica that has only just gone is still listed. No voter is left out.
+async fn known_names(node: &Arc<Node>, gone: &[String]) -> Vec<String> {
+    let (mut names, voters) = (node.cluster.known_names().await, node.cluster.status().voters);
+    names.retain(|name| voters.contains(name) || !gone.contains(name));
+    names
 }
 
 async fn open_era(node: &Node, after: OpId) -> Result<Era, Refused> {

@@ -236,6 +236,8 @@ figures! {
     Counter compaction_rewrites: u64 = store.buckets_compacted;
     /// Bytes by which rewrites shrank the store.
     Counter compaction_reclaimed_bytes: u64 = store.bytes_reclaimed;
+    /// How many of these hold: flushes fail, merges fail, the disk is nearly full.
+    Gauge store_problems: u64 = node.machine.store.troubles().len() as u64;
     /// Rewrites that failed their own proof, and so replaced nothing.
     Counter compaction_failed_proofs: u64 = store.proofs_failed;
 }

@@ -43,6 +43,9 @@ pub struct Report {
     pub settings: SharedSettings,
     #[serde(default)]
     pub keys: KeyHealth,
+    /// What will stop the node's store if it goes on.
+    #[serde(default)]
+    pub storage_problems: Vec<String>,
 }
 
 impl Report {
@@ -61,6 +64,7 @@ impl Report {
             figures: Figures::of(node),
             settings: SharedSettings::of(node),
             keys: node.server.key_health(),
+            storage_problems: node.machine.store.troubles(),
         }
     }
 }
@@ -187,6 +191,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
             problem("a rewrite failed its proof and was thrown away; see the log");
         }
     }
+    problems.extend(once_for_all_nodes(own, nodes, |report| &report.storage_problems));
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.keys.problems));
     let settings = nodes.iter().filter_map(|it| Some((&*it.name, it.voter, &it.report.as_ref()?.settings)));
     problems.extend(disagreements(settings));

@@ -10,10 +10,6 @@ use super::client::Remote;
 use super::output::{Progress, count};
 use crate::admin::erase::{EraseRequest, Erasure, NodeErasure};
 
-/// Replicas come and go with the load, so the cluster cannot tell one that is down from one that is gone.
-const ABSENT_REPLICAS: &str =
-    "A read replica that is down is not listed. It keeps its files until it starts, or you delete its disk.";
-
 #[derive(Args)]
 pub struct Erase {
     /// Of the deleted rows' ids, remove only this one, as tablets see it. Only the buckets that held it are then sent again
@@ -22,6 +18,9 @@ pub struct Erase {
     /// The same, for each line of this file. `-` is standard input
     #[arg(long, value_name = "FILE", conflicts_with = "ids")]
     ids_from: Option<PathBuf>,
+    /// A read replica that is down for good, and whose disk you have deleted. Repeat it, or give a list with commas
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    forget: Vec<String>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -39,7 +38,8 @@ impl Erase {
             None => "Done. These nodes hold no row that was deleted before now.",
         };
         let progress = Progress::start("Erasing deleted data");
-        let erasure: Erasure = self.remote.connect()?.post("erase", &EraseRequest { ids }).await?;
+        let erasure: Erasure =
+            self.remote.connect()?.post("erase", &EraseRequest { ids, forget: self.forget }).await?;
         drop(progress);
         self.remote.print(&erasure, |erasure| describe(erasure, promise))?;
         ensure!(
@@ -63,13 +63,5 @@ fn describe(Erasure { done, nodes }: &Erasure, promise: &str) -> String {
     };
     let buckets = count(nodes.iter().map(|node| node.buckets).max().unwrap_or(0));
     let cost = format!("Buckets that an offline tablet may download again: {buckets}");
-    let absent = (nodes.len() > 1).then(|| ABSENT_REPLICAS.into());
-    nodes
-        .iter()
-        .map(line)
-        .chain(absent)
-        .chain([cost])
-        .chain(done.then(|| promise.into()))
-        .collect::<Vec<_>>()
-        .join("\n")
+    nodes.iter().map(line).chain([cost]).chain(done.then(|| promise.into())).collect::<Vec<_>>().join("\n")
 }

@@ -35,11 +35,15 @@ pub enum Part {
     Lock,
     /// A hash of the sync config file that this node last offered to the cluster, and the version in the reply.
     OfferedConfig,
+    /// When the files were last scrubbed.
+    Scrubbed,
+    /// When deleted rows were last purged from the row index.
+    Purged,
 }
 
 impl Part {
     /// In the order in which they are erased.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Damaged,
         Self::Quarantine,
         Self::Store,
@@ -48,6 +52,8 @@ impl Part {
         Self::Snapshots,
         Self::Lock,
         Self::OfferedConfig,
+        Self::Scrubbed,
+        Self::Purged,
     ];
 
     fn name(self) -> &'static str {
@@ -60,6 +66,8 @@ impl Part {
             Self::Snapshots => "snapshots",
             Self::Lock => "lock",
             Self::OfferedConfig => "offered-config",
+            Self::Scrubbed => "scrubbed",
+            Self::Purged => "purged",
         }
     }
 
@@ -141,6 +149,15 @@ impl DataDir {
         self.replace(Part::OfferedConfig, &format!("{hash} {version}"))
     }
 
+    /// For a part that is a file of one number.
+    pub fn number(&self, part: Part) -> Option<u64> {
+        fs::read_to_string(self.path_of(part)).ok()?.parse().ok()
+    }
+
+    pub fn set_number(&self, part: Part, number: u64) -> io::Result<()> {
+        self.replace(part, &number.to_string())
+    }
+
     /// What an earlier run found, if the node has not been refilled since.
     pub fn damage(&self) -> Option<String> {
         fs::read_to_string(self.path_of(Part::Damaged)).ok()
@@ -211,7 +228,7 @@ impl DataDir {
     }
 }
 
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+pub fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

@@ -78,7 +78,7 @@ pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids }: Order) -> Re
                     "it is being repaired, and keeps its damaged files until then"
                 )
             }
-            Part::Lock | Part::OfferedConfig => {}
+            Part::Lock | Part::OfferedConfig | Part::Scrubbed | Part::Purged => {}
         }
     }
     let files = list_files(node).await?;
@@ -142,7 +142,7 @@ fn may_outlast_erasure(part: Part, path: &str) -> bool {
         Part::Index => bucketsync_row_index::may_outlast_erasure(path),
         Part::Log => bucketsync_cluster::may_outlast_erasure(path),
         Part::Snapshots | Part::Quarantine => false,
-        Part::Lock | Part::OfferedConfig | Part::Damaged => path.is_empty(),
+        Part::Lock | Part::OfferedConfig | Part::Scrubbed | Part::Purged | Part::Damaged => path.is_empty(),
     }
 }
 

@@ -4,6 +4,7 @@
 //! import: replay starts from the one that is further behind.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
@@ -15,6 +16,7 @@ use bucketsync_store::{Failure, Store};
 use parking_lot::Mutex;
 
 use super::activity::Activity;
+use super::data_dir::ignore_missing;
 use super::totals::{Totals, TotalsHistory};
 
 /// The parts of an export.
@@ -27,11 +29,17 @@ pub struct Machine {
     /// Held while the store takes a batch, so that its holder sees the store and these totals at one point.
     history: Mutex<TotalsHistory>,
     pub activity: Mutex<Activity>,
+    /// Where the damaged files of an earlier run may be.
+    quarantine: Option<PathBuf>,
 }
 
 impl Machine {
     pub fn new(store: Arc<Store>, index: Arc<RowIndex>) -> Self {
-        Self { store, index, history: Mutex::default(), activity: Mutex::default() }
+        Self { store, index, history: Mutex::default(), activity: Mutex::default(), quarantine: None }
+    }
+
+    pub fn with_quarantine(self, path: PathBuf) -> Self {
+        Self { quarantine: Some(path), ..self }
     }
 
     /// Lets [`Machine::totals_at`] answer for checkpoints from now on, for one more lease.
@@ -128,6 +136,28 @@ impl bucketsync_cluster::Machine for Machine {
     fn discard_staged(&self) -> io::Result<()> {
         self.store.discard_staged().map_err(io::Error::other)?;
         self.index.discard_staged().map_err(io::Error::other)
+    }
+
+    fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()> {
+        let kind = |is_damage| if is_damage { io::ErrorKind::InvalidData } else { io::ErrorKind::Other };
+        let is_damage = |error: &_| matches!(error, bucketsync_store::Error::Damaged(_));
+        self.store.scrub_staged().map_err(|error| io::Error::new(kind(is_damage(&error)), error))?;
+        let index = if with_voter_part { self.index.scrub_staged() } else { Ok(()) };
+        index.map_err(|error| io::Error::new(kind(error.is_damage()), error))
+    }
+
+    /// Each part keeps what it finds as its failure, which [`watch`](super::repair::watch) acts on.
+    fn scrub(&self) {
+        if self.index.scrub().is_ok() && self.store.scrub().is_ok() {
+            tracing::info!("a scrub found no damage");
+        }
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        self.quarantine.iter().try_for_each(|path| ignore_missing(std::fs::remove_dir_all(path)))?;
+        *self.history.lock() = TotalsHistory::default();
+        self.store.clear().map_err(io::Error::other)?;
+        self.index.clear(0).map_err(io::Error::other)
     }
 
     fn import(&self, with_voter_part: bool) -> io::Result<()> {

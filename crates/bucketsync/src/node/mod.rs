@@ -6,6 +6,7 @@
 
 mod activity;
 mod backend;
+mod chores;
 mod data_dir;
 pub mod erasure;
 mod freshness;

@@ -9,12 +9,14 @@ use bucketsync_config::Config;
 use bucketsync_ingest::{IndexError, RowIndex};
 use bucketsync_store::{Failure, Store};
 use tokio::time::sleep;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
-use super::data_dir::DataDir;
+use super::chores::Chore;
+use super::data_dir::{DataDir, Part};
 use super::{Machine, Node, blocking, settings};
 
 const POLL: Duration = Duration::from_millis(200);
+const SCRUB_RETRY: Duration = Duration::from_secs(60);
 
 fn no_peer(damage: &str) -> Error {
     anyhow!(
@@ -45,7 +47,7 @@ pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(
     dir.mark_damaged(&damage)?;
     let quarantine = dir.quarantine()?;
     error!(moved_to = %quarantine.display(), "this node's data is damaged, so it will copy a peer's: {damage}");
-    Ok((Arc::new(open()?.map_err(Error::msg)?), true))
+    Ok((Arc::new(open()?.map_err(Error::msg)?.with_quarantine(quarantine)), true))
 }
 
 /// Watches the store and the row index. Returns only when the node must stop.
@@ -56,11 +58,13 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
         node.machine.index.check().map_err(|error| index_failed(node, error))?;
         match node.machine.store.failure() {
             Some(Failure::Io(why)) => bail!("the bucket store cannot use its disk: {why}"),
-            Some(Failure::Damaged(why)) if !repairing => {
+            Some(Failure::Damaged(why)) => {
+                // At every poll, since the copy that has just arrived may have failed in its turn.
                 node.cluster.refill().map_err(|_| no_peer(&why))?;
-                error!("this node's data is damaged, so it will copy a peer's: {why}");
-                node.data_dir.mark_damaged(&why).context("cannot write to the data directory")?;
-                repairing = true;
+                if !std::mem::replace(&mut repairing, true) {
+                    error!("this node's data is damaged, so it will copy a peer's: {why}");
+                    node.data_dir.mark_damaged(&why).context("cannot write to the data directory")?;
+                }
             }
             None if repairing && *node.cluster.in_touch().borrow() => {
                 node.data_dir.mark_refilled().context("cannot write to the data directory")?;
@@ -75,26 +79,37 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
 
 /// Reads and checks every stored byte from time to time, so that damage is found while peers still have a
 /// good copy. [`watch`] acts on what it finds in the store. Returns only when the node must stop.
-pub async fn scrub(node: &Node) -> Result<()> {
+pub async fn scrub(node: &Arc<Node>) -> Result<()> {
+    let mut chore = Chore::new(node, Part::Scrubbed, node.config.tuning.scrub_interval).await;
     // A crash or a restore may have damaged the index, and a follower would not read it until it has to lead.
     scrub_index(node).await?;
     loop {
-        sleep(node.config.tuning.scrub_interval).await;
+        let began = chore.due().await;
         scrub_index(node).await?;
         let store = node.machine.store.clone();
-        if blocking(move || store.scrub()).await.is_ok() {
-            info!("a scrub found no damage");
+        match blocking(move || store.scrub()).await {
+            Ok(_) => info!("a scrub found no damage"),
+            // The copy that replaces it is checked as it arrives.
+            Err(bucketsync_store::Error::Damaged(_)) => {}
+            Err(error) => {
+                warn!(%error, "could not scrub the store; trying again");
+                sleep(SCRUB_RETRY).await;
+                continue;
+            }
         }
+        chore.note_done(began).await;
     }
 }
 
 /// Takes deleted rows out of the row index's files as often as the store does out of its own. Returns only when
 /// the node must stop.
-pub async fn purge_index(node: &Node) -> Result<()> {
+pub async fn purge_index(node: &Arc<Node>) -> Result<()> {
+    let mut chore = Chore::new(node, Part::Purged, settings::store(&node.config).sweep_interval).await;
     loop {
-        sleep(settings::store(&node.config).sweep_interval).await;
+        let began = chore.due().await;
         let index = node.machine.index.clone();
         blocking(move || index.purge()).await.map_err(|error| index_failed(node, error))?;
+        chore.note_done(began).await;
     }
 }
 

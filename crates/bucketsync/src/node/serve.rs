@@ -76,7 +76,7 @@ pub fn serve(options: ServeOptions) -> Result<()> {
     let admin_listener = within(&control, || admin_socket.map(open).transpose())?;
     info!(version = crate::VERSION, commit = crate::COMMIT, address = %node.address, name = node.cluster.status().name, "started");
 
-    let maintenance = Maintenance::spawn(node.machine.store.clone());
+    let (maintenance, holder) = (Maintenance::spawn(node.machine.store.clone()), node.clone());
     let routes = if admin_listener.is_some() { Router::new() } else { admin::routes(node.clone()) };
     let server = node.server.clone();
     let serving = tablets.spawn(async move { server.serve(listener, routes).await });
@@ -88,12 +88,11 @@ pub fn serve(options: ServeOptions) -> Result<()> {
             ended = serving => ended?.context("the client port failed"),
         }
     });
+    // All is flushed, or else the disk has failed. The directory stays locked until a merge has ended with the process.
+    maintenance.abandon();
+    std::mem::forget(holder);
     if outcome.is_ok() {
-        drop(maintenance);
         info!("stopped");
-    } else {
-        // Its threads may be stuck on the disk that failed.
-        std::mem::forget(maintenance);
     }
     tablets.shutdown_background();
     control.shutdown_background();

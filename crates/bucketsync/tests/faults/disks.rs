@@ -204,3 +204,26 @@ async fn a_node_whose_disk_is_full_or_cannot_sync_stops_and_the_others_carry_on(
     }
     finish(rig).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_told_to_stop_does_not_wait_for_a_merge() {
+    let rig = setup().start().await.unwrap();
+    let node = rig.follower().await.unwrap();
+    rig.trouble(&Part::Store.within(&node.data_dir()), DiskTrouble::EndlessMerge).unwrap();
+    wait_until("a merge to begin", async || node.log().contains("a merge is being held")).await;
+    assert!(node.stop().await.unwrap().success());
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_says_while_the_store_cannot_be_written() {
+    let rig = setup().start().await.unwrap();
+    let (leader, node) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
+    let is_shown = async || leader.status().await.unwrap()["problems"].to_string().contains("cannot flush");
+    rig.trouble(&Part::Store.within(&node.data_dir()), DiskTrouble::Full).unwrap();
+    wait_until("status to show it", is_shown).await;
+    assert!(node.metric("bucketsync_store_problems").await.unwrap() > 0.0);
+    rig.heal().await.unwrap();
+    wait_until("status to drop it", async || !is_shown().await).await;
+    finish(rig).await;
+}

@@ -201,3 +201,42 @@ async fn given_ids_leave_the_disk_and_other_deletions_cost_an_offline_tablet_not
     node.admin(&["erase"]).await.unwrap();
     assert_gone(&cluster, &another);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_down_fails_it_until_an_operator_forgets_it() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (node, replica) = (cluster.node(0), cluster.node(3));
+    let secret = plant(&cluster, &postgres, 2, 3).await;
+    let name = replica.peer_address().to_string();
+    replica.kill();
+    // No voter's memory, nor any one disk, is what remembers it.
+    for voter in &cluster.nodes()[..3] {
+        voter.wipe().unwrap();
+        voter.start().unwrap();
+        voter.wait_ready().await.unwrap();
+    }
+    postgres.sql("DELETE FROM jobs WHERE id = 2").unwrap();
+
+    assert_has(&refused(node, &["erase"]).await, &format!("{name}: NOT erased: it is down"));
+    assert!(!places(replica, &secret).is_empty());
+    node.admin(&["erase", "--forget", &name]).await.unwrap();
+    node.admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_of_the_row_index_that_fell_due_while_the_node_was_down_is_made_up_for() {
+    let (cluster, postgres) = start(1).await;
+    let (node, secret) = (cluster.node(0), plant(&cluster, &postgres, 2, 1).await);
+    // Enough that writing the deletion out starts no merge.
+    postgres.sql("INSERT INTO jobs SELECT n, 'south', '' FROM generate_series(1001, 50000) n").unwrap();
+    node.admin(&["erase"]).await.unwrap();
+    postgres.sql("DELETE FROM jobs WHERE id = 2").unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
+    node.stop().await.unwrap();
+    assert!(places(node, &secret).contains("index"));
+
+    fs::write(node.data_dir().join("purged"), "1").unwrap();
+    node.start().unwrap();
+    wait_for("a purge", async || (!places(node, &secret).contains("index")).then_some(())).await.unwrap();
+}

@@ -2,6 +2,7 @@
 
 mod access;
 mod commands;
+mod damage;
 mod deploys;
 mod erasure;
 mod explain;

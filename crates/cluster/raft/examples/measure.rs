@@ -54,6 +54,16 @@ impl Machine for Sink {
         Ok(())
     }
 
+    fn scrub_staged(&self, _: bool) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn scrub(&self) {}
+
+    fn clear(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn import(&self, _: bool) -> io::Result<()> {
         Ok(())
     }

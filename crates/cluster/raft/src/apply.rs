@@ -108,6 +108,16 @@ impl Applier {
         self.workers.run(move || machine.flush().map(|()| (machine.durable(), machine.applied()))).await
     }
 
+    pub async fn clear(self: &Arc<Self>, paused: Paused) -> io::Result<()> {
+        let applier = self.clone();
+        let clear = move || {
+            let (_paused, cleared) = (paused, applier.machine.clear());
+            applier.locate_machine();
+            cleared
+        };
+        self.workers.run(clear).await
+    }
+
     pub async fn forget_voter_part(&self, _: &Paused) -> io::Result<()> {
         let machine = self.machine();
         self.workers.run(move || machine.forget_voter_part()).await

@@ -1,9 +1,11 @@
 //! The handle that the rest of a node holds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -240,6 +242,28 @@ impl Cluster {
     /// The names of the voters, and of the read replicas that have called lately, whether or not they answer now.
     pub async fn known_names(&self) -> Vec<String> {
         self.node.surveyor.known_names().await
+    }
+
+    /// The read replicas that have held the cluster's data and do not answer now. The voters first forget those that are
+    /// `gone`. A voter that does not answer is left out, and so still remembers them.
+    pub async fn absent_replicas(&self, gone: &[String]) -> Vec<String> {
+        let voters = named(&self.node.storage.log().membership()).voters();
+        let ask = async |voter: &String| match timeout(
+            LEADER_WAIT,
+            self.call(voter, Request::Replicas { forget: gone.to_vec() }),
+        )
+        .await
+        {
+            Ok(Ok(Reply::Replicas(names))) => names,
+            _ => Vec::new(),
+        };
+        let names = BTreeSet::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
+        self.absent(names.into_iter().collect()).await
+    }
+
+    /// Those of `names` under which no node of this cluster answers.
+    pub async fn absent(&self, names: Vec<String>) -> Vec<String> {
+        self.node.surveyor.absent(names).await
     }
 
     /// Puts later entries in a new file, and returns the end of the earlier ones.

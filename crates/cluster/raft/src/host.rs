@@ -12,7 +12,7 @@ pub use bucketsync_log::Workers;
 pub(crate) use bucketsync_transport::Tcp;
 pub use bucketsync_transport::{Network, Socket};
 
-use crate::identity;
+use crate::{age, holders, identity};
 
 const LOCK_FILE: &str = "lock";
 
@@ -30,13 +30,14 @@ pub struct Host {
     pub wall_clock: WallClock,
 }
 
-/// Only orders cold starts that know nothing of each other, so it may be wrong.
+/// Only orders cold starts that know nothing of each other, and dates the log across a restart, so it may be wrong.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
 /// Whether the file of this name in the log's directory holds no entries. Any other goes with
 /// [`Cluster::discard_before`](crate::Cluster::discard_before).
 pub fn may_outlast_erasure(name: &str) -> bool {
-    [LOCK_FILE, identity::FILE].contains(&final_name(name)) || bucketsync_log::may_outlast_erasure(name)
+    [LOCK_FILE, identity::FILE, age::FILE, holders::FILE].contains(&final_name(name))
+        || bucketsync_log::may_outlast_erasure(name)
 }
 
 /// Creates the directory if need be. No other node can open it until the returned file is dropped.

@@ -23,6 +23,7 @@
 //! | `storage`, `apply` | The log and the machine |
 //! | `identity`, `touch`, `witness`, `peer`, `raft` | Names, liveness and adapters |
 
+mod age;
 mod apply;
 mod barrier;
 mod cluster;
@@ -34,6 +35,7 @@ mod error;
 mod feed;
 mod glances;
 mod gossip;
+mod holders;
 pub mod host;
 mod identity;
 mod investigation;
@@ -42,6 +44,7 @@ mod leadership;
 mod leases;
 mod machine;
 mod membership;
+mod note;
 mod options;
 mod pace;
 mod peer;

@@ -45,6 +45,15 @@ pub trait Machine: Send + Sync + 'static {
     /// Empties every staging directory.
     fn discard_staged(&self) -> io::Result<()>;
 
+    /// Reads and checks all that has been staged. An error of kind `InvalidData` says that it is damaged. May run beside `apply`.
+    fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()>;
+
+    /// Reads and checks its own files, since a peer could not use them. The machine's owner deals with what it finds.
+    fn scrub(&self);
+
+    /// Deletes the whole state, but not what is staged, to make room for a copy. It is called as `import` is.
+    fn clear(&self) -> io::Result<()>;
+
     /// Replaces the whole state, durably, with the export that has been staged. Never runs beside `apply`. If it
     /// fails part way, the cluster applies nothing until a later import has succeeded.
     fn import(&self, with_voter_part: bool) -> io::Result<()>;

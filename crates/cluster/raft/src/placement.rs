@@ -14,6 +14,8 @@ use crate::survey::Answers;
 pub struct Peer<'a> {
     pub name: &'a str,
     pub is_leader: bool,
+    /// It is fed, but out of touch, as when its disk hangs.
+    pub is_stalled: bool,
     /// The nodes through which it is fed. `None` if it has only a copy that is still arriving.
     pub path: Option<&'a [String]>,
     /// The entries in its log.
@@ -34,6 +36,7 @@ pub fn peers<'a>(own: &str, answers: &'a Answers, incarnation: u64) -> Vec<Peer<
             peers.push(Peer {
                 name,
                 is_leader: matches!(report.state, State::Voting { is_leader: true, .. }),
+                is_stalled: path.is_some() && !details.is_in_touch,
                 path,
                 log: details.first..report.last.map_or(0, |last| last.index + 1),
                 feeds: others(&details.downstream),
@@ -49,16 +52,27 @@ fn preference(own: &str, peer: &Peer) -> u64 {
     xxh3_64(format!("{own} {}", peer.name).as_bytes())
 }
 
-/// The nodes with room to send a copy, best first. The leader is spared while any other has the data.
-pub fn sources<'a>(own: &str, peers: &[Peer<'a>], trusts_relays: bool) -> Vec<Peer<'a>> {
-    let spares_leader = peers.iter().any(|peer| peer.path.is_some() && !peer.is_leader);
+/// The nodes with room to send a copy, best first. The leader is spared while any other has the data, unless those are
+/// stalled or `shunned`.
+pub fn sources<'a>(
+    own: &str,
+    peers: &[Peer<'a>],
+    trusts_relays: bool,
+    shunned: &BTreeSet<String>,
+) -> Vec<Peer<'a>> {
+    let is_doubtful = |peer: &Peer| peer.is_stalled || shunned.contains(peer.name);
+    let spares_leader = peers.iter().any(|peer| peer.path.is_some() && !peer.is_leader && !is_doubtful(peer));
+    let has_sound_peer = peers.iter().any(|peer| peer.path.is_some() && !is_doubtful(peer));
     let is_fit = |peer: &&Peer| {
         peer.copies < MAX_COPIES
             && !(peer.is_leader && spares_leader)
+            && !(has_sound_peer && is_doubtful(peer))
             && (trusts_relays || peer.path.is_some())
     };
     let mut sources: Vec<_> = peers.iter().filter(is_fit).cloned().collect();
-    sources.sort_by_key(|peer| (peer.path.is_none(), preference(own, peer)));
+    sources.sort_by_key(|peer| {
+        (peer.is_stalled, shunned.contains(peer.name), peer.path.is_none(), preference(own, peer))
+    });
     sources
 }
 
@@ -98,13 +112,24 @@ mod tests {
 
     #[test]
     fn a_copy_comes_from_a_node_with_room_and_from_the_leader_only_if_no_other_has_the_data() {
+        let sources = |own, peers, trusts_relays| sources(own, peers, trusts_relays, &BTreeSet::new());
         let leader = Peer { is_leader: true, ..whole("l") };
         let (busy, relay) = (Peer { copies: MAX_COPIES, ..whole("b") }, Peer { path: None, ..whole("r") });
         let all = [relay.clone(), leader.clone(), busy, whole("w")];
         assert_eq!(names(sources("me", &all, true)), "wr");
         assert_eq!(names(sources("me", &all, false)), "w");
         assert_eq!(names(sources("me", &all[..3], false)), "");
-        assert_eq!(names(sources("me", &[relay, leader], true)), "lr");
+        let two = [relay, leader];
+        assert_eq!(names(sources("me", &two, true)), "lr");
+    }
+
+    #[test]
+    fn a_peer_that_is_stalled_or_has_failed_is_the_last_resort() {
+        let all =
+            [Peer { is_stalled: true, ..whole("s") }, whole("f"), Peer { is_leader: true, ..whole("l") }];
+        let shunned = ["f".to_owned()].into();
+        assert_eq!(names(sources("me", &all, true, &shunned)), "l");
+        assert_eq!(names(sources("me", &all[..2], true, &shunned)), "fs");
     }
 
     #[test]

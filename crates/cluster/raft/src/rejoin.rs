@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_start::Coordinator;
 use crate::glances::Glances;
+use crate::holders::Holders;
 use crate::investigation::{Findings, Investigator};
 use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::phase::{Lifecycle, Phase};
@@ -44,6 +45,7 @@ pub struct Rejoiner {
     pub storage: Arc<Storage>,
     pub peers: Arc<Peers>,
     pub investigator: Arc<Investigator>,
+    pub holders: Arc<Holders>,
     pub coordinator: Coordinator,
     pub tasks: Tasks,
 }
@@ -146,7 +148,10 @@ impl Rejoiner {
     async fn ask_to_join(&self, name: &str, leader: &str) -> Option<(Admission, Roster)> {
         let request = Request::Admit { caller: name.to_owned(), process: self.process };
         match timeout(ADMISSION_TIME, self.peers.call(leader, TrafficClass::Control, request)).await {
-            Ok(Ok(Reply::Admission { admission, roster })) => Some((admission, roster)),
+            Ok(Ok(Reply::Admission { admission, roster, replicas })) => {
+                self.holders.add(replicas);
+                Some((admission, roster))
+            }
             _ => None,
         }
     }

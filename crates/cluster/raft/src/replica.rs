@@ -139,14 +139,16 @@ impl Replica {
 
     async fn copy(&self, name: &str, peers: &[Peer<'_>], history: Option<u64>) -> io::Result<()> {
         let trusts_relays = !self.history.relay_has_failed.load(Relaxed);
-        let sources = placement::sources(name, peers, trusts_relays);
+        let sources = placement::sources(name, peers, trusts_relays, &self.importer.setbacks.shunned());
         if sources.is_empty() {
             self.lifecycle.wait_for("a peer with room to send a copy of the data".to_owned());
             sleep(4 * RETRY).await;
         }
         for source in sources {
-            let outcome =
-                self.importer.fetch(source.name, Contents::SharedOnly, |it| it.history() == history).await?;
+            let outcome = self
+                .importer
+                .fetch(source.name, Contents::SharedOnly, |it| it.lineage.history() == history)
+                .await?;
             if outcome != Fetched::Declined {
                 let is_relay = source.path.is_none();
                 self.history.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);

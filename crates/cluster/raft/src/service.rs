@@ -11,6 +11,7 @@ use crate::barrier::Barrier;
 use crate::copy::Exporter;
 use crate::feed::Feeder;
 use crate::gossip::Gossip;
+use crate::holders::Holders;
 use crate::identity::NodeIdentity;
 use crate::leadership::Leadership;
 use crate::log::Log;
@@ -39,6 +40,7 @@ pub struct Service {
     pub exporter: Arc<Exporter>,
     pub leadership: Arc<Leadership>,
     pub reconfigurer: Arc<Reconfigurer>,
+    pub holders: Arc<Holders>,
     pub tasks: Tasks,
     pub handler: Mutex<Option<Handler>>,
 }
@@ -63,6 +65,10 @@ impl Service {
                 let reconfigurer = self.reconfigurer.clone();
                 self.tasks.run(async move { reconfigurer.change(&leader, change).await }).await?;
                 Ok(Reply::Done)
+            }
+            Request::Replicas { forget } => {
+                self.holders.forget(&forget).await.map_err(Error::unavailable)?;
+                Ok(Reply::Replicas(self.holders.names()))
             }
             _ => Err(Error::refused("only a peer may ask that")),
         }
@@ -98,7 +104,7 @@ impl Connection {
                     return Err(Error::unavailable(format!("{caller} leads to another process")));
                 }
                 let (admission, roster) = leader.admit(&caller, process).await?;
-                Ok(Reply::Admission { admission, roster })
+                Ok(Reply::Admission { admission, roster, replicas: self.service.holders.names() })
             }
             Request::Raft(call) => match lifecycle.voter() {
                 // Its answer would count as another member's.
@@ -129,11 +135,16 @@ impl Connection {
             Request::Piece { caller, offer, wanted } => {
                 exporter.piece(&caller, offer, wanted).await.map(Reply::Piece)
             }
-            Request::EndCopy { caller } => {
+            Request::EndCopy { caller, is_damaged } => {
+                if is_damaged {
+                    exporter.note_damage(&caller);
+                }
                 exporter.end(&caller);
                 Ok(Reply::Done)
             }
-            Request::Ask { .. } | Request::Change(_) => self.service.answer_anyone(request).await,
+            Request::Ask { .. } | Request::Change(_) | Request::Replicas { .. } => {
+                self.service.answer_anyone(request).await
+            }
         }
     }
 }
@@ -143,7 +154,7 @@ impl peer::Service for Connection {
     type Reply = Result<Reply, Refusal>;
 
     async fn answer(&self, Call { to, mut request, history }: Call) -> Result<Reply, Refusal> {
-        let Service { identity, log, .. } = &*self.service;
+        let Service { identity, log, lifecycle, holders, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
         }
@@ -158,6 +169,14 @@ impl peer::Service for Connection {
                 | Request::EndCopy { .. } => {}
                 _ => return Err(Refusal::WrongNode("a node of another cluster".into())),
             }
+        }
+        let holder = match &request {
+            Request::Report { caller } if history.is_some() => caller.as_ref(),
+            Request::StartCopy { caller, with_voter_part: false } => Some(caller),
+            _ => None,
+        };
+        if lifecycle.voter().is_some() {
+            holders.add(holder.cloned());
         }
         Ok(self.dispatch(&to, request).await?)
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bucketsync_recovery::LOCAL;
 use tokio::runtime::Handle;
 
+use crate::age::{self, Age};
 use crate::apply::Applier;
 use crate::barrier::Barrier;
 use crate::cold_start::Coordinator;
@@ -13,6 +14,7 @@ use crate::contact::Contact;
 use crate::copy::{Exporter, Importer};
 use crate::feed::Feeder;
 use crate::gossip::Gossip;
+use crate::holders::{self, Holders};
 use crate::host::{Host, Network};
 use crate::identity::{Given, NodeIdentity};
 use crate::investigation::Investigator;
@@ -21,6 +23,7 @@ use crate::leases::Pins;
 use crate::log::Log;
 use crate::machine::end_of;
 use crate::membership::{MAX_VOTERS, Reconfigurer, check_name};
+use crate::note::Note;
 use crate::peer::{self, Credentials, Endpoint, Liveness, Peers};
 use crate::phase::Lifecycle;
 use crate::raft::named;
@@ -108,6 +111,9 @@ pub fn start(
         liveness: liveness.clone(),
         spawn: tasks.spawner(),
     });
+    let note = |name| Note { dir: dir.clone(), name, workers: workers.clone() };
+    let age = Age::open(log.clone(), note(age::FILE), wall_clock.clone(), tuning.retain_time);
+    let holders = Arc::new(Holders::open(log.clone(), note(holders::FILE)));
     let listen = network.as_ref().map(|network| network.local_addr());
     let given =
         Given { listen, advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()), seeds };
@@ -145,6 +151,7 @@ pub fn start(
         touch: touch.clone(),
         tuning,
         staging: Default::default(),
+        setbacks: Default::default(),
     });
     let trimmer = Arc::new(Trimmer {
         log: log.clone(),
@@ -192,6 +199,7 @@ pub fn start(
         storage: storage.clone(),
         peers: peers.clone(),
         investigator: investigator.clone(),
+        holders: holders.clone(),
         coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
         tasks: tasks.clone(),
     };
@@ -221,6 +229,7 @@ pub fn start(
         exporter: exporter.clone(),
         leadership: leadership.clone(),
         reconfigurer,
+        holders: holders.clone(),
         tasks: tasks.clone(),
         handler: Default::default(),
     });
@@ -230,10 +239,11 @@ pub fn start(
         let connect = move |ip| Connection::new(service.clone(), ip);
         tasks.spawn(peer::serve(endpoint, connect));
         tasks.spawn(gossip.clone().spread());
+        tasks.spawn(holders.keep());
     }
     tasks.spawn(liveness.keep_time());
     tasks.spawn_vital("apply the log", applier.run());
-    tasks.spawn_vital("trim the log", trimmer.clone().run());
+    tasks.spawn_vital("trim the log", trimmer.clone().run(age));
     tasks.spawn(exporter.expire());
     tasks.spawn(importer.clone().tidy());
     tasks.spawn(stall::watch(storage.clone(), lifecycle.clone(), touch.clone()));

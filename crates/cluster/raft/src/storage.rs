@@ -92,6 +92,16 @@ impl Storage {
         self.log.relabel(self.log.manifest().lineage, Contents::Void).await
     }
 
+    /// Gives up the machine, and deletes its files.
+    pub async fn clear(&self) -> io::Result<()> {
+        let paused = self.applier.pause().await;
+        self.discard(&paused).await?;
+        if let Err(error) = self.applier.clear(paused).await {
+            tracing::warn!(%error, "cannot delete this node's old data");
+        }
+        Ok(())
+    }
+
     /// Starts the log again after a copy that the machine has imported.
     pub async fn adopt_copy(&self, paused: &Paused, manifest: Manifest) -> io::Result<()> {
         assert_eq!(self.log.contents(), Contents::Void, "a copy replaces only data that was given up");

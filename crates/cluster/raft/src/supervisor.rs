@@ -6,20 +6,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::GRACE;
+use bucketsync_recovery::{GRACE, Lineage, Report, end_after};
 
-use crate::copy::{Fetched, Importer};
+use crate::copy::{Fetched, Importer, end_of_offer};
 use crate::election;
 use crate::identity::NodeIdentity;
 use crate::investigation::Investigator;
 use crate::leadership::{Leadership, Superseded};
 use crate::log::Contents;
-use crate::peer::Peers;
+use crate::peer::{Offer, Peers};
 use crate::phase::{Lifecycle, Phase};
 use crate::rejoin::{Outcome, Rejoiner};
 use crate::replica::Replica;
 use crate::storage::Storage;
-use crate::survey::Surveyor;
+use crate::survey::{Answers, Reach, Surveyor};
 use crate::tasks::Tasks;
 use crate::touch::Touch;
 use crate::voter::{Enrolment, Voter};
@@ -101,10 +101,8 @@ impl Supervisor {
             self.lifecycle.enter(Phase::Preparing(Some(enrolment.admission.admission_point())));
             let lineage = &enrolment.admission.lineage;
             let conform = || self.storage.conform(lineage, Contents::Whole);
-            let is_ready = !is_behind && conform().await?
-                || self.importer.fetch(&sponsor, Contents::Whole, |offered| offered == lineage).await?
-                    == Fetched::Copied
-                    && conform().await?;
+            let is_ready =
+                !is_behind && conform().await? || self.copy(&sponsor, lineage).await? && conform().await?;
             if !is_ready {
                 return Ok(Exit::Other);
             }
@@ -118,6 +116,40 @@ impl Supervisor {
                 Ok(Exit::Behind(leader)) => (is_behind, sponsor) = (true, leader),
                 exit => return exit,
             }
+        }
+    }
+
+    /// Takes a voter's copy from the sponsor or, if that cannot give one, from another voter. Returns whether it did.
+    async fn copy(&self, sponsor: &str, lineage: &Lineage) -> io::Result<bool> {
+        let shunned = self.importer.setbacks.shunned();
+        let from_sponsor =
+            || self.importer.fetch(sponsor, Contents::Whole, |offer| offer.lineage == *lineage);
+        if !shunned.contains(sponsor) && from_sponsor().await? == Fetched::Copied {
+            return Ok(true);
+        }
+        let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
+        // Only the sponsor is known to hold all that this node has acknowledged.
+        let held = if own.is_whole { end_after(own.last).max(own.machine_end) } else { 0 };
+        let is_wanted =
+            |offer: &Offer| offer.lineage == *lineage && end_of_offer(offer).is_ok_and(|end| end >= held);
+        let is_fit = |it: &Report| it.process != own.process && it.has_caught_up() && it.lineage == *lineage;
+        let others = survey.reports.iter().filter(|(name, it)| *name != sponsor && is_fit(it));
+        let (last_resorts, others): (Vec<_>, Vec<_>) =
+            others.map(|(name, _)| name).partition(|name| shunned.contains(*name));
+        for other in others {
+            if self.importer.fetch(other, Contents::Whole, is_wanted).await? == Fetched::Copied {
+                return Ok(true);
+            }
+        }
+        if shunned.contains(sponsor) && from_sponsor().await? == Fetched::Copied {
+            return Ok(true);
+        }
+        match self.tasks.random().checked_rem(last_resorts.len() as u64) {
+            Some(at) => {
+                Ok(self.importer.fetch(last_resorts[at as usize], Contents::Whole, is_wanted).await?
+                    == Fetched::Copied)
+            }
+            None => Ok(false),
         }
     }
 

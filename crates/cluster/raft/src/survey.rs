@@ -238,6 +238,14 @@ impl Surveyor {
         voters.iter().chain(others.map(|(name, _)| name)).map(member).collect()
     }
 
+    /// Those of `names` under which no node of this cluster answers.
+    pub async fn absent(&self, mut names: Vec<String>) -> Vec<String> {
+        let ask = |name: String| async move { (self.ask(&name).await, name) };
+        let survey = self.gather(Reach::Members, names.clone(), ask).await.survey;
+        names.retain(|name| !survey.reports.contains_key(name));
+        names
+    }
+
     /// The names of all members, and of the read replicas that have called lately, whether or not they answer now.
     pub async fn known_names(&self) -> Vec<String> {
         let mut names: Vec<_> = self.members().await.into_iter().map(|member| member.name).collect();

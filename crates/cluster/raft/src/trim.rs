@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Tuning;
+use crate::age::Age;
 use crate::apply::Applier;
 use crate::host::Workers;
 use crate::leases::Pins;
@@ -60,29 +61,11 @@ impl Sizes {
     }
 }
 
-/// Divides the log by age. Entries before `sealed` were written before `sealed_at`.
-struct Age {
-    expired: u64,
-    sealed: u64,
-    sealed_at: Instant,
-}
-
-impl Age {
-    /// The end of the entries that are too old to keep for peers that are away.
-    async fn expired(&mut self, log: &Arc<Log>, retain_time: Duration) -> io::Result<u64> {
-        if self.sealed_at.elapsed() >= retain_time {
-            *self = Self { expired: self.sealed, sealed: log.seal().await?, sealed_at: Instant::now() };
-        }
-        Ok(self.expired)
-    }
-}
-
 impl Trimmer {
-    pub async fn run(self: Arc<Self>) -> io::Result<Infallible> {
-        let mut age = Age { expired: 0, sealed: self.log.range().end, sealed_at: Instant::now() };
+    pub async fn run(self: Arc<Self>, mut age: Age) -> io::Result<Infallible> {
         loop {
             sleep(INTERVAL).await;
-            let expired = age.expired(&self.log, self.tuning.retain_time).await?;
+            let expired = age.expired().await?;
             self.trim(expired.max(self.unwanted.load(Ordering::SeqCst))).await?;
         }
     }

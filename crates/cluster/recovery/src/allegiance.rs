@@ -9,7 +9,7 @@
 //! | A read replica's, or data that it has given up | If both name it, as after a rebuild |
 //! | Nothing | If one names it, and the other names no rival |
 
-use crate::{Name, Owner, Report, View};
+use crate::{Name, Obstacle, Owner, Report, View};
 
 impl<'a, N: Name> View<'a, N> {
     /// The leader that this node may join or follow.
@@ -25,7 +25,9 @@ impl<'a, N: Name> View<'a, N> {
     fn may_join(&self, leader: &Report<N>) -> bool {
         let (is_seeded, is_recorded) = (self.is_seeded(leader), self.is_recorded(leader));
         if self.own.cluster().is_some() {
-            is_seeded && is_recorded && !self.own.is_foreign_to(&leader.lineage)
+            // Its log may know of a change of voters that its seeds do not.
+            let is_named = is_seeded || self.own.membership.is_quorum(|it| leader.membership.has_member(it));
+            is_named && is_recorded && !self.own.is_foreign_to(&leader.lineage)
         } else if is_seeded && is_recorded {
             true
         } else {
@@ -52,6 +54,23 @@ impl<'a, N: Name> View<'a, N> {
         self.survey.reports.iter().any(|(name, it)| {
             it.is_stranger_to(report) && it.membership.has_voter(name) && self.is_seeded(it)
         })
+    }
+
+    /// If all voters answer, and only the foreign data of some keeps the others from starting.
+    pub(crate) fn mixed_clusters(&self) -> Option<Obstacle<N>> {
+        let survey = self.survey;
+        let (name, best) = survey.most_advanced().or(self.name.map(|name| (name, self.own)))?;
+        let voters =
+            Some(best.membership.voters()).filter(|it| !it.is_empty()).unwrap_or_else(|| self.seeds.clone());
+        let is_voter = |(name, it): &(&N, &Report<N>)| voters.contains(name) && it.membership.has_voter(name);
+        let (stranger, _) = survey.strangers.iter().find(is_voter)?;
+        let is_blocked = match self.cold_start_by(name, false) {
+            Err(Obstacle::NoMajority(_)) => !best.membership.is_quorum(|it| survey.reports.contains_key(it)),
+            Err(Obstacle::NotEveryVoter(_) | Obstacle::SilentOwner(..)) => true,
+            _ => false,
+        };
+        (is_blocked && voters.iter().all(|it| survey.has_heard(it)))
+            .then(|| Obstacle::MixedClusters(name.clone(), stranger.clone()))
     }
 
     /// A leader of another cluster that passes `test`.

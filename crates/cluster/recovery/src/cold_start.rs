@@ -78,7 +78,7 @@ impl<N: Name> View<'_, N> {
         let coordinator = &self.survey.reports[name];
         let recorded = self.membership_after_restore(name, coordinator).filter(|_| !is_forced);
         let is_restored = recorded.is_some();
-        let membership = recorded.map_or_else(|| self.membership_for(name, coordinator), Ok)?;
+        let membership = recorded.map_or_else(|| self.membership_for(name, coordinator, is_forced), Ok)?;
         let invited = self.invited(name, coordinator, &membership)?;
         let voters = membership.voters();
         let silent = self.survey.first_silent(&voters);
@@ -117,7 +117,12 @@ impl<N: Name> View<'_, N> {
     }
 
     /// The voters of the incarnation that `name` would begin.
-    fn membership_for(&self, name: &N, coordinator: &Report<N>) -> Result<Membership<N>, Obstacle<N>> {
+    fn membership_for(
+        &self,
+        name: &N,
+        coordinator: &Report<N>,
+        is_forced: bool,
+    ) -> Result<Membership<N>, Obstacle<N>> {
         // A node with no peers goes on from whatever it holds. Given a name, it is the sole voter under that name.
         let was_anonymous = coordinator.membership.sole_voter().is_some_and(N::is_anonymous);
         if name.is_anonymous() || was_anonymous && self.seeds.iter().eq([name]) {
@@ -133,7 +138,7 @@ impl<N: Name> View<'_, N> {
             // Its log is damaged, and no peer could have a better one.
             Ok(Membership::of([name.clone()]))
         } else {
-            self.first_voters(name, coordinator)
+            self.first_voters(name, coordinator, is_forced)
         }
     }
 
@@ -167,16 +172,31 @@ impl<N: Name> View<'_, N> {
         Some(membership)
     }
 
-    /// The voters of a new cluster, if `name` may found it: they all answer that they are empty.
-    fn first_voters(&self, name: &N, founder: &Report<N>) -> Result<Membership<N>, Obstacle<N>> {
-        // A voter that only the record names has the seeds from before a change of voters.
-        let are_here = |voters: &&BTreeSet<N>| self.survey.first_silent(*voters).is_none();
-        let successors = self.fresh_record().map(|record| &record.voters).filter(are_here);
-        let successors = successors.filter(|voters| voters.contains(name) && !self.seeds.contains(name));
-        let seeds = match self.survey.first_silent(self.seeds) {
-            Some(why) => successors.ok_or(Obstacle::NotEveryVoter(why))?,
-            None => self.seeds,
+    /// The recorded voters, if they all answer and the seeds are from before a change of voters. Seeds that only add to them,
+    /// or have none in common with them, may instead be meant to take over.
+    fn voters_after_stale_seeds(&self, is_forced: bool) -> Option<&BTreeSet<N>> {
+        let voters = &self.record.ok().flatten()?.voters;
+        let others = || self.seeds.difference(voters).map(|seed| self.survey.reports.get(seed));
+        let is_stale = match (self.seeds.is_superset(voters), self.seeds.is_disjoint(voters)) {
+            _ if others().flatten().any(|it| it.holds_data() && !it.is_whole) => true,
+            (true, _) => is_forced && others().any(|it| it.is_none()),
+            (_, true) => others().any(|it| it.is_none()),
+            _ => true,
         };
+        (is_stale && self.survey.first_silent(voters).is_none()).then_some(voters)
+    }
+
+    /// The voters of a new cluster, if `name` may found it: they all answer that they are empty.
+    fn first_voters(
+        &self,
+        name: &N,
+        founder: &Report<N>,
+        is_forced: bool,
+    ) -> Result<Membership<N>, Obstacle<N>> {
+        let seeds = self.voters_after_stale_seeds(is_forced).unwrap_or(self.seeds);
+        if let Some(why) = self.survey.first_silent(seeds) {
+            return Err(Obstacle::NotEveryVoter(why));
+        }
         // If the record names other voters, and they are all here and empty too, they hand over by joint consensus.
         let mut membership = Membership::of(seeds.iter().cloned());
         let recorded = self.record.ok().flatten().map(|record| &record.voters);
@@ -212,6 +232,16 @@ impl<N: Name> View<'_, N> {
         coordinator: &Report<N>,
         membership: &Membership<N>,
     ) -> Result<BTreeMap<N, u64>, Obstacle<N>> {
+        // Most disks and the record may have been restored to before the same voters founded a later cluster.
+        let is_successor = |(voter, it): &(&N, &Report<N>)| {
+            membership.has_voter(voter)
+                && it.membership.has_voter(voter)
+                && it.membership.has_voter(name)
+                && it.lineage.generation() > coordinator.lineage.generation()
+        };
+        if let Some((voter, _)) = self.survey.strangers.iter().find(is_successor) {
+            return Err(Obstacle::MixedClusters(name.clone(), voter.clone()));
+        }
         let (mut invited, mut processes) = (BTreeMap::new(), BTreeMap::new());
         for (voter, report) in self.survey.reports.iter().filter(|(voter, _)| membership.has_voter(voter)) {
             if let Some(other) = processes.insert(report.process, voter) {

@@ -152,6 +152,10 @@ impl<N: Name> Survey<N> {
         self
     }
 
+    pub(crate) fn has_heard(&self, name: &N) -> bool {
+        self.reports.contains_key(name) || self.strangers.contains_key(name)
+    }
+
     /// A leader that has heard from a majority lately.
     pub fn leader(&self) -> Option<(&N, &Report<N>)> {
         self.reports.iter().filter(|(_, report)| report.leads()).max_by_key(|(_, report)| report.rank())

@@ -90,6 +90,9 @@ pub fn next_step<N: Name>(view: &View<N>) -> Step<N> {
     }
     match (step_without_leader(view), view.foreign_leader(|it| view.is_seeded(it))) {
         (Step::Wait { is_candidate: false, .. }, Some(leader)) => wait(Obstacle::ForeignData(leader.clone())),
+        (Step::Wait { is_candidate: false, .. }, None) if let Some(mixed) = view.mixed_clusters() => {
+            wait(mixed)
+        }
         (step, _) => step,
     }
 }
@@ -150,13 +153,13 @@ impl<N: Name> View<'_, N> {
             return Some(Obstacle::Coordinator(name.clone()));
         }
         // Of several founders, the first name goes first.
-        let founders = start.membership.configs.last().filter(|_| !self.seeds.contains(&start.coordinator));
-        if founders.is_some() && self.own.is_blank() && self.waited < LONG_GRACE {
+        let founders = start.membership.configs.last().unwrap_or(self.seeds);
+        if self.own.is_blank() && self.survey.first_silent(self.seeds).is_some() && self.waited < LONG_GRACE {
             // The seeds may be the voters that are meant to take over, and only late.
             return Some(Obstacle::Latecomers);
         }
         let is_whole = |name: &&N| self.survey.reports.get(name).is_some_and(|it| it.is_whole);
-        let founder = founders.unwrap_or(self.seeds).iter().find(is_whole);
+        let founder = founders.iter().find(is_whole);
         if let Some(founder) = founder.filter(|it| self.own.is_blank() && **it != start.coordinator) {
             let is_candidate =
                 matches!(self.survey.reports[founder].state, State::Recovering { is_candidate: true, .. });
@@ -227,9 +230,11 @@ pub fn should_leave<N: Name>(view: &View<N>) -> bool {
         };
         candidate.membership.has_voter(name) && would_vote(name) && candidate.membership.is_quorum(would_vote)
     };
-    // Until a cold start is possible, staying costs nothing, and the absent voters may still be in Raft.
+    // Until a cold start is possible, staying costs nothing, and the absent voters may still be in Raft. A node whose
+    // cluster has been replaced leaves too, so that it can say so.
     let membership = &survey.most_advanced().map_or(own, |(_, report)| report).membership;
-    let is_cold_start_possible = survey.first_silent(&membership.voters()).is_none()
+    let is_cold_start_possible = membership.voters().iter().all(|voter| survey.has_heard(voter))
+        || view.foreign_leader(|it| view.is_recorded(it)).is_some()
         || matches!(view.record, Ok(Some(_)))
             && membership.is_quorum(|voter| survey.reports.contains_key(voter));
     view.waited >= GRACE && is_cold_start_possible && !survey.reports.iter().any(could_win)

@@ -109,6 +109,21 @@ impl Download {
         })
     }
 
+    /// How much more room the disk would need to hold the listed files, with some to spare for the node's other writes. The
+    /// parts are taken to share a disk. Blocks.
+    pub fn lacking_bytes(listing: &[Listed], staging: impl Fn(&str) -> io::Result<Dir>) -> io::Result<u64> {
+        let (mut free, mut staged) = (u64::MAX, 0);
+        for part in listing.iter().map(|it| &it.part).collect::<BTreeSet<_>>() {
+            let dir = staging(part)?;
+            free = free.min(dir.free_bytes()?);
+            for name in dir.list()? {
+                staged += dir.open(&name, Mode::Read)?.size()?;
+            }
+        }
+        let bytes: u64 = listing.iter().map(|it| it.bytes).sum();
+        Ok((bytes + bytes / 8).saturating_sub(free.saturating_add(staged)))
+    }
+
     /// The bytes that are in place, and the bytes in all.
     pub fn progress(&self) -> (u64, u64) {
         (*self.done_bytes.borrow(), self.files.iter().map(|file| file.bytes).sum())

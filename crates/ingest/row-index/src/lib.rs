@@ -43,6 +43,8 @@ use self::run::{KeySearch, OnMiss, Run};
 use self::tree::{SUSPECT, Tree};
 
 const STAGING: &str = "incoming";
+/// The same number on every Unix.
+const EIO: i32 = 5;
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
 const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
 const LEAST_BUFFER_BYTES: usize = 16 << 20;
@@ -89,6 +91,9 @@ impl IndexError {
         match error.kind() {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
                 Malformed("a file is missing or cut short").into()
+            }
+            _ if error.cause.raw_os_error() == Some(EIO) => {
+                Malformed("a block that the disk cannot read").into()
             }
             _ => error.into(),
         }
@@ -227,6 +232,7 @@ impl RowIndex {
 
     /// Reads and checks every row. What it finds fails the index, as a failed write does.
     pub fn scrub(&self) -> Result<(), IndexError> {
+        self.tree.reread_trailers().map_err(|error| self.tree.fail(error))?;
         let mut entries = self.tree.layers.read().snapshot(&Key::ALL);
         while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
         Ok(())
@@ -235,7 +241,7 @@ impl RowIndex {
     /// Pins everything applied so far, while entries go on being applied. Returns the index that the files hold.
     pub fn export(&self) -> Result<(u64, Vec<Pinned>), IndexError> {
         self.flush()?;
-        self.tree.pin()
+        self.tree.pin().map_err(|error| if error.is_damage() { self.tree.fail(error) } else { error })
     }
 
     /// Where the files of a peer's export are gathered. It outlives a restart, so that a copy can resume.
@@ -247,22 +253,34 @@ impl RowIndex {
         Ok(self.tree.dir.remove_dir(STAGING)?)
     }
 
+    /// The staged export's log index, and its runs.
+    fn open_staged(&self) -> Result<(u64, Vec<Arc<Run>>), IndexError> {
+        let staged = self.staging()?;
+        let manifest = Manifest::read(&staged)?.ok_or(Malformed("a missing manifest"))?;
+        let runs = manifest.runs.iter().map(|&run| Run::open(&staged, run).map(Arc::new)).try_collect()?;
+        Ok((manifest.index, runs))
+    }
+
+    /// Reads and checks every row of the staged export. What it finds does not fail this index.
+    pub fn scrub_staged(&self) -> Result<(), IndexError> {
+        let mut entries = Merged::new(blocks_of(&self.open_staged()?.1, &Key::ALL));
+        while entries.next()?.is_some() {}
+        Ok(())
+    }
+
     /// Durably replaces everything with the staged export, and returns its index. Every block is checked on the
     /// way. If it is interrupted, the index is left as it was.
     pub fn import(&self) -> Result<u64, IndexError> {
         let _spiller = self.await_spill()?;
-        let staged = self.staging()?;
-        let manifest = Manifest::read(&staged)?.ok_or(Malformed("a missing manifest"))?;
-        let runs: Vec<_> =
-            manifest.runs.iter().map(|&run| Run::open(&staged, run).map(Arc::new)).try_collect()?;
+        let (index, runs) = self.open_staged()?;
         let mut entries = Merged::new(blocks_of(&runs, &Key::ALL));
-        self.tree.replace(manifest.index, keys_in(&runs), |run| {
+        self.tree.replace(index, keys_in(&runs), |run| {
             while let Some((key, value)) = entries.next()? {
                 run.put(key, value)?;
             }
             Ok(())
         })?;
-        self.discard_staged().map(|()| manifest.index)
+        self.discard_staged().map(|()| index)
     }
 
     /// Durably forgets every row, as a read replica does, and carries on from `index`.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bucketsync_disk::{Dir, Mode, Pinned};
+use bucketsync_model::codec::Malformed;
 use bucketsync_model::filter::Signature;
 use itertools::Itertools;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
@@ -161,7 +162,23 @@ impl Tree {
         let _merges = self.merges.lock();
         let runs = self.runs();
         let names = runs.iter().map(|run| run_name(run.listing.number)).chain([manifest::NAME.to_owned()]);
-        Ok((self.durable(), names.map(|name| self.dir.pin(&name, None)).try_collect()?))
+        let pinned = names.map(|name| self.dir.pin(&name, None).map_err(IndexError::reading));
+        Ok((self.durable(), pinned.try_collect()?))
+    }
+
+    /// Checks the parts of the files that are read only on opening, and so by a peer that copies them.
+    pub fn reread_trailers(&self) -> Result<(), IndexError> {
+        let merges = self.merges.lock();
+        let listed = Manifest::read(&self.dir)?.ok_or(Malformed("a missing manifest"))?.runs;
+        drop(merges);
+        for listing in listed {
+            let opened = Run::open(&self.dir, listing);
+            // A merge may have removed it meanwhile.
+            if self.runs().iter().any(|run| run.listing.number == listing.number) {
+                opened?;
+            }
+        }
+        Ok(())
     }
 
     /// Merges all runs into one, on this thread.

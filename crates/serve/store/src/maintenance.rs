@@ -61,14 +61,24 @@ impl Maintenance {
         maintenance
     }
 
+    /// Stops without waiting for a merge, which may take minutes. The process must exit next, as if it had been killed.
+    pub fn abandon(mut self) {
+        self.threads.clear();
+    }
+
     fn repeat(&mut self, name: &'static str, step: fn(&Store) -> Result<()>) {
         let (store, stopping) = (self.store.clone(), self.stopping.clone());
         let run = move || {
             while !stopping.load(SeqCst) {
-                if let Err(error) = step(&store) {
-                    if !matches!(error, Error::Stopped(_)) {
+                let outcome = step(&store);
+                match &outcome {
+                    Ok(()) | Err(Error::Stopped(_)) => _ = store.setbacks.lock().remove(name),
+                    Err(error) => {
                         tracing::warn!(%error, "could not {name}; trying again");
+                        store.setbacks.lock().insert(name, error.to_string());
                     }
+                }
+                if outcome.is_err() {
                     thread::sleep(RETRY_AFTER);
                 }
             }

@@ -15,7 +15,9 @@ use crate::key::LANES;
 use crate::version::{Version, heads_of};
 
 /// Takes the flusher, so that the file is not being replaced.
-pub(crate) fn root(dir: &Dir, _: &Flusher) -> Result<()> {
+pub(crate) fn root(dir: &Dir, flusher: &Flusher) -> Result<()> {
+    // A file that has lost its name can still be read through its open handle.
+    crate::transfer::pin(dir, flusher)?;
     let missing = || Error::Damaged(format!("{} has no root file", dir.path().display()));
     RootFile::read(dir)?.map(drop).ok_or_else(missing)
 }

@@ -1,5 +1,6 @@
 //! The store's public calls. Each takes the locks of the parts that do the work.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -47,6 +48,8 @@ pub struct Store {
     durable: AtomicU64,
     rewinds: AtomicU64,
     failure: Mutex<Option<Failure>>,
+    /// The last error of each kind of maintenance, until that succeeds.
+    pub(crate) setbacks: Mutex<BTreeMap<&'static str, String>>,
     is_paused: AtomicBool,
 }
 
@@ -74,6 +77,7 @@ impl Store {
             tree,
             rewinds: 0.into(),
             failure: Mutex::default(),
+            setbacks: Mutex::default(),
             is_paused: false.into(),
         });
         // The node may have stopped for a full disk, and has files to write before it can run again.
@@ -356,7 +360,7 @@ impl Store {
     pub fn export(&self) -> Result<(u64, Vec<Pinned>)> {
         let mut flusher = self.flusher.lock();
         self.flush_with(&mut flusher)?;
-        Ok((self.durable(), transfer::pin(&self.files.dir, &flusher)?))
+        Ok((self.durable(), self.note(transfer::pin(&self.files.dir, &flusher))?))
     }
 
     /// Where the files of a peer's export are gathered. It outlives a restart, so that a copy can resume.
@@ -368,11 +372,27 @@ impl Store {
         transfer::discard_staged(&self.home)
     }
 
+    /// Checks the staged export as [`Store::scrub`] does the store. What it finds does not stop this one.
+    pub fn scrub_staged(&self) -> Result<()> {
+        transfer::scrub_staged(&self.home, &self.options)
+    }
+
+    /// Empties the store, to make room for an export. Otherwise it is like [`Store::import`].
+    pub fn clear(&self) -> Result<()> {
+        self.replace(|| transfer::accept_nothing(&self.home))?;
+        self.tend_reserve();
+        Ok(())
+    }
+
     /// Replaces the contents with the staged export, whose files must be durable, and returns its log index.
     /// Readers carry on from their positions, unless it [rewinds](Store::rewinds). No [`Store::apply`] may run meanwhile.
     pub fn import(&self) -> Result<u64> {
+        self.replace(|| transfer::accept_staged(&self.home, &self.options))
+    }
+
+    fn replace(&self, accept: impl FnOnce() -> Result<()>) -> Result<u64> {
         let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
-        transfer::accept_staged(&self.home, &self.options)?;
+        accept()?;
         // From here on the old files are going, so a store that cannot take up the new ones must stop.
         let loaded = transfer::settle(&self.home).and_then(|_| Version::load(&self.files, &self.options));
         let replaced =
@@ -393,6 +413,13 @@ impl Store {
     /// Why the store has stopped, if it has. Its node must then serve nobody.
     pub fn failure(&self) -> Option<Failure> {
         self.failure.lock().clone()
+    }
+
+    /// What will stop the store if it goes on, in words for an operator.
+    pub fn troubles(&self) -> Vec<String> {
+        let describe = |(work, error): (_, &String)| format!("its store cannot {work}: {error}");
+        let tight = self.reserve.is_tight().then(|| "its disk is nearly full".to_owned());
+        self.setbacks.lock().iter().map(describe).chain(tight).collect()
     }
 
     fn ensure_running(&self) -> Result<()> {

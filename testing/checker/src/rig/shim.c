@@ -2,6 +2,7 @@
 //
 //   full, unsyncable   A symbolic link to a directory. Writes, or syncs, of files below it fail.
 //   hung               The same, but syncs wait while it exists.
+//   endless            The same, but only writes of the compaction thread wait. It says so on standard error.
 //   partition          While it exists, so may files named PID-IP:PORT: that process cannot reach that address.
 //   clock-PID          A symbolic link to a number. That process's wall clock is ahead by so many seconds.
 //
@@ -20,6 +21,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -60,10 +62,18 @@ static int send_error(int fd) {
     return is_cut((struct sockaddr *)&peer) ? EHOSTUNREACH : 0;
 }
 
+static void hold_merge(int fd) {
+    char thread[16];
+    if (prctl(PR_GET_NAME, thread) || strcmp(thread, "compact") || !is_below("endless", fd)) return;
+    dprintf(STDERR_FILENO, "a merge is being held\n");
+    while (is_below("endless", fd)) usleep(10000);
+}
+
 static int write_error(int fd, int64_t at) {
     struct stat file;
     if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return send_error(fd);
     if (is_below("full", fd)) return ENOSPC;
+    hold_merge(fd);
     if (at == AT_CURSOR) at = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
     fsetxattr(fd, UNSYNCED, &at, sizeof at, XATTR_CREATE);
     return 0;

@@ -16,6 +16,8 @@ pub enum DiskTrouble {
     Unsyncable,
     /// Every sync waits, so that what was written stays unsynced.
     Hung,
+    /// A merge that has begun to write never ends.
+    EndlessMerge,
 }
 
 pub struct Shim {
@@ -54,6 +56,7 @@ impl Shim {
             DiskTrouble::Full => "full",
             DiskTrouble::Unsyncable => "unsyncable",
             DiskTrouble::Hung => "hung",
+            DiskTrouble::EndlessMerge => "endless",
         };
         Ok(symlink(dir.canonicalize()?, self.switches.join(name))?)
     }

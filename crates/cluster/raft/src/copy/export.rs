@@ -54,6 +54,8 @@ pub struct Exporter {
     arriving: Mutex<Option<(Arc<Relay>, Offer)>>,
     /// Whoever has begun on it may finish, even after this node has.
     last_relay: Mutex<Weak<Relay>>,
+    /// Held while the machine checks its files, of which no copy is offered meanwhile.
+    scrubbing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Exporter {
@@ -74,6 +76,7 @@ impl Exporter {
             active: Leases::default(),
             arriving: Mutex::default(),
             last_relay: Mutex::default(),
+            scrubbing: Arc::default(),
         }
     }
 
@@ -84,6 +87,9 @@ impl Exporter {
             let (id, next) = (self.tasks.random(), end_of_offer(&offer)?);
             self.renew(caller, Arc::new(Offered { id, files: Files::Relayed(relay), next }));
             return Ok(Offer { id, ..offer });
+        }
+        if self.scrubbing.try_lock().is_err() {
+            return Err(Error::unavailable("the peer is checking its files for damage"));
         }
         let (log, applier) = (self.storage.log(), self.storage.applier());
         if with_voter_part {
@@ -173,11 +179,31 @@ impl Exporter {
         let piece = match &offered.files {
             Files::Own(export) => {
                 let export = export.clone();
-                self.workers.run(move || export.piece(wanted)).await
+                let piece = self.workers.run(move || export.piece(wanted)).await;
+                piece.inspect_err(|error| self.scrub(error))
             }
             Files::Relayed(relay) => relay.piece(&self.workers, wanted).await,
         };
         piece.map_err(Error::refused)
+    }
+
+    /// The receiver has found its copy damaged. One that was only passed on is checked here when it has arrived.
+    pub fn note_damage(&self, caller: &str) {
+        if self.offered.current().get(caller).is_none_or(|offered| matches!(offered.files, Files::Own(_))) {
+            self.scrub(format!("{caller} found its copy damaged"));
+        }
+    }
+
+    fn scrub(&self, reason: impl std::fmt::Display) {
+        let Ok(scrubbing) = self.scrubbing.clone().try_lock_owned() else { return };
+        tracing::warn!("checking this node's files, since a peer could not copy them: {reason}");
+        let machine = self.storage.applier().machine();
+        let scrub = self.workers.run(move || {
+            let _scrubbing = scrubbing;
+            machine.scrub();
+            Ok(())
+        });
+        self.tasks.spawn(async move { drop(scrub.await) });
     }
 
     /// Lets go of the files. The log is kept a little longer, until the receiver asks for it.
@@ -201,7 +227,8 @@ impl Exporter {
     }
 }
 
-fn end_of_offer(offer: &Offer) -> Result<u64, Error> {
+/// The end of the entries that the files hold.
+pub fn end_of_offer(offer: &Offer) -> Result<u64, Error> {
     let base: Position = offer.base.clone().try_into().map_err(Error::unavailable)?;
     Ok(base.last_log_id.next_index())
 }

@@ -1,15 +1,17 @@
-//! The receiving side. The machine is given up only once the whole copy is on this node's disk.
+//! The receiving side. The machine is given up only once the whole copy is on this node's disk and has been checked,
+//! unless the disk cannot hold both.
 
-use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
-use bucketsync_recovery::Lineage;
-use bucketsync_transfer::{Download, Interruption, Pace, Piece, Wanted};
+use bucketsync_transfer::{Download, Interruption, Listed, Pace, Piece, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::export::Exporter;
+use super::setbacks::Setbacks;
 use crate::host::Workers;
 use crate::identity::NodeIdentity;
 use crate::log::{Contents, Manifest};
@@ -25,6 +27,7 @@ const DECLINED_RETRY: Duration = Duration::from_millis(100);
 /// A sender that is cut off is waited for as long as the copy has taken so far, since starting again from another
 /// would cost that much, but for no longer than this.
 const MAX_PATIENCE: Duration = Duration::from_secs(60);
+const REMINDER_GAP: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fetched {
@@ -45,49 +48,77 @@ pub struct Importer {
     pub tuning: Tuning,
     /// Held while the staged files are in use.
     pub staging: Mutex<()>,
+    pub setbacks: Setbacks,
+}
+
+/// Why a copy was not taken.
+enum Fault {
+    Sender(Error),
+    /// The files are not what their writer wrote.
+    Damage(io::Error),
+    Local(io::Error),
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Sender(error) => error.fmt(f),
+            Self::Damage(error) => {
+                write!(f, "the peer's files are damaged, or else this node's disk is: {error}")
+            }
+            Self::Local(error) => error.fmt(f),
+        }
+    }
 }
 
 impl Importer {
-    /// Replaces the machine and the log with a copy from `source`, if its lineage `is_wanted`. An error is a failure of
-    /// the local log.
+    /// Replaces the machine and the log with a copy from `source`, if its offer `is_wanted`. An error is a failure of the
+    /// local log.
     pub async fn fetch(
         &self,
         source: &str,
         contents: Contents,
-        is_wanted: impl Fn(&Lineage) -> bool,
+        is_wanted: impl Fn(&Offer) -> bool,
     ) -> io::Result<Fetched> {
         self.touch.set(false);
         let (_staging, caller) = (self.staging.lock().await, self.identity.label());
-        let offer = match self.ask_for_offer(source, &caller, contents).await {
-            Ok(offer) => offer,
-            Err(error) => {
-                self.lifecycle
-                    .wait_for(format!("a copy of the data, which {source} does not offer: {error}"));
-                self.peers.hang_up(source, TrafficClass::Copy);
-                sleep(DECLINED_RETRY).await;
-                return Ok(Fetched::Declined);
-            }
-        };
-        self.lifecycle.wait_for(format!("a copy of the data from {source}"));
-        let downloaded = match is_wanted(&offer.lineage) {
-            true => self.download(source, &caller, offer, contents).await,
-            false => Err(Error::unavailable("the peer is now in another incarnation")),
-        };
-        let copied = match downloaded {
-            Ok(manifest) => self.import(manifest).await?,
-            Err(error) => Err(error),
-        };
-        let _ =
-            timeout(RETRY, self.peers.call(source, TrafficClass::Copy, Request::EndCopy { caller })).await;
+        let copied =
+            match timeout(self.setbacks.patience(), self.ask_for_offer(source, &caller, contents)).await {
+                Ok(Ok(offer)) if is_wanted(&offer) => {
+                    self.lifecycle.wait_for(format!("a copy of the data from {source}"));
+                    self.take(source, &caller, offer, contents).await?
+                }
+                Ok(Ok(_)) => {
+                    Err(Fault::Sender(Error::unavailable("the peer is in another incarnation, or behind")))
+                }
+                Ok(Err(error)) => {
+                    self.lifecycle
+                        .wait_for(format!("a copy of the data, which {source} does not offer: {error}"));
+                    self.peers.hang_up(source, TrafficClass::Copy);
+                    sleep(DECLINED_RETRY).await;
+                    return Ok(Fetched::Declined);
+                }
+                Err(_) => Err(Fault::Sender(self.give_up())),
+            };
+        let end = Request::EndCopy { caller, is_damaged: matches!(copied, Err(Fault::Damage(_))) };
+        let _ = timeout(RETRY, self.peers.call(source, TrafficClass::Copy, end)).await;
         self.peers.hang_up(source, TrafficClass::Copy);
-        match &copied {
-            Ok(()) => tracing::info!(source, index = self.storage.applier().end(), "copied the data"),
-            Err(error) => {
-                tracing::warn!(source, %error, "could not copy the data; will try again");
-                sleep(RETRY).await;
-            }
+        let Err(fault) = copied else {
+            tracing::info!(source, index = self.storage.applier().end(), "copied the data");
+            self.setbacks.note_success();
+            return Ok(Fetched::Copied);
+        };
+        tracing::warn!(source, error = %fault, "could not copy the data; will try again");
+        if !matches!(fault, Fault::Local(_)) {
+            self.setbacks.note_failure(source);
         }
-        Ok(if copied.is_ok() { Fetched::Copied } else { Fetched::Failed })
+        sleep(RETRY).await;
+        Ok(Fetched::Failed)
+    }
+
+    fn give_up(&self) -> Error {
+        self.setbacks.note_timeout();
+        Error::refused("the peer has sent nothing for too long")
     }
 
     async fn ask_for_offer(&self, source: &str, caller: &str, contents: Contents) -> Result<Offer, Error> {
@@ -99,43 +130,102 @@ impl Importer {
         }
     }
 
-    /// Stages the files of an export, and returns the manifest of the log that follows them.
-    async fn download(
+    /// Downloads, checks and imports one export.
+    async fn take(
         &self,
         source: &str,
         caller: &str,
         offer: Offer,
         contents: Contents,
-    ) -> Result<Manifest, Error> {
+    ) -> io::Result<Result<(), Fault>> {
         let Offer { id, files, base, lineage } = offer.clone();
-        let manifest = Manifest { base: base.try_into().map_err(Error::unavailable)?, lineage, contents };
+        let manifest = match base.try_into() {
+            Ok(base) => Manifest { base, lineage, contents },
+            Err(error) => return Ok(Err(Fault::Sender(Error::unavailable(error)))),
+        };
+        let heard = parking_lot::Mutex::new(Instant::now());
         let fetch = async |wanted| {
             let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
-            match self.peers.call(source, TrafficClass::Copy, request).await? {
+            let mut call = pin!(self.peers.call(source, TrafficClass::Copy, request));
+            let reply = loop {
+                // Pieces queue behind each other, so only the time since the last one counts.
+                match timeout(self.setbacks.patience(), &mut call).await {
+                    Ok(reply) => break reply?,
+                    Err(_) if heard.lock().elapsed() >= self.setbacks.patience() => {
+                        return Err(self.give_up());
+                    }
+                    Err(_) => {}
+                }
+            };
+            *heard.lock() = Instant::now();
+            match reply {
                 Reply::Piece(piece) => Ok(piece),
                 _ => Err(unexpected_reply()),
             }
         };
-
-        let pace = Pace { piece_bytes: self.tuning.batch_bytes as u32, depth: self.tuning.copy_depth };
-        let machine = self.storage.applier().machine();
-        let prepare = move || Download::prepare(&files, pace, |part| machine.staging(part));
-        self.exporter.close_relay().await.map_err(Error::unavailable)?;
-        let failure = match self.workers.run(prepare).await {
-            Ok(download) => {
-                let is_for_replicas = contents == Contents::SharedOnly;
-                let _relay = is_for_replicas.then(|| self.exporter.relay(download.relay(), offer));
-                match self.persist(download, source, fetch).await {
-                    Ok(()) => return Ok(manifest),
-                    Err(Interruption::Sender(error)) => return Err(error),
-                    Err(Interruption::Local(error)) => error,
-                }
+        // The sender keeps its log for a receiver that goes on asking, and a large copy takes minutes to check and import.
+        let keep_asking = async {
+            loop {
+                sleep(REMINDER_GAP).await;
+                let wanted = Wanted { file: 0, offset: 0, bytes: 0, held: None };
+                let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
+                let _ = timeout(REMINDER_GAP, self.peers.call(source, TrafficClass::Copy, request)).await;
             }
-            Err(error) => error,
         };
-        // The disk may be full, and the machine needs the room.
-        let _ = self.remove_staged().await;
-        Err(Error::unavailable(failure))
+
+        self.make_room(&files).await?;
+        let outcome = match self.download(source, offer, contents, fetch).await {
+            Ok(()) => tokio::select! {
+                biased;
+                outcome = self.check_and_import(manifest) => outcome?,
+                () = keep_asking => unreachable!("it loops"),
+            },
+            failure => failure,
+        };
+        if matches!(outcome, Err(Fault::Local(_) | Fault::Damage(_))) {
+            // The disk may be full, and the machine needs the room.
+            let _ = self.remove_staged().await;
+        }
+        Ok(outcome)
+    }
+
+    /// Deletes the machine if the disk cannot hold the copy beside it. A voter's data goes only if that is enough.
+    async fn make_room(&self, files: &[Listed]) -> io::Result<()> {
+        let (machine, files) = (self.storage.applier().machine(), files.to_vec());
+        let is_dear =
+            self.storage.log().contents() == Contents::Whole && self.storage.applier().machine_end() > 0;
+        let is_in_the_way = move || {
+            let lacking = Download::lacking_bytes(&files, |part| machine.staging(part))?;
+            Ok(lacking > 0 && (!is_dear || lacking <= machine.disk_bytes()))
+        };
+        if !self.workers.run(is_in_the_way).await.unwrap_or(false) {
+            return Ok(());
+        }
+        tracing::warn!(
+            "the disk has no room for a copy beside this node's old data, which is therefore deleted first"
+        );
+        self.storage.clear().await
+    }
+
+    /// Stages the files of an export.
+    async fn download<F: Future<Output = Result<Piece, Error>>>(
+        &self,
+        source: &str,
+        offer: Offer,
+        contents: Contents,
+        fetch: impl Fn(Wanted) -> F,
+    ) -> Result<(), Fault> {
+        let pace = Pace { piece_bytes: self.tuning.batch_bytes as u32, depth: self.tuning.copy_depth };
+        let (machine, files) = (self.storage.applier().machine(), offer.files.clone());
+        let prepare = move || Download::prepare(&files, pace, |part| machine.staging(part));
+        self.exporter.close_relay().await.map_err(Fault::Local)?;
+        let download = self.workers.run(prepare).await.map_err(Fault::Local)?;
+        let is_for_replicas = contents == Contents::SharedOnly;
+        let _relay = is_for_replicas.then(|| self.exporter.relay(download.relay(), offer));
+        self.persist(download, source, fetch).await.map_err(|interruption| match interruption {
+            Interruption::Sender(error) => Fault::Sender(error),
+            Interruption::Local(error) => Fault::Local(error),
+        })
     }
 
     /// Runs the download, and runs it again after a cut.
@@ -168,11 +258,17 @@ impl Importer {
         }
     }
 
-    async fn import(&self, manifest: Manifest) -> io::Result<Result<(), Error>> {
-        let paused = self.storage.applier().pause().await;
-        self.storage.discard(&paused).await?;
+    async fn check_and_import(&self, manifest: Manifest) -> io::Result<Result<(), Fault>> {
         let (applier, with_voter_part) =
             (self.storage.applier().clone(), manifest.contents == Contents::Whole);
+        let machine = applier.machine();
+        match self.workers.run(move || machine.scrub_staged(with_voter_part)).await {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Err(Fault::Damage(error))),
+            Err(error) => return Ok(Err(Fault::Local(error))),
+        }
+        let paused = self.storage.applier().pause().await;
+        self.storage.discard(&paused).await?;
         let import = move || {
             let imported = applier.machine().import(with_voter_part);
             applier.locate_machine();
@@ -180,7 +276,7 @@ impl Importer {
         };
         match self.workers.run(import).await? {
             (Ok(()), paused) => self.storage.adopt_copy(&paused, manifest).await.map(Ok),
-            (Err(error), _) => Ok(Err(Error::unavailable(error))),
+            (Err(error), _) => Ok(Err(Fault::Local(error))),
         }
     }
 

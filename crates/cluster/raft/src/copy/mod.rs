@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod setbacks;
 
-pub use export::{Exporter, MAX_COPIES};
+pub use export::{Exporter, MAX_COPIES, end_of_offer};
 pub use import::{Fetched, Importer};

@@ -82,6 +82,9 @@ pub enum Request {
     },
     EndCopy {
         caller: String,
+        /// The files that arrived failed their checks.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_damaged: bool,
     },
     /// For the node's handler.
     Ask {
@@ -89,6 +92,10 @@ pub enum Request {
         leader_only: bool,
     },
     Change(MembershipChange),
+    /// Asks a voter which read replicas it remembers, once it has forgotten these.
+    Replicas {
+        forget: Vec<String>,
+    },
     /// Answered at once, with the loads that the other node knows.
     Gossip {
         caller: String,
@@ -106,17 +113,26 @@ impl Request {
             | Self::Pull(Pull { caller, .. })
             | Self::StartCopy { caller, .. }
             | Self::Piece { caller, .. }
-            | Self::EndCopy { caller }
+            | Self::EndCopy { caller, .. }
             | Self::Gossip { caller, .. } => Some(caller),
-            Self::Ask { .. } | Self::Change(_) => None,
+            Self::Ask { .. } | Self::Change(_) | Self::Replicas { .. } => None,
         }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Report { report: Box<Report>, details: Box<Details>, caller_ip: IpAddr },
-    Admission { admission: Admission, roster: Roster },
+    Report {
+        report: Box<Report>,
+        details: Box<Details>,
+        caller_ip: IpAddr,
+    },
+    Admission {
+        admission: Admission,
+        roster: Roster,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        replicas: Vec<String>,
+    },
     Raft(RaftReply),
     ReadPoint(ReadPoint),
     Pulled(Pulled),
@@ -125,6 +141,7 @@ pub enum Reply {
     Answer(Bytes),
     Done,
     Gossip(Vec<Rumour>),
+    Replicas(Vec<String>),
 }
 
 /// One node's load, on its way round the cluster: its name, the process and the count of the value there, the value's

@@ -71,3 +71,34 @@ async fn replicas_that_start_together_pass_a_copy_on_while_it_arrives() {
     nodes.agree().await;
     assert!((3..12).all(|at| nodes.at(at).status().snapshots_received == 1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_that_hangs_is_left_for_another() {
+    let mut nodes = Nodes::new(3, 1);
+    (0..3).for_each(|at| nodes.start(at));
+    let [leader, emptied, follower] = nodes.by_role().await;
+    nodes.kill(emptied).await;
+    nodes.wipe(emptied);
+    nodes.write_past_the_log().await;
+    // A replica asks a follower first, and a voter the leader.
+    for (receiver, hung) in [(3, follower), (emptied, leader)] {
+        nodes.nodes[hung].list.export_hangs.store(true, SeqCst);
+        nodes.start(receiver);
+        nodes.agree().await;
+        nodes.nodes[hung].list.export_hangs.store(false, SeqCst);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_data_makes_way_for_a_copy_that_does_not_fit_beside_it() {
+    let mut nodes = Nodes::started(3, 0).await;
+    let [_, away, _] = nodes.by_role().await;
+    nodes.write(10).await;
+    nodes.agree().await;
+    nodes.shut_down(away).await;
+    nodes.write_past_the_log().await;
+    nodes.nodes[away].list.is_cramped.store(true, SeqCst);
+    nodes.start(away);
+    nodes.agree().await;
+    assert_eq!(nodes.at(away).status().snapshots_received, 1);
+}

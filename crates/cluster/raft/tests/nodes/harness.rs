@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
+use crate::full_disk::FullDisk;
 use crate::network::{Routed, Routes};
 
 type Items = Vec<(u64, Bytes, Bytes)>;
@@ -30,6 +31,10 @@ pub struct List {
     staging: Arc<OnceLock<TempDir>>,
     /// `apply` does not return while this is set.
     pub hangs: AtomicBool,
+    /// Nor does `export` while this is.
+    pub export_hangs: AtomicBool,
+    /// The disk has no room for a copy while the list holds anything.
+    pub is_cramped: AtomicBool,
 }
 
 impl List {
@@ -81,6 +86,9 @@ impl Machine for List {
     }
 
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
+        while self.export_hangs.load(Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let (mut items, temp) = (self.items.lock().clone(), TempDir::new()?);
         items.iter_mut().filter(|_| !with_voter_part).for_each(|item| item.2.clear());
         std::fs::write(temp.path().join("items"), postcard::to_stdvec(&items).map_err(io::Error::other)?)?;
@@ -89,12 +97,26 @@ impl Machine for List {
     }
 
     fn staging(&self, _: &str) -> io::Result<Dir> {
+        if self.is_cramped.load(Ordering::SeqCst) && self.applied() > 0 {
+            return Ok(Dir::on(Arc::new(FullDisk), "/full"));
+        }
         Ok(Dir::existing(self.staging.get_or_init(|| TempDir::new().unwrap()).path()))
     }
 
     fn discard_staged(&self) -> io::Result<()> {
         let staging = self.staging("list")?;
         Ok(staging.list()?.iter().try_for_each(|name| staging.remove(name))?)
+    }
+
+    fn scrub_staged(&self, _: bool) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn scrub(&self) {}
+
+    fn clear(&self) -> io::Result<()> {
+        self.items.lock().clear();
+        self.flush()
     }
 
     fn import(&self, _: bool) -> io::Result<()> {

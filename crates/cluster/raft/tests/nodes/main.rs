@@ -2,6 +2,7 @@
 
 mod basics;
 mod copies;
+mod full_disk;
 mod harness;
 mod names;
 mod network;

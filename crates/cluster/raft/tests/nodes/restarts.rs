@@ -264,3 +264,23 @@ async fn a_sole_voter_whose_log_is_damaged_goes_on_from_its_machine() {
     nodes.write(5).await;
     nodes.agree().await;
 }
+
+#[tokio::test]
+async fn entries_expire_on_a_node_that_restarts_more_often_than_that() {
+    let mut nodes = Nodes::new(1, 0);
+    let period = std::time::Duration::from_secs(5);
+    nodes.tuning = bucketsync_cluster::Tuning { retain_time: period, ..Default::default() };
+    let oldest = nodes.nodes[0].options.dir.join(format!("{:020}.log", 0));
+    for _ in 0..20 {
+        nodes.start(0);
+        nodes.write(1).await;
+        tokio::time::sleep(period / 5).await;
+        nodes.write(1).await;
+        nodes.agree().await;
+        nodes.shut_down(0).await;
+        if !oldest.exists() {
+            return;
+        }
+    }
+    panic!("the first entries are still there");
+}

@@ -291,3 +291,54 @@ fn a_better_voter_gets_time_to_give_up_a_start_that_too_few_accepted() {
     scene.expect("a", "c to start");
     scene.with(|it| it.waited = 2 * LONG_GRACE).expect("a", "start");
 }
+
+/// Puts those nodes in another cluster, as a survey by `a` files them.
+fn estranged(mut scene: Scene, strangers: &str) -> Scene {
+    for name in names(strangers) {
+        let mut report = scene.survey.reports.remove(&name).unwrap();
+        report.lineage = Lineage::default().extended(2, 1, None);
+        let own = scene.survey.reports["a"].clone();
+        assert!(!scene.survey.add(&own, name, report));
+    }
+    scene
+}
+
+#[test]
+fn a_stranger_among_the_voters_needs_an_operator_only_if_the_rest_cannot_start() {
+    estranged(Scene::new(&[9, 9, 9]), "c").expect("a", "start");
+    let without_record = estranged(Scene::new(&[9, 9, 9]), "c").with(|it| it.record = Ok(None));
+    without_record.expect("a", "an operator: a and c hold data from different");
+}
+
+#[test]
+fn restored_voters_do_not_start_beside_one_that_holds_a_later_cluster_of_theirs() {
+    let mut scene = estranged(Scene::new(&[9, 9, 9]), "c");
+    scene.survey.strangers.get_mut("c").unwrap().lineage = Lineage::default().extended(2, 2, None);
+    scene.expect("a", "an operator: a and c hold data from different");
+}
+
+#[test]
+fn a_voter_whose_cluster_has_been_replaced_leaves_raft_to_say_so() {
+    assert!(should_leave(&estranged(Scene::new(&[9, 9, 9]).voting("a", 0), "bc").view("a")));
+}
+
+#[test]
+fn emptied_voters_do_not_go_back_to_the_seeds_from_before_a_change_of_voters() {
+    let stale = |ends, voters, seeds| {
+        Scene::new(ends).record(|it| it.voters = names(voters)).with(|it| it.seeds = names(seeds))
+    };
+    let voters = |view: View| match next_step(&view) {
+        Step::Coordinate(start) => start.membership.configs,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(voters(stale(&[0, 0, 0], "abc", "a").view("a")), [names("abc")]);
+    assert_eq!(voters(stale(&[0, 0, 0], "abc", "abd").view("a")), [names("abc")]);
+    let replica = |it: &mut Report| (it.is_whole, it.membership) = (false, Membership::of(names("ab")));
+    assert_eq!(voters(stale(&[0, 0, 9], "ab", "abc").report("c", replica).view("a")), [names("ab")]);
+
+    // This may be the first start of a larger cluster.
+    let scene = stale(&[0, 0], "ab", "abc");
+    scene.expect("a", "a leader, or else every voter (c)");
+    assert_eq!(check_forced_start(&scene.view("a")), Ok(()));
+    assert_eq!(voters(View { is_forced: true, ..scene.view("a") }), [names("ab")]);
+}
