@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bucketsync_cluster::{Cluster, Entry, Leader};
-use bucketsync_ingest::{Deposed, Handle, Log, Refusal, Reply, Request, Surroundings, System, config_hash};
+use bucketsync_cluster::{Cluster, Entry, Leader, MAX_ENTRY_BYTES};
+use bucketsync_ingest::{
+    Deposed, Handle, Log, Options, Refusal, Reply, Request, Surroundings, System, config_hash,
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -108,7 +110,7 @@ pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
         let (log, cancel) = (Arc::new(LeaderLog(leader.clone())), stop.child_token());
         let (source, index) = (Arc::new(settings::source(&node.config)), node.machine.index.clone());
         let surroundings = Surroundings {
-            options: settings::ingest(&node.config),
+            options: Options { largest_entry_bytes: MAX_ENTRY_BYTES, ..settings::ingest(&node.config) },
             source,
             log,
             index,

@@ -8,6 +8,10 @@ use futures::future::BoxFuture;
 #[error("this node no longer leads the cluster")]
 pub struct Deposed;
 
+/// What the writer seals as one entry. It is several of the log's if many tables have changed, and counts as applied once
+/// they all are. Each has its shared part and its voters' part.
+pub type Sealed = Vec<(Bytes, Bytes)>;
+
 /// The replicated log, for one term of leadership.
 ///
 /// Every entry of earlier terms must have been applied to the row index before ingest is given one.

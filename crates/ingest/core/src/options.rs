@@ -9,6 +9,10 @@ pub struct Options {
     pub workers: usize,
     /// How much may be in entries that the log has not yet applied.
     pub in_flight_bytes: usize,
+    /// The most that the log takes in one entry.
+    pub largest_entry_bytes: usize,
+    /// Descriptions of tables that change together are spread over several entries if they pass this.
+    pub table_bytes_per_entry: usize,
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
@@ -53,6 +57,8 @@ impl Default for Options {
             // Enough to keep a log with a 50 ms round trip busy, and little enough that a small transaction behind a copy
             // waits tens of milliseconds at most.
             in_flight_bytes: 8 << 20,
+            largest_entry_bytes: 64 << 20,
+            table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
             checkpoint_interval: Duration::from_millis(5),
             catalog_interval: Duration::from_secs(1),

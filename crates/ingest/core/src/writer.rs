@@ -12,8 +12,7 @@ use std::time::Duration;
 
 use bucketsync_model::{BatchBuilder, Event, Holds, OpId};
 use bucketsync_postgres_api::Position;
-use bucketsync_row_index::{Key, TableId, Value};
-use bytes::Bytes;
+use bucketsync_row_index::{Changes, Key, TableId, Value};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -23,10 +22,11 @@ use crate::census::Watch;
 use crate::clock::Now;
 use crate::identity::SPARE_IDS;
 use crate::json;
+use crate::log::Sealed;
 use crate::overlay::{EntryNumber, Overlay, Probe};
 use crate::progress::Progress;
 use crate::shared_status::SharedStatus;
-use crate::state::{Clearance, Held, State, StateWriter};
+use crate::state::{Clearance, ExtraEntries, Held, State, StateWriter};
 use crate::stop::Result;
 use crate::table::{Tracked, Urgency};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
@@ -61,7 +61,7 @@ pub struct Writer {
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
-    sealed: Vec<(Bytes, Bytes)>,
+    sealed: Vec<Sealed>,
     window: Window,
     /// The last entry that wrote a row or published.
     last_significant: EntryNumber,
@@ -88,6 +88,7 @@ impl Writer {
         now: Now,
     ) -> Result<Self> {
         let (progress, state) = (Progress::load(index)?, State::load(index)?);
+        let state_writer = StateWriter::open(index, options.table_bytes_per_entry)?;
         status.committed(&progress, Counters::default());
         status.problems(state.iter().flat_map(State::problems).collect());
         Ok(Self {
@@ -96,8 +97,8 @@ impl Writer {
             is_reviewed: false,
             takeover_watch: Watch::default(),
             now,
-            state_changed: state.is_none(),
-            state_writer: StateWriter::open(index)?,
+            state_changed: state.is_none() || state_writer.is_unsettled(),
+            state_writer,
             state: state.unwrap_or_else(|| State::new(rng)),
             summary: OnceLock::new(),
             sealed_progress: progress,
@@ -248,8 +249,8 @@ impl Writer {
         position
     }
 
-    /// The shared and the voters' part of each entry, in order.
-    pub fn take_sealed(&mut self) -> impl Iterator<Item = (Bytes, Bytes)> {
+    /// In order.
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = Sealed> {
         self.sealed.drain(..)
     }
 
@@ -360,11 +361,15 @@ impl Writer {
         }
         let mut changes = self.overlay.seal(self.applied());
         changes.put(Key::PROGRESS, &json::encode(&self.progress));
+        let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
-            self.state_writer.write(&self.state, &mut changes);
+            extra = self.state_writer.write(&self.state, &mut changes);
             self.state.problems()
         });
-        let bytes = shared.len() + changes.bytes().len();
+        let mut sealed = Sealed::from_iter(self.without_ops(extra.before, self.sealed_progress.last_id));
+        sealed.push((shared, changes.finish().into()));
+        sealed.extend(self.without_ops(extra.after, last_id));
+        let bytes = sealed.iter().map(|(shared, voters_only)| shared.len() + voters_only.len()).sum();
         self.counters.entries += 1;
         self.counters.entry_bytes += bytes as u64;
         self.counters.checkpoints += u64::from(publishes);
@@ -381,6 +386,13 @@ impl Writer {
             problems,
             waiters,
         });
-        self.sealed.push((shared, changes.finish().into()));
+        self.sealed.push(sealed);
+    }
+
+    /// Makes entries that change only the row index, and follow `last_id` in the log.
+    fn without_ops(&self, entries: Vec<Changes>, last_id: OpId) -> Sealed {
+        let shared =
+            || BatchBuilder::new(last_id).finish(false, self.now.unix_ms()).expect("it takes no id").0;
+        entries.into_iter().map(|changes| (shared(), changes.finish().into())).collect()
     }
 }

@@ -28,15 +28,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_postgres_api::Source;
-use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::appender::Oversized;
 pub use self::host::{Host, System};
 use self::link::SourceLink;
 pub use self::teardown::release_record;
 use crate::clock::Now;
+use crate::log::Sealed;
 use crate::overlay::EntryNumber;
 use crate::pipeline::{Action, Event, Pipeline};
 use crate::request::Responder;
@@ -46,6 +47,8 @@ use crate::{Deposed, Log, Options, Request, RowIndex};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_secs(1);
+/// Making such an entry again is costly, and only an operator can make it smaller.
+const OVERSIZED_RETRY: Duration = Duration::from_secs(10);
 
 /// What one term works with.
 pub struct Surroundings {
@@ -66,36 +69,54 @@ pub struct Driver {
     term: u64,
     incarnation: u64,
     inbox: mpsc::Receiver<(Request, Responder)>,
-    entries: mpsc::UnboundedSender<(Bytes, Bytes)>,
+    entries: mpsc::UnboundedSender<Sealed>,
     /// It closes when the log refuses an entry.
     applied: watch::Receiver<EntryNumber>,
-    _appender: AbortOnDropHandle<()>,
+    appender: AbortOnDropHandle<Option<Oversized>>,
 }
 
 impl Driver {
     /// Returns only when the term is over.
     pub async fn run(
-        Surroundings { options, source, log, index, host }: Surroundings,
+        surroundings: Surroundings,
+        status: Arc<SharedStatus>,
+        mut inbox: mpsc::Receiver<(Request, Responder)>,
+    ) -> Result {
+        let (mut refusal, mut reconnects) = (None, 0);
+        loop {
+            let mut driver = Self::open(&surroundings, status.clone(), inbox)?;
+            driver.pipeline.resume_reconnects(reconnects);
+            let Err(stop) = driver.keep_following(refusal).await;
+            let Stop::Deposed(_) = stop else { return Err(stop) };
+            // The pipeline is ahead of the log, so it starts again from the row index.
+            drop(driver.entries);
+            refusal = Some(joined(driver.appender.await)?.ok_or(stop)?);
+            (inbox, reconnects) = (driver.inbox, driver.pipeline.reconnects());
+        }
+    }
+
+    fn open(
+        Surroundings { options, source, log, index, host }: &Surroundings,
         status: Arc<SharedStatus>,
         inbox: mpsc::Receiver<(Request, Responder)>,
-    ) -> Result {
+    ) -> Result<Self> {
         let (term, incarnation) = (log.term(), log.incarnation());
         let pipeline = Pipeline::open(
-            &options,
+            options,
             index.clone(),
             status.clone(),
             incarnation,
             source.address(),
             host.rng(),
-            now(&*host),
+            now(&**host),
         )?;
         let ((entries, to_append), (report, applied)) = (mpsc::unbounded_channel(), watch::channel(0));
-        let _appender = AbortOnDropHandle::new(tokio::spawn(appender::append(log, to_append, report)));
-        let mut driver = Self {
+        let appender = appender::append(log.clone(), options.largest_entry_bytes, to_append, report);
+        Ok(Self {
             pipeline,
-            source,
-            host,
-            index,
+            source: source.clone(),
+            host: host.clone(),
+            index: index.clone(),
             status,
             workers: options.workers,
             term,
@@ -103,20 +124,28 @@ impl Driver {
             inbox,
             entries,
             applied,
-            _appender,
-        };
+            appender: AbortOnDropHandle::new(tokio::spawn(appender)),
+        })
+    }
 
+    async fn keep_following(&mut self, refusal: Option<Oversized>) -> Result<Infallible> {
+        if let Some(refusal) = refusal {
+            self.recover_from(Stop::Blocked(refusal.to_string())).await?;
+            if let Err(stop) = self.serve_during(sleep(OVERSIZED_RETRY)).await {
+                self.recover_from(stop).await?;
+            }
+        }
         let mut pause = FIRST_RETRY;
         loop {
             let started = Instant::now();
-            let Err(stop) = driver.follow_source().await;
+            let Err(stop) = self.follow_source().await;
             if started.elapsed() > LAST_RETRY {
                 pause = FIRST_RETRY;
             }
-            driver.recover_from(stop).await?;
-            match driver.serve_during(sleep(pause)).await {
+            self.recover_from(stop).await?;
+            match self.serve_during(sleep(pause)).await {
                 Ok(()) => pause = LAST_RETRY.min(pause * 2),
-                Err(stop) => driver.recover_from(stop).await?,
+                Err(stop) => self.recover_from(stop).await?,
             }
         }
     }
@@ -154,9 +183,7 @@ impl Driver {
         let outcome = self.pipeline.handle(now(&*self.host), event);
         for action in self.pipeline.take_actions() {
             match (action, &mut link) {
-                (Action::Append { shared, voters_only }, _) => {
-                    self.entries.send((shared, voters_only)).map_err(|_| Deposed)?
-                }
+                (Action::Append(entry), _) => self.entries.send(entry).map_err(|_| Deposed)?,
                 (action, Some(link)) => link.perform(action),
                 (_, None) => {}
             }

@@ -24,6 +24,11 @@ impl Pipeline {
         self.writer.counters.reconnects
     }
 
+    /// Goes on from the count of an earlier pipeline of this term, since it ranks connections.
+    pub fn resume_reconnects(&mut self, reconnects: u64) {
+        self.writer.counters.reconnects = reconnects;
+    }
+
     /// Gives the calls below the time, since none of them is an event.
     pub fn set_time(&mut self, now: Now) {
         self.writer.now = now;

@@ -6,11 +6,11 @@ use bucketsync_postgres_api::{
     CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName,
 };
 use bucketsync_row_index::Key;
-use bytes::Bytes;
 
 use crate::Request;
 use crate::census::{Census, Count};
 use crate::identity::Watermarks;
+use crate::log::Sealed;
 use crate::overlay::EntryNumber;
 use crate::prepare::{Changes, Layouts};
 use crate::reconcile::{ReconciliationId, Start, Step};
@@ -50,10 +50,7 @@ pub enum Event {
 /// An action that fails ends the session. Without a session, only entries are still appended.
 pub enum Action {
     /// Append an entry to the log. Entries must be appended in the order of their actions.
-    Append {
-        shared: Bytes,
-        voters_only: Bytes,
-    },
+    Append(Sealed),
     Acknowledge(Position),
     /// Drop the stream, with all that it has read ahead, and read a new one from here.
     RestartStream {

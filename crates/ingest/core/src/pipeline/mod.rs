@@ -136,8 +136,7 @@ impl Pipeline {
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
-        let entries =
-            self.writer.take_sealed().map(|(shared, voters_only)| Action::Append { shared, voters_only });
+        let entries = self.writer.take_sealed().map(Action::Append);
         entries.chain(self.actions.drain(..)).collect()
     }
 

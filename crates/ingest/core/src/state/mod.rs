@@ -8,12 +8,13 @@
 //! | `hold` | Which definitions are held, and why |
 //! | `clearance` | Whether a checkpoint may be published |
 //! | `leftovers` | Whether an erasure has to wait |
-//! | `storage` | How the state is kept |
+//! | `storage`, `table_storage` | How the state is kept |
 
 mod clearance;
 mod hold;
 mod leftovers;
 mod storage;
+mod table_storage;
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::clearance::Clearance;
 pub use self::hold::{Held, Hold};
 pub use self::storage::{StateWriter, is_torn_down};
+pub use self::table_storage::ExtraEntries;
 use crate::Problem;
 use crate::configs::Configs;
 use crate::identity::Identity;

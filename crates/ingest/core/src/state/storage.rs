@@ -3,21 +3,24 @@
 //! Its parts share one JSON object, with their fields side by side. Each table, and each config that was deployed, has
 //! a key of its own.
 
-use std::collections::BTreeMap;
-
-use bucketsync_row_index::{Changes, Key, TableId};
+use bucketsync_row_index::{Changes, Key};
 
 use super::State;
+use super::table_storage::{ExtraEntries, StoredTables};
 use crate::config_history::{self, HistoryWriter};
 use crate::json::{decode, encode};
-use crate::table::Tracked;
 use crate::{IndexError, RowIndex};
 
 impl State {
     /// `None` if no entry has been applied.
     pub fn load(index: &RowIndex) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
-        state.tables.restore(load_tables(index)?);
+        let [followed, parked] = StoredTables::load(index)?.into_tables();
+        if !parked.is_empty() {
+            state.tables.restore(parked);
+            state.tables.park(|_| true);
+        }
+        state.tables.restore(followed);
         // Earlier releases did not note the texts that a command had deployed.
         state.configs.files.note_earlier(&config_history::hashes(index)?);
         Ok(Some(state))
@@ -46,32 +49,41 @@ pub fn is_torn_down(index: &RowIndex, incarnation: u64) -> Result<bool, IndexErr
 
 /// Puts the state into entries. A table goes in only when it has changed, since there may be thousands.
 pub struct StateWriter {
-    stored: BTreeMap<TableId, Tracked>,
+    tables: StoredTables,
     history: HistoryWriter,
+    table_bytes_per_entry: usize,
 }
 
 impl StateWriter {
-    pub fn open(index: &RowIndex) -> Result<Self, IndexError> {
-        Ok(Self { stored: load_tables(index)?, history: HistoryWriter::open(index)? })
+    pub fn open(index: &RowIndex, table_bytes_per_entry: usize) -> Result<Self, IndexError> {
+        Ok(Self {
+            tables: StoredTables::load(index)?,
+            history: HistoryWriter::open(index)?,
+            table_bytes_per_entry,
+        })
     }
 
-    pub fn write(&mut self, state: &State, changes: &mut Changes) {
-        changes.put(Key::STATE, &encode(state));
+    /// Whether it has something to write even if the state has not changed.
+    pub fn is_unsettled(&self) -> bool {
+        self.tables.is_unsettled()
+    }
+
+    pub fn write(&mut self, state: &State, changes: &mut Changes) -> ExtraEntries {
+        let mut object = encode(state);
+        // Parked tables are in the object, where earlier releases look for them, unless that makes it too large.
+        let parks_apart = object.len() > self.table_bytes_per_entry / 2;
+        if parks_apart {
+            let mut rest = state.clone();
+            rest.tables.unpark(|_| true);
+            object = encode(&rest);
+        }
+        changes.put(Key::STATE, &object);
         self.history.write(&state.configs, changes);
-        for (id, _) in self.stored.extract_if(.., |id, _| !state.tables.contains_key(id)) {
-            changes.put(id.key(), &[]);
-        }
-        for (&id, table) in state.tables.iter() {
-            if self.stored.get(&id) != Some(table) {
-                changes.put(id.key(), &encode(&(id, table)));
-                self.stored.insert(id, table.clone());
-            }
-        }
+        let tables =
+            state.tables.with_parked().map(|(id, table)| (id, table, !state.tables.contains_key(&id)));
+        let tables = tables.filter(|(.., is_parked)| parks_apart || !is_parked);
+        self.tables.write(tables, changes, self.table_bytes_per_entry)
     }
-}
-
-fn load_tables(index: &RowIndex) -> Result<BTreeMap<TableId, Tracked>, IndexError> {
-    index.range(Key::TABLES).map(|entry| decode(&entry?.1)).collect()
 }
 
 #[cfg(test)]

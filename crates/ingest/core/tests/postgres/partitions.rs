@@ -1,5 +1,7 @@
 //! Partitions whose past the catalog cannot vouch for, and partitions whose identity is not their root's.
 
+mod large_schemas;
+
 use bucketsync_ingest::Request;
 use bucketsync_postgres_api::Severity;
 use bucketsync_testkit::{Postgres, PostgresBuilder};
