@@ -13,6 +13,7 @@ mod metrics;
 mod ports;
 mod routes;
 mod status;
+mod strays;
 mod verify;
 
 pub use agreement::hand_over_if_misconfigured;
@@ -21,4 +22,5 @@ pub use history::{Sample, SampleHistory, record_history};
 pub use ports::{serve_admin, serve_metrics};
 pub use routes::{ChecksumQuery, ChecksumReply, CompactRequest, Problem, Switch, VotersChange, routes};
 pub use status::{Biggest, Report, Status};
+pub use strays::find_strays;
 pub use verify::{Verdict, VerifyRequest, audit};

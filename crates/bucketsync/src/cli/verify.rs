@@ -11,7 +11,7 @@ use crate::admin::{Verdict, VerifyRequest};
 
 #[derive(Args)]
 pub struct Verify {
-    /// Append the difference, so that tablets download only the rows that were wrong
+    /// Append the difference, so that tablets download the rows that were wrong
     #[arg(long)]
     repair: bool,
     #[command(flatten)]
@@ -39,11 +39,11 @@ impl Verify {
     }
 }
 
-fn describe(Verdict { source, nodes, .. }: &Verdict) -> String {
+fn describe(Verdict { source, nodes, damaged, .. }: &Verdict) -> String {
     let outcome = match (source.rows_differing, source.repaired) {
         (0, _) => "none differs".into(),
         (rows, true) => format!("{} differed, and were repaired", count(rows)),
-        (rows, false) => format!("{} differ; `verify --repair` appends the difference", count(rows)),
+        (rows, false) => format!("{} differ; `verify --repair` mends them", count(rows)),
     };
     let mut parts = vec![format!(
         "Compared {} rows at checkpoint {}: {outcome}.\n",
@@ -51,12 +51,20 @@ fn describe(Verdict { source, nodes, .. }: &Verdict) -> String {
         source.checkpoint
     )];
     parts.extend(source.problems.iter().map(|problem| format!("Problem: {}\n", problem.message)));
+    let remedy = if source.repaired { "They were built again" } else { "A repair builds them again" };
+    parts.extend(damaged.iter().map(|prefix| {
+        format!(
+            "The buckets of {prefix} differ from the row index. {remedy}, and tablets download them anew.\n"
+        )
+    }));
     if !source.differences.is_empty() {
         let rows = source.differences.iter().map(|row| {
-            let kind = match row.kind {
-                DifferenceKind::Missing => "missing from the bucket",
-                DifferenceKind::Stale => "has other data",
-                DifferenceKind::Extra => "should not be in the bucket",
+            let kind = match (row.kind, row.copies) {
+                (_, Some((ours, theirs))) => &format!("is counted as {ours} identical rows, not {theirs}"),
+                (DifferenceKind::Missing, _) => "missing from the bucket",
+                (DifferenceKind::Stale, _) => "has other data",
+                (DifferenceKind::Extra, _) => "should not be in the bucket",
+                (DifferenceKind::Stray, _) => "has a stray version, which no delete removes",
             };
             [row.table.clone(), row.object_id.clone(), row.bucket.clone(), kind.into()]
         });

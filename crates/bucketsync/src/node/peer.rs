@@ -3,6 +3,7 @@
 //! Questions and answers are JSON. A question that an older node does not know is refused, and never
 //! mistaken for another.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,11 @@ pub enum Question {
     /// Answered with the totals of the node's buckets at that checkpoint, once its files have been checked.
     Audit {
         checkpoint: OpId,
+    },
+    /// Answered with the first rows in these buckets that the node's row index does not know.
+    Strays {
+        checkpoint: OpId,
+        prefixes: BTreeSet<String>,
     },
     /// Answered with an [`erasure::Sealed`].
     SealForErasure,
@@ -106,6 +112,9 @@ impl Node {
                 encode(Ok(()))
             }
             Question::Audit { checkpoint } => encode(admin::audit(self, checkpoint).await),
+            Question::Strays { checkpoint, prefixes } => {
+                encode(admin::find_strays(self, checkpoint, prefixes).await.map_err(unavailable))
+            }
             Question::SealForErasure => encode(erasure::seal(self).await.map_err(unavailable)),
             Question::EraseFiles(order) => encode(erasure::erase(self, *order).await.map_err(unavailable)),
             Question::ConfirmErasure(of) => encode(erasure::confirm(self, of).await.map_err(unavailable)),

@@ -18,6 +18,7 @@ mod setup;
 mod source_settings;
 mod stored_config;
 mod stored_mistakes;
+mod strays;
 mod support;
 mod upgrade;
 mod write_checkpoints;

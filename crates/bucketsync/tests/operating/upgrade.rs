@@ -95,7 +95,7 @@ async fn the_data_of_the_first_release_opens_whole() {
 async fn the_data_of_store_format_3_opens_whole() {
     let postgres = postgres();
     postgres.sql(&CHANGES.join(";")).unwrap();
-    plant_record(&postgres, 0);
+    plant_record(FIXTURE_WITH_RECORD, &postgres, 0);
     let cluster = builder(&postgres, 1).build().unwrap();
     let node = cluster.node(0);
     copy(&Path::new(FIXTURE_WITH_RECORD).join("data"), &node.data_dir());
@@ -111,7 +111,7 @@ async fn a_restore_that_loses_checkpoints_of_store_format_3_renames_the_buckets(
     for (later_writes, is_renamed) in [(1, false), (2, true)] {
         let postgres = postgres();
         postgres.sql(&CHANGES.join(";")).unwrap();
-        plant_record(&postgres, later_writes);
+        plant_record(FIXTURE_WITH_RECORD, &postgres, later_writes);
         let cluster = builder(&postgres, 1).build().unwrap();
         let (node, mut device) = (cluster.node(0), Device::new(&cluster));
         copy(&Path::new(FIXTURE_WITH_RECORD).join("data"), &node.data_dir());
@@ -125,8 +125,8 @@ async fn a_restore_that_loses_checkpoints_of_store_format_3_renames_the_buckets(
 
 /// Gives this server the fixture's record, as if the node had moved here before it stopped. A cold start on a server that
 /// has no record of its own would rename every bucket.
-fn plant_record(postgres: &Postgres, later_writes: u64) {
-    let stored = fs::read_to_string(Path::new(FIXTURE_WITH_RECORD).join("record.txt")).unwrap();
+pub fn plant_record(fixture: &str, postgres: &Postgres, later_writes: u64) {
+    let stored = fs::read_to_string(Path::new(fixture).join("record.txt")).unwrap();
     let (oid, text) = stored.split_once('|').unwrap();
     let (header, json) = text.split_at(text.find('{').unwrap());
     let mut record: Value = serde_json::from_str(json.lines().next().unwrap()).unwrap();
@@ -184,6 +184,10 @@ async fn write_the_fixture() {
     fs::write(fixture.join("bucket.txt"), summary(node, &device).await).unwrap();
     node.kill();
     copy(&node.data_dir(), &fixture.join("data"));
+    save_record(fixture, &postgres);
+}
+
+pub fn save_record(fixture: &Path, postgres: &Postgres) {
     let record = postgres.sql("SELECT oid, convert_from(lo_get(oid), 'UTF8') FROM pg_largeobject_metadata");
     fs::write(fixture.join("record.txt"), record.unwrap()).unwrap();
 }

@@ -22,7 +22,7 @@
 //! | The ordered stage | `pipeline` |
 //! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `tidy` |
 //! | Entries of the log | `writer`, `overlay` |
-//! | Questions that only read | `inspect`, `validate`, `admission` |
+//! | Questions that only read | `inspect`, `validate`, `admission`, `known_puts` |
 //! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity`, `tables`, `left_out` |
 //! | From tuples to outputs | `prepare`, `layout`, `outputs`, `rules` |
 //! | Stored forms | `table`, `configs`, `progress`, `record` |
@@ -40,6 +40,7 @@ mod handle;
 mod identity;
 mod inspect;
 mod json;
+mod known_puts;
 mod layout;
 mod left_out;
 mod log;
@@ -80,6 +81,7 @@ pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
     PassedOver, Preview, PreviewRequest, RowInBucket, RowReport, SAMPLED_TABLETS, SourceRow, TableGain,
 };
+pub use known_puts::KnownPuts;
 pub use log::{Deposed, Log};
 pub use options::Options;
 pub use problem::{Problem, ProblemKind};

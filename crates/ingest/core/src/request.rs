@@ -1,5 +1,7 @@
 //! What can be asked of the leader. Everything here is plain data, so that other nodes can forward it.
 
+use std::collections::BTreeSet;
+
 use bucketsync_model::{Digest, Era, OpId, WriteRequest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,6 +68,9 @@ pub enum Request {
     ConfirmSettings,
     /// Some node runs release 0.1, or all are known not to. Answered with [`Reply::Noted`].
     NoteReleases { has_first_release: bool },
+    /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
+    /// index says. Answered with [`Reply::Noted`] once that is recorded.
+    Rebuild { prefixes: BTreeSet<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,6 +130,9 @@ pub struct Difference {
     pub object_type: String,
     pub object_id: String,
     pub kind: DifferenceKind,
+    /// How many identical rows we have counted and how many the source has, if that is what differs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +144,8 @@ pub enum DifferenceKind {
     Stale,
     /// The bucket has a row that the source does not give it.
     Extra,
+    /// The bucket has a version of the row that no change in the source will remove. Ingest itself cannot see one.
+    Stray,
 }
 
 /// The live rows of all buckets with one name prefix.

@@ -55,6 +55,8 @@ impl Key {
     pub const TABLES: RangeInclusive<Self> = Self(TABLE)..=Self(TABLE | u32::MAX as u128);
     /// Where ingest keeps the sync configs that have been active, by version.
     pub const CONFIGS: RangeInclusive<Self> = Self::config(0)..=Self::config(u64::MAX);
+    /// The records of every table.
+    pub const RECORDS: RangeInclusive<Self> = Self(RECORD)..=Self(KEPT - 1);
     pub const ALL: RangeInclusive<Self> = Self(0)..=Self(u128::MAX);
 
     pub const fn config(version: u64) -> Self {

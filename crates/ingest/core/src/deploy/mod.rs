@@ -368,6 +368,13 @@ impl Deploys {
         self.show(writer.state(), None);
     }
 
+    /// Gives new buckets to the definitions that have these prefixes.
+    pub fn rebuild(&mut self, writer: &mut Writer, prefixes: &BTreeSet<String>, responder: Responder) {
+        rebuild::replace(writer, &self.rules, &mut self.rng, prefixes);
+        self.recompile(writer);
+        writer.when_committed(|_| _ = responder.send(Ok(Reply::Noted)));
+    }
+
     /// Puts the pending config in `status`, with what keeps it from becoming active, or else the `failure` of a copy.
     pub fn show_progress(&self, state: &State, failure: Option<&str>) {
         self.show(state, self.obstacle.as_deref().or(failure));

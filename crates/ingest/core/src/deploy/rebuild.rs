@@ -1,7 +1,8 @@
 //! Builds definitions again under new names, while tablets go on reading the old ones.
 //!
-//! That is how a large table's readers get a column that was added with a default. A rebuild is no part of a deploy,
-//! which may wait for a migration for any length of time. Either can finish first.
+//! That is how a large table's readers get a column that was added with a default, and how buckets lose rows that the
+//! row index does not know. A rebuild is no part of a deploy, which may wait for a migration for any length of time. Either
+//! can finish first.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 
 const DEFAULTED: &str = "a column was added with a default";
+const DAMAGED: &str = "verify found that the buckets differ";
 
 /// Starts on each definition that lacks a new column and is served, or will be. Returns whether the configs have changed.
 pub fn start(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> bool {
@@ -33,6 +35,27 @@ pub fn start(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> bool {
     require_tables(writer, rules, &active, DEFAULTED);
     in_pending_config(writer, rules, rng, &pending, DEFAULTED);
     true
+}
+
+/// Gives up the buckets with these prefixes. Those that are served go once their replacements are complete.
+pub fn replace(writer: &mut Writer, rules: &Rules, rng: &mut StdRng, prefixes: &BTreeSet<String>) {
+    let configs = &writer.state().configs;
+    let is_damaged = |id: &DefinitionId| prefixes.contains(&configs.definitions[id]);
+    let active = configs.active_definitions();
+    let to_rebuild = active.keys().filter(|&id| is_damaged(configs.rebuilds.get(id).unwrap_or(id)));
+    let to_rebuild: BTreeSet<_> = to_rebuild.copied().collect();
+    let unserved = configs.definitions.keys().filter(|id| is_damaged(id) && !active.contains_key(id));
+    let has_standby = unserved.clone().any(|&id| configs.is_on_standby(id));
+    let pending = unserved.copied().filter(|&id| configs.is_in_newest(id)).collect();
+
+    to_rebuild.iter().for_each(|&id| writer.state_mut().configs.start_rebuild(id, rng));
+    require_tables(writer, rules, &to_rebuild, DAMAGED);
+    in_pending_config(writer, rules, rng, &pending, DAMAGED);
+    let configs = &mut writer.state_mut().configs;
+    if has_standby {
+        configs.keep_standbys(0);
+    }
+    configs.retire_unused();
 }
 
 /// Gives these definitions of the pending config new buckets.

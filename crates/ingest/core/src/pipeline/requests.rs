@@ -57,6 +57,7 @@ impl Pipeline {
                     self.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
                 admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
             }
+            (Request::Rebuild { prefixes }, _) => self.deploys.rebuild(writer, &prefixes, responder),
             (Request::OpenEra, _) => self.recorder.request_era(responder),
             (Request::Verify { repair }, _) => {
                 self.copies.request_verification(repair, responder, writer.now.instant)

@@ -255,11 +255,7 @@ impl Copies {
             return Ok(());
         }
         let Purpose::Verify(verification) = purpose else { return self.set_count(writer, id, key, copies) };
-        if copies == 0 {
-            let bytes = writer.get(key)?;
-            let stored = RowRecord::decode(&bytes)?;
-            verification.compare(key.table(), &table.name, &stored, std::iter::empty());
-        }
+        verification.compare_count(key.table(), &table.name, &RowRecord::decode(&writer.get(key)?)?, copies);
         Ok(())
     }
 

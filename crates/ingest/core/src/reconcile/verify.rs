@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 
 use crate::outputs::{Comparison, Output, compare};
-use crate::record::{DefinitionId, Live, RowRecord};
+use crate::record::{DefinitionId, Live, OutputKey, RowRecord};
 use crate::request::Responder;
 use crate::rules::Rules;
 use crate::stop::Stop;
@@ -127,15 +127,36 @@ impl Verification {
         stored: &RowRecord<'a>,
         outputs: impl Iterator<Item = Output<'a>>,
     ) {
+        let differences = compare(stored, outputs).filter_map(|comparison| match comparison {
+            Comparison::Same(..) => None,
+            Comparison::Changed(live, _) => Some((DifferenceKind::Stale, live.place)),
+            Comparison::Added(output) => Some((DifferenceKind::Missing, output.place)),
+            Comparison::Gone(live) => Some((DifferenceKind::Extra, live.place)),
+        });
+        self.report(id, table, differences, None);
+    }
+
+    /// A row whose count is wrong leaves its buckets at another delete than its last.
+    pub(super) fn compare_count(&mut self, id: TableId, table: &TableName, stored: &RowRecord, copies: u32) {
+        if copies == 0 {
+            self.compare(id, table, stored, std::iter::empty());
+        } else if copies != stored.copies {
+            let places = stored.outputs.iter().map(|live| (DifferenceKind::Stale, live.place));
+            self.report(id, table, places, Some((stored.copies, copies)));
+        }
+    }
+
+    /// Takes the differences of one row.
+    fn report<'a>(
+        &mut self,
+        id: TableId,
+        table: &TableName,
+        differences: impl Iterator<Item = (DifferenceKind, OutputKey<'a>)>,
+        copies: Option<(u32, u32)>,
+    ) {
         let report = &mut self.pass.report;
         let mut differs = false;
-        for comparison in compare(stored, outputs) {
-            let (kind, place) = match comparison {
-                Comparison::Same(..) => continue,
-                Comparison::Changed(live, _) => (DifferenceKind::Stale, live.place),
-                Comparison::Added(output) => (DifferenceKind::Missing, output.place),
-                Comparison::Gone(live) => (DifferenceKind::Extra, live.place),
-            };
+        for (kind, place) in differences {
             let Some(total) = self.pass.totals.get(&place.definition) else { continue };
             differs = true;
             if report.differences.len() < DIFFERENCES_NAMED {
@@ -145,6 +166,7 @@ impl Verification {
                     object_type: place.object_type.unwrap_or(&table.name).to_owned(),
                     object_id: place.object_id.to_string(),
                     kind,
+                    copies,
                 });
             }
         }

@@ -1,5 +1,8 @@
 //! Verifying against the source, and repairing.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use bucketsync_ingest::{DefinitionTotal, DifferenceKind, Request};
 use itertools::Itertools;
 
@@ -34,6 +37,46 @@ async fn changes_that_the_stream_never_showed_are_named_and_then_repaired() {
 
     let report = rig.verify(true).await;
     assert_eq!((report.rows_differing, report.repaired, rig.ops()), (3, true, 1003));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn a_wrong_count_of_identical_rows_is_named_and_then_repaired() {
+    let schema = format!(
+        "CREATE TABLE items (id int, list text, body text); ALTER TABLE items REPLICA IDENTITY FULL; {0} {0}",
+        insert_items(1, 3)
+    );
+    let rig = Rig::start(&schema, BY_LIST).await;
+    let persistence =
+        |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'items';");
+    rig.sql(&format!(
+        "BEGIN; {} DELETE FROM items WHERE ctid = '(0,1)'; {} COMMIT",
+        persistence('u'),
+        persistence('p')
+    ));
+    let report = rig.verify(true).await;
+    let found = report.differences.iter().map(|it| (&*it.object_id, it.copies)).collect_vec();
+    assert_eq!((found, report.repaired), (vec![("1", Some((2, 1)))], true));
+    rig.sql("DELETE FROM items WHERE id = 1");
+    rig.assert_serves("by_list", "SELECT DISTINCT jsonb_build_array(list), to_jsonb(i) FROM items i").await;
+}
+
+#[tokio::test]
+async fn buckets_that_are_given_up_are_served_no_more_even_after_a_rollback() {
+    let mut rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 20)));
+    rig.options.standby_time = Duration::from_secs(3600);
+    rig.change_leader().await;
+    let with_ids = format!("{BY_LIST}  ids:\n    data: [SELECT id FROM items]\n");
+    rig.deploy(&with_ids).await;
+    rig.deploy(BY_LIST).await;
+    let prefixes =
+        async || rig.verify(false).await.totals.into_iter().map(|it| it.prefix).collect::<BTreeSet<_>>();
+    let damaged = prefixes().await;
+    assert_eq!(damaged.len(), 2);
+    rig.insist(Request::Rebuild { prefixes: damaged.clone() }).await;
+    assert!(prefixes().await.is_disjoint(&damaged));
+    rig.deploy(&with_ids).await;
+    assert!(prefixes().await.is_disjoint(&damaged));
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
