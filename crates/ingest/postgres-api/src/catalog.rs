@@ -230,6 +230,12 @@ pub struct Table {
     /// overrides the filter, and the stream does not show that such a table has been in one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named_by: Option<u32>,
+    /// The locale in which its values of type `money` are printed, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub money_locale: Option<String>,
+    /// Whether an old row may be streamed with NULL in a [backfilled](Column::is_backfilled) column that has its default.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub loses_old_defaults: bool,
     /// Where the rows are: the table itself or, if it is partitioned, each leaf.
     pub heaps: Vec<Heap>,
     /// The heaps that have begun to leave it, or to leave with it, by a concurrent detach. That waits for no writer, and

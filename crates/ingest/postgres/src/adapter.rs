@@ -174,7 +174,8 @@ impl source::Connection for Connection {
     }
 
     async fn subscribe(&self, rank: u64) -> Result<Box<dyn source::Subscription>> {
-        let replication = Replication::connect(&self.database.connection, rank).await?;
+        let mut replication = Replication::connect(&self.database.connection, rank).await?;
+        replication.print_money_as(&self.sql).await?;
         let (database, slot, sql) = (self.database.clone(), self.slot.clone(), self.sql.clone());
         Ok(Box::new(Subscription { database, slot, sql, replication }))
     }

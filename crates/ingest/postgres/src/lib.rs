@@ -16,6 +16,7 @@ mod catalog;
 mod claim;
 mod connection_string;
 mod continuity;
+mod encoding;
 mod error;
 mod key_match;
 mod net;

@@ -4,6 +4,7 @@
 
 use postgres_protocol::escape::escape_identifier;
 
+use crate::encoding::Encoding;
 use crate::net::{self, Connection, Row};
 use crate::sql::{as_json, from_json};
 use crate::{
@@ -26,6 +27,16 @@ impl Replication {
                 .await?;
         let (wal_id, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
         Ok(Self { connection, options: options.clone(), wal_id })
+    }
+
+    /// Has the stream print `money` as `source` does. They differ if the role's setting has changed since that connected.
+    pub(crate) async fn print_money_as(&mut self, source: &Source) -> Result<()> {
+        let locale: String = Row::first(&source.query("SHOW lc_monetary").await?)?.get(0)?;
+        let locale = postgres_protocol::escape::escape_literal(&locale);
+        let sql = format!(
+            "SELECT set_config('lc_monetary', {locale}, false) WHERE current_setting('lc_monetary') <> {locale}"
+        );
+        self.query(&sql).await.map(drop)
     }
 
     pub fn wal_id(&self) -> WalId {
@@ -137,9 +148,9 @@ impl Replication {
 
     /// How far the slot has been acknowledged. It fails unless the slot can be read from `start`.
     pub(crate) async fn confirmed_position(&mut self, slot: &SlotName, start: Lsn) -> Result<Lsn> {
-        let rows = self.query(&as_json(&crate::slot::status_query(slot))).await?;
+        let rows = self.query(&as_json(&crate::slot::status_query(slot), Encoding::Convertible)).await?;
         let gap = |reason: String| Err(Error::Gap { slot: slot.to_string(), position: start, reason });
-        match rows.first().map(from_json).transpose()? {
+        match rows.first().map(|row| from_json(row, Encoding::Convertible)).transpose()? {
             None => gap("it does not exist".into()),
             Some(SlotStatus { lost: true, .. }) => {
                 gap("Postgres has invalidated it; see max_slot_wal_keep_size".into())

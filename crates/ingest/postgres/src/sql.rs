@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::encoding::Encoding;
 use crate::key_match::Equalities;
 use crate::net::{self, Connection, Row};
 use crate::{ConnectOptions, Error, Field, Result, Tuple};
@@ -22,6 +23,7 @@ pub struct Source {
     /// As `server_version_num`.
     pub(crate) version: u32,
     pub(crate) equalities: Arc<Equalities>,
+    encoding: Encoding,
 }
 
 impl Source {
@@ -31,6 +33,7 @@ impl Source {
         let mut connection = Connection::connect(options, "bucketsync", net::Purpose::Queries).await?;
         net::within(options.connect_timeout, connection.query(&format!("SET lock_timeout = {lock_timeout}")))
             .await?;
+        let encoding = net::within(options.connect_timeout, Encoding::of(&mut connection)).await?;
         let version = connection.server.version;
         let (client, driver) = connection.into_client().await?;
         Ok(Self {
@@ -39,6 +42,7 @@ impl Source {
             timeout: options.query_timeout,
             version,
             equalities: Arc::default(),
+            encoding,
         })
     }
 
@@ -65,16 +69,16 @@ impl Source {
 
     /// Runs one query, and reads each row into the struct whose fields are named as its columns.
     pub(crate) async fn query_as<T: DeserializeOwned>(&self, sql: &str) -> Result<Vec<T>> {
-        let rows = self.query(&as_json(sql)).await?;
-        rows.iter().map(from_json).collect()
+        let rows = self.query(&as_json(sql, self.encoding)).await?;
+        rows.iter().map(|row| from_json(row, self.encoding)).collect()
     }
 }
 
-pub(crate) fn as_json(sql: &str) -> String {
-    format!("SELECT to_json(result) FROM ({sql}) result")
+pub(crate) fn as_json(sql: &str, encoding: Encoding) -> String {
+    format!("SELECT {} FROM ({sql}) result", encoding.encode("to_json(result)::text"))
 }
 
-pub(crate) fn from_json<T: DeserializeOwned>(row: &Row) -> Result<T> {
-    serde_json::from_str(&row.get::<String>(0)?)
+pub(crate) fn from_json<T: DeserializeOwned>(row: &Row, encoding: Encoding) -> Result<T> {
+    serde_json::from_str(&encoding.decode(row.get(0)?)?)
         .map_err(|why| Error::protocol(format!("a query's result: {why}")))
 }

@@ -208,6 +208,8 @@ impl FakeTable {
                 logged: true,
                 born_attached: None,
             }],
+            money_locale: None,
+            loses_old_defaults: false,
             detaching: Default::default(),
             membership: format!("{:?}", self.entry),
             options: Some(RowVersion { writer: 1, place: "(0,1)".into(), earlier_slots: Vec::new() }),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::Position;
+use bucketsync_postgres_api::{Field, Position, Tuple};
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 
@@ -18,6 +18,9 @@ use crate::writer::Writer;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key, or give each \
                             of its partitions REPLICA IDENTITY FULL";
+
+const LOST_DEFAULT: &str = "this release of Postgres streams an old row without the default of a column that was added \
+                            later; upgrade it, or give the table a primary key";
 
 #[derive(Default)]
 pub struct RowWriter {
@@ -56,6 +59,12 @@ impl RowWriter {
         }
         if !row.is_insert && !layout.identifies(row.old) {
             copies.lose_track(writer, layout.table, UNIDENTIFIED);
+            return Ok(());
+        }
+        if let Some(old) = row.old.filter(|_| !layout.has_key())
+            && may_lack_default(writer, layout, old.tuple())?
+        {
+            copies.lose_track(writer, layout.table, LOST_DEFAULT);
             return Ok(());
         }
         let Some((change, outputs)) = prepared else {
@@ -140,6 +149,13 @@ impl RowWriter {
         }
         Ok(())
     }
+}
+
+fn may_lack_default(writer: &Writer, layout: &Layout, old: &Tuple) -> Result<bool> {
+    let table = writer.state().tables.get(&layout.table).and_then(|it| it.description.as_ref());
+    let Some(table) = table.filter(|it| it.loses_old_defaults) else { return Ok(false) };
+    let mut fields = table.columns.iter().zip(layout.fields(old)?.all);
+    Ok(fields.any(|(column, field)| column.is_backfilled && field == Field::Null))
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.

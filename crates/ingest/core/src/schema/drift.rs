@@ -49,6 +49,8 @@ impl Comparison<'_> {
 
         require(now.names().eq(then.names()), "it was renamed, attached or detached")?;
         require(!now.was_republished_since(then), "the way it is published changed")?;
+        let locales = then.money_locale.as_ref().zip(now.money_locale.as_ref());
+        require(locales.is_none_or(|(then, now)| then == now), "lc_monetary changed")?;
         self.identity()?;
         let mut upkeep = Upkeep { check: self.options()?, ..Upkeep::default() };
         self.heaps(evolution, &mut upkeep)?;

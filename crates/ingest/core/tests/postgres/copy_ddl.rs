@@ -1,4 +1,5 @@
-//! Rows that a copy gets twice, and DDL that overlaps an open writer or a wait for a standby.
+//! Rows that a copy gets twice, DDL that overlaps an open writer or a wait for a standby, and rows that are
+//! streamed otherwise than they were copied.
 
 use bucketsync_testkit::Postgres;
 use itertools::Itertools;
@@ -167,4 +168,33 @@ async fn a_change_of_the_publication_that_is_rolled_back_releases_its_readers_an
     rig.status_until("the hold", |status| status.held_because.iter().any(says_why)).await;
     migration.batch_execute("ROLLBACK").await.unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+/// Every machine has both of these locales, so only the copy shows that the change was noticed.
+#[tokio::test]
+async fn a_table_with_money_is_copied_when_lc_monetary_changes() {
+    let schema = format!(
+        "{ITEMS} {} ALTER TABLE items ADD prices money[]; INSERT INTO notes VALUES (0);",
+        insert_items(1, 9)
+    );
+    let rig = start(Postgres::builder().setting("lc_monetary", "C").start().unwrap(), &schema).await;
+    rig.catch_up().await;
+    let copied = || rig.handle().status().counters.rows_copied;
+    let before = copied();
+    rig.sql("ALTER SYSTEM SET lc_monetary = 'POSIX'; SELECT pg_reload_conf()");
+    rig.until("a copy", async || (copied() > before).then_some(())).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(copied(), before + 9);
+}
+
+/// Only Postgres before 15.6 and 16.2 streams such a row wrongly.
+#[tokio::test]
+async fn a_keyless_row_that_is_older_than_a_columns_default_can_be_deleted() {
+    let schema = "CREATE TABLE items (id int, list text); ALTER TABLE items REPLICA IDENTITY FULL;
+                  INSERT INTO items VALUES (1, 'a'), (2, 'a'); ALTER TABLE items ADD body text DEFAULT 'default'";
+    let rig = start(Postgres::start().unwrap(), schema).await;
+    for write in ["DELETE FROM items WHERE id = 1", "UPDATE items SET id = 3"] {
+        rig.sql(write);
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
 }

@@ -84,6 +84,19 @@ async fn encoded(encoding: &str, schema: &str) -> Rig {
 }
 
 #[tokio::test]
+async fn a_name_that_cannot_be_printed_stops_no_other_table() {
+    for encoding in ["WIN1252", "SQL_ASCII"] {
+        let rig = encoded(encoding, ITEMS).await;
+        let ddl = format!(
+            "DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', convert_from('\\x81', '{encoding}')); END $$"
+        );
+        rig.postgres.sql(&ddl).unwrap();
+        rig.sql(&insert_items(1, 3));
+        rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+    }
+}
+
+#[tokio::test]
 async fn a_value_that_cannot_be_printed_leaves_out_only_its_row() {
     for encoding in ["WIN1252", "SQL_ASCII"] {
         let bad = format!("convert_from('\\x81', '{encoding}')");

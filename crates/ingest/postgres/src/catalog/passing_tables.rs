@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::dead_rows::{self, IndexRange};
+use crate::net::Row;
 use crate::{Result, Source, Visibility};
 
 const MEMBERS: IndexRange = IndexRange {
@@ -17,9 +18,15 @@ const MEMBERS: IndexRange = IndexRange {
 };
 /// The table's schema may have come and gone with it.
 const SCHEMAS: IndexRange = IndexRange { catalog: "pg_namespace", condition: "oid > '0'" };
+/// Every table has a row type. Temporary tables have one too, so these are counted only while the others cannot be trusted.
+const TYPES: IndexRange = IndexRange { catalog: "pg_type", condition: "oid > '0'" };
 
-/// A vacuum can remove just as many dead rows as are new. `VACUUM FULL` is not counted, but changes the file.
+/// A vacuum can remove just as many dead rows as are new. `VACUUM FULL` is not counted, but changes the file. The
+/// counters rise only at a vacuum's end, before it gives up its lock. So the lock is looked for first.
 const VACUUMS: &str = "
+    SELECT count(*) FROM pg_locks
+    WHERE relation = ANY ('{pg_depend,pg_namespace}'::regclass[]) AND mode = 'ShareUpdateExclusiveLock' AND granted
+      AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
     SELECT sum(pg_stat_get_vacuum_count(catalog) + pg_stat_get_autovacuum_count(catalog)
                + pg_relation_filenode(catalog)::int8)::int8
     FROM unnest('{pg_depend,pg_namespace}'::regclass[]) catalog";
@@ -45,6 +52,8 @@ pub(super) struct PassingTables {
 pub(super) struct Reading {
     dead_rows: [u64; 2],
     vacuums: i64,
+    /// Present during a vacuum.
+    dead_types: Option<[u64; 1]>,
 }
 
 impl Reading {
@@ -52,8 +61,10 @@ impl Reading {
         let (dead_rows, vacuums) =
             futures::future::try_join(dead_rows::count(source, [MEMBERS, SCHEMAS]), source.query(VACUUMS))
                 .await?;
-        let vacuums = vacuums.first().filter(|_| dead_rows != [0, 0]).map_or(Ok(0), |row| row.get(0))?;
-        Ok(Self { dead_rows, vacuums })
+        let number =
+            |nth| vacuums.get(nth).filter(|_| dead_rows != [0, 0]).map_or(Ok(0), |row: &Row| row.get(0));
+        let dead_types = if number(0)? > 0 { Some(dead_rows::count(source, [TYPES]).await?) } else { None };
+        Ok(Self { dead_rows, vacuums: number(1)?, dead_types })
     }
 }
 

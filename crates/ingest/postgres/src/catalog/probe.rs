@@ -27,7 +27,7 @@ const PROBE: &str = "
            pg_snapshot_xmax(pg_current_snapshot())::text::int8,
            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
            extract(epoch FROM clock_timestamp() - statement_timestamp())::float8,
-           current_setting('synchronous_standby_names')";
+           current_setting('synchronous_standby_names'), current_setting('lc_monetary')";
 
 /// Planning would take longer than the query, and rows that came in another order would look like a change.
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET jit = off;
@@ -93,7 +93,8 @@ impl CatalogProbe {
         let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
         // The last description may have listed an object or an edit that came after one probe and went before the next.
         let objects = (objects, catalog.objects(), catalog.editors());
-        let parts = (row.try_get::<_, i64>(0)?, passing_tables, passing_entries, objects);
+        let parts =
+            (row.try_get::<_, i64>(0)?, row.try_get::<_, &str>(5)?, passing_tables, passing_entries, objects);
         Ok(CatalogVersion {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
             passing_tables,

@@ -21,6 +21,7 @@ pub(super) struct PublicationRow {
     has_all_tables: bool,
     via_partition_root: bool,
     has_generated_columns: bool,
+    money_locale: String,
     recent_transactions: (u32, u32),
     options: RowVersion,
     omitted_actions: Vec<String>,
@@ -337,6 +338,7 @@ impl<'c> PgCatalog<'c> {
         let describe = |table| Table {
             passing_entries: self.passing_entries(table, &passed, &passing_version),
             has_left_a_parent: self.routing_root(table).is_some_and(|root| detached.contains(&root)),
+            loses_old_defaults: matches!(server_version, 15_00_00..15_00_06 | 16_00_00..16_00_02),
             ..self.table(table, &types)
         };
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
@@ -524,6 +526,11 @@ impl<'c> PgCatalog<'c> {
             inherited_columns: inherited_columns.collect(),
             identity: self.identity(table, &leaves, &columns),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,
+            money_locale: columns
+                .iter()
+                .any(|it| types.has_money(it.type_oid))
+                .then(|| self.publication.money_locale.clone()),
+            loses_old_defaults: false,
             primary_key: self.keys.get(&table.oid).and_then(|key| key.primary_key),
             unstreamed_numbers: self
                 .columns(table.oid)

@@ -83,6 +83,10 @@ impl Types {
             .collect()
     }
 
+    pub fn has_money(&self, oid: Oid) -> bool {
+        self.contains(oid, BuiltIn::MONEY.oid())
+    }
+
     fn contains(&self, oid: Oid, part: Oid) -> bool {
         oid == part || self.rows.get(&oid).is_some_and(|row| row.parts().any(|it| self.contains(it, part)))
     }

@@ -61,6 +61,8 @@ pub(super) struct Pieces {
     pub table: TableName,
     /// As SQL. `None` for one that is not read.
     pub columns: Vec<Option<String>>,
+    /// Settings under which values are printed as they were described.
+    pub settings: String,
     pieces: Vec<Piece>,
     taken: AtomicUsize,
 }
@@ -137,7 +139,15 @@ pub(super) async fn pieces(
     let columns = columns
         .map(|(name, &is_needed)| (is_needed || is_readable(name)).then(|| escape_identifier(name)))
         .collect();
-    Ok(Pieces { table: table.name.clone(), columns, pieces, taken: AtomicUsize::new(0) })
+    let locale =
+        table.money_locale.iter().map(|it| format!("SET LOCAL lc_monetary = {};", escape_literal(it)));
+    Ok(Pieces {
+        table: table.name.clone(),
+        columns,
+        settings: locale.collect(),
+        pieces,
+        taken: AtomicUsize::new(0),
+    })
 }
 
 async fn routes<'a>(

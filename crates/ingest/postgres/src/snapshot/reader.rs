@@ -198,7 +198,7 @@ impl Reader {
         };
         loop {
             let offset = deliver(Vec::new()).await?;
-            self.select(piece, &format!("SELECT {columns} {} OFFSET {offset}", piece.rows())).await?;
+            self.select(pieces, piece, &format!("SELECT {columns} {} OFFSET {offset}", piece.rows())).await?;
             let (mut chunk, mut bytes) = (Vec::new(), 0);
             let outcome = loop {
                 match self.frame().await {
@@ -240,7 +240,7 @@ impl Reader {
                        FROM (SELECT {column} {} OFFSET {offset} LIMIT 1) one (stored) OFFSET 0) one (printed)",
                 piece.rows()
             );
-            self.select(piece, &sql).await?;
+            self.select(pieces, piece, &sql).await?;
             let mut first = None;
             let outcome = loop {
                 match self.frame().await {
@@ -269,8 +269,8 @@ impl Reader {
     }
 
     /// Starts a query under the snapshot.
-    async fn select(&mut self, piece: &Piece, query: &str) -> Result<()> {
-        let (settings, check) = (piece.settings, piece.check());
+    async fn select(&mut self, pieces: &Pieces, piece: &Piece, query: &str) -> Result<()> {
+        let (settings, check) = (pieces.settings.clone() + piece.settings, piece.check());
         let snapshot = escape_literal(&self.snapshot);
         let begin =
             format!("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT {snapshot}");

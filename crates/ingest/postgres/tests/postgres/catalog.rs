@@ -220,3 +220,43 @@ async fn validation_reports_the_server_and_what_cannot_be_streamed() {
         assert!(problems.contains(wanted), "{wanted} is not in:\n{problems}");
     }
 }
+
+/// The versions before a table passes, after it, and a probe later. A vacuum has removed as many dead rows as it left.
+async fn versions_around_a_vacuum(is_running: bool) -> [u64; 3] {
+    let db =
+        Db::build(Postgres::builder().setting("autovacuum", "off"), "CREATE PUBLICATION powersync").await;
+    let (mut probe, mut catalog) =
+        (db.source.catalog_probe().await.unwrap(), CatalogReader::new(db.source.clone(), PUBLICATION));
+    let scope = CatalogScope { relations: Vec::new(), has_open_names: true };
+    let mut version = async || probe.version(&scope, &mut catalog).await.unwrap().passing_tables;
+    // A vacuum that has not come to its end has left no trace in the counters.
+    let vacuum = || {
+        db.sql("VACUUM (INDEX_CLEANUP on) pg_depend");
+        db.sql("SELECT pg_stat_reset_single_table_counters('pg_depend'::regclass)");
+    };
+    let pass = || db.sql("BEGIN; CREATE TABLE passing (); ROLLBACK");
+    vacuum();
+    pass();
+    let before = version().await;
+    vacuum();
+    let locker = db.postgres.client().await.unwrap();
+    if is_running {
+        locker.batch_execute("BEGIN; LOCK pg_depend IN SHARE UPDATE EXCLUSIVE MODE").await.unwrap();
+    }
+    pass();
+    [before, version().await, version().await]
+}
+
+#[tokio::test]
+async fn a_table_that_passes_during_a_vacuum_is_noticed() {
+    let [before, during, later] = versions_around_a_vacuum(true).await;
+    assert_ne!(during, before);
+    assert_eq!(later, during, "a vacuum that lasts must not keep readers held");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a cancelled vacuum hid a passing table")]
+async fn known_issue_a_vacuum_that_is_cancelled_between_two_probes_hides_a_passing_table() {
+    let [before, after, _] = versions_around_a_vacuum(false).await;
+    assert_ne!(after, before, "known issue: a cancelled vacuum hid a passing table");
+}
