@@ -33,6 +33,7 @@ pub trait Source: Send + Sync + 'static {
 #[async_trait]
 pub trait Connection: Send + Sync + 'static {
     /// Covers which tables exist and are published, and what `scope` adds. It is cheap, and waits for no lock on a table.
+    /// From the first call on, this and `describe` fail if they have relied on dead rows after the slot was lost.
     async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion>;
 
     /// Fails if the publication is missing, or leaves out some kind of change.

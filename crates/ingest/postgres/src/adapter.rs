@@ -99,13 +99,31 @@ struct Connection {
     standbys: Mutex<Standbys>,
 }
 
+impl Connection {
+    /// A count of the catalog's dead rows proves nothing unless the slot was still there to keep them. The stream would
+    /// say that it has gone, but only after the commits that it had delivered. Only a connection that probes has a stream.
+    async fn check_dead_rows_kept(&self, were_counted: bool) -> crate::Result<()> {
+        let slot = &self.slot;
+        let sql = format!(
+            "SELECT FROM pg_get_replication_slots() WHERE slot_name = '{slot}' AND wal_status IS DISTINCT FROM 'lost'"
+        );
+        if were_counted && self.sql.query(&sql).await?.is_empty() {
+            return Err(Error::Connection(format!("slot {slot} has been lost")));
+        }
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl source::Connection for Connection {
     async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
         let (mut probe, mut standbys) = (probe.lock().await, self.standbys.lock().await);
         standbys.confirm(&self.database.connection).await?;
-        let version = probe.version(scope, &mut *self.catalog.lock().await).await?;
+        let mut catalog = self.catalog.lock().await;
+        let kept = self.check_dead_rows_kept(catalog.needs_dead_rows() || scope.has_open_names);
+        // They share a round trip, and are sent in this order.
+        let (version, ()) = futures::future::try_join(probe.version(scope, &mut catalog), kept).await?;
         Ok(CatalogVersion { visibility: standbys.limit(version.visibility, &probe.standby_names), ..version })
     }
 
@@ -120,7 +138,10 @@ impl source::Connection for Connection {
                 "publication {name} leaves out {}; run ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')",
                 publication.omitted_actions.join(", ")
             ))),
-            Some(publication) => Ok(publication),
+            Some(publication) => {
+                self.check_dead_rows_kept(publication.needs_dead_rows && self.probe.initialized()).await?;
+                Ok(publication)
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -127,6 +128,11 @@ impl FakeServer {
         }
     }
 
+    fn check_dead_entries_kept(&self) -> Result<()> {
+        let are_kept = self.dead_entries.is_none() || self.slot.is_some();
+        if are_kept { Ok(()) } else { Err(Error::Transient("the slot has been lost".into())) }
+    }
+
     fn dead_version(&self, table: Option<usize>) -> Option<i64> {
         self.dead_entries.as_ref()?.version(table)
     }
@@ -220,6 +226,7 @@ impl Source for FakeSource {
 pub struct Wire {
     server: Arc<Mutex<FakeServer>>,
     id: u64,
+    has_probed: AtomicBool,
 }
 
 impl Wire {
@@ -230,7 +237,7 @@ impl Wire {
             server.connections.insert(server.last_connection);
             server.last_connection
         };
-        let wire = Self { server: server.clone(), id };
+        let wire = Self { server: server.clone(), id, has_probed: false.into() };
         wire.travel().await.map(|()| wire)
     }
 
@@ -270,20 +277,29 @@ impl Drop for Wire {
 #[async_trait]
 impl Connection for Wire {
     async fn catalog_version(&self, _scope: &CatalogScope) -> Result<CatalogVersion> {
+        self.has_probed.store(true, Ordering::Relaxed);
         self.call(|server| {
+            server.check_dead_entries_kept()?;
             let (state, visibility) = server.shown();
-            CatalogVersion {
+            Ok(CatalogVersion {
                 fingerprint: server.dead_version(None).unwrap_or(0) << 32 | i64::from(state.catalog_version),
                 passing_tables: 0,
                 visibility,
                 cost: Duration::ZERO,
-            }
+            })
         })
-        .await
+        .await?
     }
 
     async fn describe(&self, wanted: Wanted<'_>) -> Result<Publication> {
-        self.call(|server| server.describe(wanted)).await
+        let has_probed = self.has_probed.load(Ordering::Relaxed);
+        let describe = |server: &mut FakeServer| {
+            if has_probed {
+                server.check_dead_entries_kept()?;
+            }
+            Ok(server.describe(wanted))
+        };
+        self.call(describe).await?
     }
 
     async fn claim(&self, incarnation: u64, rank: u64, _is_owner: bool) -> Result<Claim> {

@@ -58,6 +58,11 @@ impl CatalogReader {
         &self.objects
     }
 
+    /// Whether a probe counts dead rows for the last description.
+    pub(crate) fn needs_dead_rows(&self) -> bool {
+        self.has_targets
+    }
+
     pub(super) fn editors(&self) -> &BTreeSet<u32> {
         &self.editors
     }

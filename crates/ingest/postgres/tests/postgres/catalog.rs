@@ -260,3 +260,21 @@ async fn known_issue_a_vacuum_that_is_cancelled_between_two_probes_hides_a_passi
     let [before, after, _] = versions_around_a_vacuum(false).await;
     assert_ne!(after, before, "known issue: a cancelled vacuum hid a passing table");
 }
+
+#[tokio::test]
+async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
+    use bucketsync_postgres_api::Source as _;
+
+    let schema =
+        "CREATE TABLE t (id int); CREATE PUBLICATION powersync FOR TABLE t WITH (publish_via_partition_root)";
+    let db = Db::build(Postgres::builder(), schema).await;
+    db.create_slot().await;
+    let database = Database { slot_prefix: "test_".into(), ..Database::new(db.options.clone()) };
+    let connection = database.connect(7).await.unwrap();
+    let scope = CatalogScope { relations: Vec::new(), has_open_names: true };
+    connection.catalog_version(&scope).await.unwrap();
+    assert!(connection.describe(&|_| true).await.unwrap().needs_dead_rows);
+    connection.drop_slot(7).await.unwrap();
+    assert!(connection.catalog_version(&scope).await.is_err_and(|error| error.is_transient()));
+    assert!(connection.describe(&|_| true).await.is_err_and(|error| error.is_transient()));
+}
