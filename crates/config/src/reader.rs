@@ -106,11 +106,17 @@ impl Reader<'_> {
 
     /// The path and the text of the file that a field names.
     pub fn file(&mut self, field: &Field) -> Option<(String, String)> {
-        let folder = self.folder;
+        let (folder, Scalar { text: name, tag, .. }) = (self.folder, field.as_ref()?);
         self.with(field, |path| {
             let path = folder.join(path);
-            let text =
-                read_text(&path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+            let text = read_text(&path).map_err(|error| match tag.as_deref() {
+                // What was looked up may be the secret itself, in place of its path.
+                Some(tag @ ("!env" | "!file")) => {
+                    format!("this key takes a path, and `{tag} {name}` gives none that can be read: {error}")
+                }
+                _ if name.contains('\n') => "this key takes the path of a file, and not its contents".into(),
+                _ => format!("cannot read {}: {error}", path.display()),
+            })?;
             Ok((path.display().to_string(), text))
         })
     }

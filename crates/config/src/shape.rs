@@ -28,8 +28,14 @@ pub struct OneOrMany(pub Vec<Scalar>);
 
 impl Shape for Scalar {
     /// Reads plain text, or the `{secret: VALUE}` that PowerSync Cloud writes around secrets.
-    fn read(Node { value, tag, at, .. }: Node, reader: &mut Reader<'_>) -> Option<Self> {
+    fn read(node: Node, reader: &mut Reader<'_>) -> Option<Self> {
+        refuse_misplaced_tag(&node, reader)?;
+        let Node { value, tag, at, .. } = node;
         match value {
+            Value::Text(text) if tag.is_none() && names_a_value(&text) => reader.error(
+                at,
+                "this would be used as it is written, and not looked up; write `!env PS_NAME` or `!file PATH`, with no quotes",
+            ),
             Value::Text(text) if text.starts_with(['“', '‘', '„']) && text.ends_with(['”', '’', '“']) => {
                 reader.error(at, "this value is in curly quotes; use straight ones")
             }
@@ -46,8 +52,27 @@ impl Shape for Scalar {
     }
 }
 
+/// A quoted tag, or a variable that no shell has expanded. As a secret, either would be known to anyone who has the file.
+fn names_a_value(text: &str) -> bool {
+    let variable = text.strip_prefix("${").and_then(|rest| rest.strip_suffix('}'));
+    text.starts_with("!env ")
+        || text.starts_with("!file ")
+        || variable.is_some_and(|name| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_'))
+}
+
+/// Without its tag, the name of a variable or a file inside the list or section would be taken for the value.
+pub fn refuse_misplaced_tag(node: &Node, reader: &mut Reader<'_>) -> Option<()> {
+    match (&node.value, node.tag.as_deref()) {
+        (Value::List(_) | Value::Map(_), Some(tag @ ("!env" | "!file"))) => {
+            reader.error(node.at, format!("`{tag}` applies to a single value; write it before each one"))
+        }
+        _ => Some(()),
+    }
+}
+
 impl<T: Shape> Shape for Vec<T> {
     fn read(node: Node, reader: &mut Reader<'_>) -> Option<Self> {
+        refuse_misplaced_tag(&node, reader)?;
         match node.value {
             Value::List(items) => Some(items.into_iter().filter_map(|item| T::read(item, reader)).collect()),
             _ => reader.error(node.at, "expected a list here"),
@@ -80,6 +105,7 @@ macro_rules! sections {
 
         impl Shape for $name {
             fn read(node: Node, reader: &mut Reader<'_>) -> Option<Self> {
+                $crate::shape::refuse_misplaced_tag(&node, reader)?;
                 let Value::Map(entries) = node.value else {
                     return reader.error(node.at, "expected `key: value` pairs here");
                 };

@@ -251,3 +251,29 @@ fn a_token_cannot_be_both_full_and_read_only() {
     assert_eq!(config(&api("b")).admin_tokens.read_only, [Secret("b".into())]);
     assert!(errors(&api("a")).contains("not read-only"));
 }
+
+#[test]
+fn the_name_of_a_secret_is_never_taken_for_the_secret() {
+    for (slip, error) in [
+        ("api: {tokens: !file [secrets/admin-token]}", "`!file` applies to a single value"),
+        ("api:\n  tokens: !env\n    - PS_ADMIN_TOKEN", "`!env` applies to a single value"),
+        ("api: !env {tokens: [PS_ADMIN_TOKEN]}", "`!env` applies to a single value"),
+        ("client_auth: {supabase_jwt_secret: !env {secret: PS_SECRET}}", "`!env` applies to a single value"),
+        ("client_auth: {supabase_jwt_secret: '!env PS_SECRET'}", "with no quotes"),
+        ("client_auth: {supabase_jwt_secret: '${PS_SECRET}'}", "with no quotes"),
+    ] {
+        assert!(errors(&format!("{SOURCE}{slip}")).contains(error), "{slip}");
+    }
+}
+
+#[test]
+fn a_key_that_is_given_in_place_of_its_path_is_not_shown() {
+    let (folder, key) = (tempfile::tempdir().unwrap(), "-----BEGIN PRIVATE KEY-----\nhunter2\n");
+    std::fs::write(folder.path().join("key"), key).unwrap();
+    for given in ["!file key", "!env PS_KEY", &format!("{key:?}")] {
+        let text = format!("{SOURCE}tls: {{certificate_file: key, private_key_file: {given}}}");
+        let error =
+            parse(&text, "f", folder.path(), &environment(&[("PS_KEY", key)])).unwrap_err().to_string();
+        assert!(error.contains("takes") && !error.contains("hunter2"), "{error}");
+    }
+}

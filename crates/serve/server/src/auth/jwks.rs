@@ -66,8 +66,10 @@ impl Jwks {
             }
             Ok((url, client(ranges)?))
         };
-        let (url, client) =
-            prepare().map_err(|error| InvalidOptions(format!("jwks_uri {uri:?}: {error:#}")))?;
+        let shown =
+            Url::parse(uri).ok().filter(Url::has_host).map(|url| format!(" {:?}", without_secrets(&url)));
+        let invalid = |error| InvalidOptions(format!("jwks_uri{}: {error:#}", shown.unwrap_or_default()));
+        let (url, client) = prepare().map_err(invalid)?;
         let (known, attempted) = Default::default();
         Ok(Arc::new(Self { policy, url, client, timeouts: timeouts.clone(), known, attempted }))
     }
@@ -119,9 +121,8 @@ impl Jwks {
         }
     }
 
-    /// Leaves out the URL's user and query, which may hold a secret.
     fn name(&self) -> String {
-        format!("the JWKS at {}{}", self.url.origin().ascii_serialization(), self.url.path())
+        format!("the JWKS at {}", without_secrets(&self.url))
     }
 
     /// Returns once the keys are as new as the rate limit allows.
@@ -180,6 +181,12 @@ impl Jwks {
         }
         KeySet::parse(&body)
     }
+}
+
+/// Leaves out the URL's user and query, which may hold a secret.
+fn without_secrets(url: &Url) -> String {
+    let port = url.port().map(|port| format!(":{port}")).unwrap_or_default();
+    format!("{}://{}{port}{}", url.scheme(), url.host_str().unwrap_or_default(), url.path())
 }
 
 fn client(ranges: &RejectedRanges) -> anyhow::Result<Client> {
