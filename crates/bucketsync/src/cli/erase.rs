@@ -53,7 +53,17 @@ impl Erase {
 fn read_ids(path: &PathBuf) -> io::Result<Vec<String>> {
     let text =
         if path.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    Ok(text?.lines().filter(|line| !line.is_empty()).map(String::from).collect())
+    Ok(ids_in(&text?))
+}
+
+/// `psql` pads its lines, and a CSV may quote them. An id may have spaces or quotes of its own, so such a line counts both ways.
+fn ids_in(text: &str) -> Vec<String> {
+    let readings = text.trim_start_matches('\u{feff}').lines().flat_map(|line| {
+        let unquoted = line.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        let bare = unquoted.map_or_else(|| line.trim().to_owned(), |id| id.replace("\"\"", "\""));
+        [(bare != line).then(|| line.to_owned()), Some(bare)]
+    });
+    readings.flatten().filter(|id| !id.is_empty()).collect()
 }
 
 fn describe(Erasure { done, nodes }: &Erasure, promise: &str) -> String {
@@ -64,4 +74,20 @@ fn describe(Erasure { done, nodes }: &Erasure, promise: &str) -> String {
     let buckets = count(nodes.iter().map(|node| node.buckets).max().unwrap_or(0));
     let cost = format!("Buckets that an offline tablet may download again: {buckets}");
     nodes.iter().map(line).chain([cost]).chain(done.then(|| promise.into())).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_ids_is_read_as_tools_save_it() {
+        for saved in ["a1\nb2", "\u{feff}a1\r\nb2\r\n", " a1\n b2\n\n", "\"id\"\r\n\"a1\"\r\n\"b2\"\r\n"] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, saved).unwrap();
+            let ids = read_ids(&file.path().into()).unwrap();
+            assert!(ids.contains(&"a1".into()) && ids.contains(&"b2".into()), "{ids:?}");
+        }
+        assert_eq!(ids_in("\"a \"\"b\"\"\"\nc"), ["\"a \"\"b\"\"\"", "a \"b\"", "c"]);
+    }
 }
