@@ -102,6 +102,32 @@ test("a long bucket name leaves room for the bucket's figures", async () => {
   await testbed.sql('DELETE FROM todos WHERE list_id = $1', list);
 });
 
+test('on a phone, long bucket names hide neither a row of the rankings nor the columns of Explain', async () => {
+  const { page, text } = await open(`#token=${await testbed.adminToken()}`);
+  await page.setViewportSize({ width: 390, height: 800 });
+  const lists = Array.from({ length: 8 }, () => crypto.randomUUID().repeat(3));
+  for (const list of lists) await source.addTodos(list, 20);
+  await source.grant('cy', lists[7]);
+  await expect.poll(() => page.locator('#biggest tr').count()).toBe(9);
+  await text('#biggest').toContain(lists[7]);
+  expect(await page.locator('#biggest').evaluate((it) => it.scrollHeight - it.clientHeight)).toBe(0);
+
+  await page.getByLabel('User', { exact: true }).fill('cy');
+  await page.getByRole('button', { name: 'Explain' }).click();
+  const size = (await page.locator('#explanation th', { hasText: 'Size' }).boundingBox())!;
+  expect(size.x + size.width).toBeLessThan(390);
+  await testbed.sql('DELETE FROM todos WHERE list_id = ANY ($1)', lists);
+});
+
+test('an empty key can be asked about, and signing out clears the question', async () => {
+  const { page, text } = await open(`#token=${await testbed.adminToken()}`);
+  await page.getByLabel('Table').fill('todos');
+  await page.getByRole('button', { name: 'Explain' }).click();
+  await text('#explanation').toMatch(/no row with that key|is not a key of/);
+  await page.getByRole('button', { name: 'Sign out' }).click();
+  expect(await page.locator('[name=table]').inputValue()).toBe('');
+});
+
 test('on a phone, health, the leader and the nodes come first, and charts have a scale', async () => {
   const { page, text } = await open(`#token=${await testbed.adminToken()}`);
   await page.setViewportSize({ width: 375, height: 667 });

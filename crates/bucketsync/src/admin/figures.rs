@@ -84,7 +84,7 @@ figures! {
         let ingest = node.ingest.local().map(|ingest| ingest.status());
         let source = ingest.as_ref();
         let counters = source.map(|source| source.counters).unwrap_or_default();
-        let staleness = node.freshness.staleness(machine.store.published());
+        let staleness = node.freshness.least_staleness(machine.store.published());
     }
     /// 1 while this node would serve a tablet.
     Gauge ready: bool = node.readiness.borrow().is_ok() && !node.draining.is_cancelled();

@@ -32,7 +32,7 @@ pub struct Explain {
     /// The row's table
     #[arg(long, requires = "key")]
     table: Option<String>,
-    /// The row's primary key; repeat it for each column
+    /// The row's primary key; repeat it for each column, in the order of the table's columns
     #[arg(long, requires = "table", allow_hyphen_values = true)]
     key: Vec<String>,
     /// List every bucket and connection, and not only the first few

@@ -33,6 +33,7 @@ struct Known {
     /// Checkpoints that were not published here yet, each with the moment that it covers.
     claims: VecDeque<(OpId, Instant)>,
     fresh_as_of: Option<Instant>,
+    ready_since: Option<Instant>,
 }
 
 impl Freshness {
@@ -48,6 +49,11 @@ impl Freshness {
             known.fresh_as_of = known.fresh_as_of.max(Some(covered));
         }
         known.fresh_as_of.map(|moment| moment.elapsed())
+    }
+
+    /// For operators. A node that serves and has never been fresh is behind by at least the time that it has served.
+    pub fn least_staleness(&self, published: OpId) -> Option<Duration> {
+        self.staleness(published).or_else(|| self.0.lock().ready_since.map(|since| since.elapsed()))
     }
 
     fn hear(&self, source: Option<Status>, asked: Instant) {
@@ -77,10 +83,27 @@ impl Node {
         _ = timeout(PATIENCE, catch_up).await;
         self.freshness.source()
     }
+
+    /// Waits until this node has all that the source has committed by now. False if that takes longer than `limit`.
+    pub async fn catches_up_within(&self, limit: Duration) -> bool {
+        let began = Instant::now();
+        let is_fresh = || {
+            self.freshness.staleness(self.machine.store.published()).is_some_and(|age| age <= began.elapsed())
+        };
+        let catch_up = async {
+            while !is_fresh() {
+                sleep(RETRY).await;
+            }
+        };
+        timeout(limit, catch_up).await.is_ok()
+    }
 }
 
 pub async fn track(node: &Node) {
     loop {
+        if node.readiness.borrow().is_ok() {
+            node.freshness.0.lock().ready_since.get_or_insert_with(Instant::now);
+        }
         poll(node).await;
         sleep(POLL).await;
     }

@@ -35,6 +35,31 @@ async fn a_row_counts_as_sent_only_if_the_device_had_its_bucket_at_its_last_chec
     until("1", "Device tablet-1 was sent the row as it is now").await;
 }
 
+#[tokio::test]
+async fn a_row_is_not_called_current_while_its_change_may_be_waiting() {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let _connection = device.sync(node, &postgres).await;
+    postgres.sql("ALTER PUBLICATION powersync SET (publish = 'insert')").unwrap();
+    postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 2").unwrap();
+    let said = node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await.unwrap();
+    assert!(!said.contains("was sent the row as it is now"), "{said}");
+    assert_has(&said, "This node is behind Postgres");
+}
+
+#[tokio::test]
+async fn it_says_how_it_read_a_composite_key_and_refuses_a_second_user() {
+    let (cluster, _postgres) = start(1).await;
+    let node = cluster.node(0);
+    let said =
+        node.admin(&["explain", "--table", "members", "--key", "north", "--key", "ada"]).await.unwrap();
+    assert_has(&said, r#"in the order of the table's columns: user_id "north", crew "ada""#);
+    assert_has(
+        &refused(node, &["explain", "--user", "ada", "--claims", r#"{"sub": "bo"}"#]).await,
+        "not the user",
+    );
+}
+
 const SITES: &str = "
     CREATE TABLE sites (id uuid PRIMARY KEY, region text, archived bool NOT NULL);
     CREATE TABLE jobs (id int PRIMARY KEY, crew text);

@@ -74,3 +74,27 @@ async fn each_stream_that_ends_is_logged_if_that_is_asked_for() {
         line["checkpoint"].as_str().unwrap(),
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_during_a_stall_reports_that_it_is_behind() {
+    let (cluster, postgres) = start(3).await;
+    // The slot is lost, and a new one has to wait for this transaction.
+    let long = postgres.client().await.unwrap();
+    long.batch_execute("BEGIN; SELECT txid_current()").await.unwrap();
+    let drop_slot =
+        "SELECT pg_terminate_backend(active_pid), pg_sleep(0.005), pg_drop_replication_slot(slot_name)
+                     FROM pg_replication_slots";
+    while postgres.sql("SELECT count(confirmed_flush_lsn) FROM pg_replication_slots").unwrap() != "0" {
+        _ = postgres.sql(drop_slot);
+    }
+    for node in (0..3).map(|index| cluster.node(index)) {
+        node.kill();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+    }
+    let node = cluster.node(2);
+    let own = format!("{}: it is ", node.status().await.unwrap()["cluster"]["name"].as_str().unwrap());
+    let is_behind = async || node.admin(&["status"]).await.ok()?.contains(&own).then_some(());
+    wait_for("the lag to be listed", is_behind).await.unwrap();
+    assert!(node.metric("bucketsync_staleness_seconds").await.unwrap() > 0.0);
+}

@@ -12,6 +12,8 @@ use crate::node::Node;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Delivery {
     Sent,
+    /// As this node has it. Postgres may have changed it since.
+    SentBeforeLag,
     ChangedSince,
     GrantedSince,
     DeployedSince,

@@ -22,6 +22,8 @@ use super::routes::{Answer, Refused, Shared, ask_ingest};
 use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(2);
+/// How long a verdict waits for the commits that came before its question.
+const LAG_LIMIT: Duration = Duration::from_secs(5);
 const MAX_CONNECTIONS: usize = 20;
 
 /// A question about a user, a row, or both.
@@ -88,6 +90,8 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
         return Err(Refused::invalid("give a user, or a table and a key, or both"));
     }
     let mut explanation = Explanation { notes: verdict::stray_spaces(&request), ..Default::default() };
+    let is_behind =
+        request.user.is_some() && request.table.is_some() && !node.catches_up_within(LAG_LIMIT).await;
     if let Some(table) = request.table.clone() {
         let question = Request::ExplainRow { table, key: request.key.clone() };
         let Reply::Row(row) = ask_ingest(&node, question).await? else {
@@ -127,7 +131,7 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
                     Err(refused) => Err(refused.1),
                 };
         }
-        let (finding, notes) = facts.judge(row);
+        let (finding, notes) = facts.judge(row, is_behind);
         explanation.verdict = Some(finding);
         explanation.notes.extend(notes);
     }
@@ -239,7 +243,9 @@ fn read_user(
 
 fn given_request(request: ExplainRequest, plan: &Plan) -> Result<Asker> {
     let ExplainRequest { user, mut claims, parameters, subscriptions, .. } = request;
-    claims.entry("sub").or_insert(user.into());
+    let sub = claims.entry("sub").or_insert(user.clone().into());
+    let named = sub.as_str().map_or_else(|| sub.to_string(), String::from);
+    ensure!(Some(named) == user, "the claims have a `sub` that is not the user; leave it out");
     // The protocol ignores a subscription to an unknown stream, which here would hide a typing mistake.
     for (stream, _) in &subscriptions {
         let wanted = Subscription { stream, parameters: None, override_priority: None };

@@ -53,8 +53,11 @@ pub struct Facts {
 }
 
 impl Facts {
-    /// The verdict, and the notes that back it.
-    pub fn judge(self, row: &RowReport) -> (Finding, Vec<String>) {
+    /// The verdict, and the notes that back it. `is_behind` means that Postgres may have commits which this node lacks.
+    pub fn judge(mut self, row: &RowReport, is_behind: bool) -> (Finding, Vec<String>) {
+        for (_, delivery) in self.deliveries.iter_mut().filter(|(_, it)| is_behind && *it == Delivery::Sent) {
+            *delivery = Delivery::SentBeforeLag;
+        }
         let near_misses = self.near_misses.as_deref().unwrap_or_default();
         let mut notes = first_few(near_misses.iter().map(near_miss), "ways in which they nearly get it");
         // A query that comes close has a better reason than that its lookup finds nothing.
@@ -69,6 +72,11 @@ impl Facts {
             ));
         }
         notes.extend(self.device_notes());
+        if is_behind {
+            notes.push(
+                "This node is behind Postgres, so later changes are not counted; `status` says why.".into(),
+            );
+        }
         if self.is_held {
             notes.push(
                 "One of the user's buckets is held, so they get no checkpoint; `status` says why.".into(),
@@ -109,6 +117,7 @@ impl Facts {
                 Delivery::Absent if self.through.is_none() => return None,
                 Delivery::Absent => "does not get the row with its own claims, parameters and subscriptions",
                 Delivery::Sent => "was sent the row as it is now",
+                Delivery::SentBeforeLag => "was sent the row as this node has it, which may be out of date",
                 Delivery::ChangedSince => "has completed no checkpoint since the row last changed",
                 Delivery::GrantedSince => "has completed no checkpoint since the row's bucket was granted",
                 Delivery::DeployedSince => "has completed no checkpoint since the sync config was deployed",
@@ -184,6 +193,15 @@ fn why_in_no_bucket(row: &RowReport) -> String {
 /// What is worth saying of the row itself. `is_alone` means that no user was given, so no verdict will follow.
 pub fn row_notes(row: &RowReport, is_alone: bool) -> Vec<String> {
     let mut notes = Vec::from_iter((is_alone && row.buckets.is_empty()).then(|| why_in_no_bucket(row)));
+    if row.key.len() > 1 {
+        let key: Vec<_> = row
+            .key_columns
+            .iter()
+            .zip(&row.key)
+            .map(|(column, value)| format!("{column} {value:?}"))
+            .collect();
+        notes.push(format!("The key was taken in the order of the table's columns: {}.", key.join(", ")));
+    }
     let held: BTreeSet<_> = row.buckets.iter().map(|held| &held.bucket).collect();
     match &row.source {
         SourceRow::Present { buckets, rejections } => {

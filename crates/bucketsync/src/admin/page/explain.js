@@ -91,7 +91,7 @@ function question(field) {
   const [user, tableName] = [field('user'), field('table').trim()];
   const key = field('key').replace(/\n$/, '');
   if (!user && !tableName) throw new Error('Give a user, or a table and a key, or both.');
-  if (!tableName !== !key) throw new Error('Give a table and a key together.');
+  if (key && !tableName) throw new Error('Give a table with the key.');
   const members = {
     user: JSON.stringify(user || null),
     claims: jsonObject('Other claims', field('claims')),

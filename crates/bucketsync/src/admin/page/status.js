@@ -169,6 +169,7 @@ function showSignedIn(isSignedIn) {
 /** @param {string} why */
 function showSignIn(why) {
   signOut();
+  /** @type {HTMLFormElement} */ (part('explain')).reset();
   clearExplanation();
   showSignedIn(false);
   showHealth('Signed out', '');
