@@ -183,3 +183,55 @@ day. [The manual](../docs/README.md) describes today's.
 | [Looking for the worst shape](odd-shapes.md) | Figures of ad2855b |
 | [What the full fleet showed](the-fleet-at-full-size.md) | Figures of ad2855b |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |
+
+## Bugs
+
+One entry for each: who found it, how it showed, its cause, the fix with its cost, and its test. Those still open are among the
+[known issues](../README.md#known-issues).
+
+- [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
+- [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
+- [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
+- [A stale dump was taken for a `pg_upgrade`](bug-a-dump-passes-for-an-upgrade.md)
+- [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
+- [A restart deployed an old file](bug-a-restart-deploys-an-old-file.md)
+- [The record of an earlier cluster stopped the present one](bug-a-restored-record-of-an-earlier-cluster.md)
+- [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
+- [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
+- [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
+- [A concurrent detach brought its rows back](bug-concurrent-detach.md)
+- [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
+- [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
+- [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
+- [Explain answered another question than the one asked](bug-explain-form.md)
+- [A failover took back published commits](bug-failover-takes-commits-back.md)
+- [A double in a request was read one unit off](bug-float-parameter.md)
+- [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
+- [A shared lookup was bounded by its number of results, and not their size](bug-lookup-outgrows-budget.md)
+- [A tablet within the limit on buckets could never reconnect](bug-many-buckets-cannot-reconnect.md)
+- [A mask comes off when its column's table moves](bug-mask-comes-off.md)
+- [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
+- [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)
+- [One voter's wrong slot prefix stopped the cluster](bug-one-voter-with-another-prefix.md)
+- [A row that two streams give flipped between their columns](bug-overlapping-streams.md)
+- [A partition's query took its rows from the parent's](bug-parent-query-loses-partition.md)
+- [A priority's completion was skipped when its round was given up](bug-priority-never-completed.md)
+- [Queries that gave out more than they say](bug-queries-that-give-out-more.md)
+- [A node that could verify no token said that it was ready](bug-ready-without-keys.md)
+- [A copy that read what it had not described](bug-rows-copied-twice.md)
+- [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
+- [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
+- [One snapshot of large rows held all of them in memory](bug-snapshot-holds-whole-bucket.md)
+- [`downloadSnapshot` deleted the app's own files](bug-snapshot-package-deletes-apps-files.md)
+- [After a snapshot, a priority counted as synced while its raw table was empty](bug-snapshot-raw-table-empty-at-priority.md)
+- [A snapshot resumed for the wrong user, and not after an unrelated deploy](bug-snapshot-resume.md)
+- [A sole voter with a damaged log never started](bug-sole-voter-with-a-damaged-log.md)
+- [A node with an older `--peers` never found the cluster](bug-stale-peers.md)
+- [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
+- [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
+- [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
+- [A truncated partition passed for one that had been empty](bug-truncate-taken-for-empty.md)
+- [`status` and `explain` showed an unknown lag as none](bug-unknown-lag-shown-as-fine.md)
+- [Disks from before a rebuild undid its deploys](bug-versions-of-another-history.md)
+- [A stream that waited for its user's turn went silent, and outlived its token](bug-waiting-stream-outlives-token.md)
+- [Write checkpoints were taken back, and a missed deploy needed Postgres](bug-write-checkpoints-taken-back.md)

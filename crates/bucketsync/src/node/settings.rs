@@ -60,6 +60,7 @@ pub fn server(config: &Config, snapshots: PathBuf) -> bucketsync_server::Options
         bucketsync_server::Options { auth: auth(config), tls: tls(config), ..Default::default() };
     options.snapshots = Some(SnapshotOptions::new(snapshots));
     options.limits.max_streams = config.limits.max_connections;
+    options.limits.max_request_bytes = hub(config).request_bytes();
     let Shares { sessions, unsent, resident, .. } = shares(config);
     options.limits.max_resident_bytes = resident as usize;
     (options.limits.max_session_bytes, options.limits.max_unsent_bytes) =

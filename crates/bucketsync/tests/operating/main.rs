@@ -9,6 +9,7 @@ mod explain;
 mod lifecycle;
 mod manual;
 mod moves;
+mod open_files;
 mod reports;
 mod restricted;
 mod revocation;

@@ -19,6 +19,8 @@ use crate::{Plan, Querier, Reference};
 /// Many paths can lead to one bucket, so the limits on results do not bound the work. This many steps are
 /// allowed for each result: a million by default.
 const STEPS_PER_RESULT: usize = 50;
+/// Reading this much text counts as a step.
+const BYTES_PER_STEP: usize = 64;
 
 /// What a checkpoint may take for each bucket allowed, in parameters and references. By default that is 4 MB in all, and a
 /// tablet with more could not list its positions in a request.
@@ -45,6 +47,15 @@ impl Limits {
     /// For the parameters of a tablet's buckets and lookups, and [`REFERENCE_BYTES`] for each reference.
     pub fn bytes(&self) -> usize {
         self.buckets.max(Self::default().buckets).saturating_mul(BYTES_PER_BUCKET)
+    }
+
+    /// Whether a lookup with this many distinct results, of this much text, is sure to be refused. It need not be read further.
+    pub fn refuses_lookup(&self, results: usize, bytes: usize) -> bool {
+        results > self.lookup_results || bytes / BYTES_PER_STEP > self.most_steps().saturating_add(results)
+    }
+
+    fn most_steps(&self) -> usize {
+        self.buckets.saturating_add(self.lookup_results).max(1000).saturating_mul(STEPS_PER_RESULT)
     }
 }
 
@@ -403,17 +414,9 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn most_steps(&self) -> usize {
-        self.limits
-            .buckets
-            .saturating_add(self.limits.lookup_results)
-            .max(1000)
-            .saturating_mul(STEPS_PER_RESULT)
-    }
-
     fn spend(&mut self, walk: &Walk, steps: usize) -> Result<(), LimitError> {
         self.steps += steps;
-        walk.check(self.steps, self.most_steps(), "steps to work out buckets")
+        walk.check(self.steps, self.limits.most_steps(), "steps to work out buckets")
     }
 
     fn keep(&mut self, walk: &Walk, bytes: usize) -> Result<(), LimitError> {
@@ -421,7 +424,7 @@ impl<'a> Search<'a> {
         walk.check(self.bytes, self.limits.bytes(), LimitError::BYTES)
     }
 
-    /// Counts one step, and one more for each 64 bytes of text that `exprs` will read.
+    /// Counts one step, and one more for each [`BYTES_PER_STEP`] of text that `exprs` will read.
     fn weigh(&mut self, walk: &Walk, exprs: &[Expr<Slot>], outer: Option<&Frame>) -> Result<(), LimitError> {
         let mut bytes = 0;
         for expr in exprs {
@@ -431,7 +434,7 @@ impl<'a> Search<'a> {
                 }
             });
         }
-        self.spend(walk, 1 + bytes / 64)
+        self.spend(walk, 1 + bytes / BYTES_PER_STEP)
     }
 
     fn follow(&mut self, walk: &Walk, step: usize, outer: Option<&Frame>) -> Result<(), LimitError> {
@@ -497,10 +500,10 @@ impl<'a> Search<'a> {
         self.keep(walk, bucket.1.len())?;
         let limit = self.limits.lookup_results;
         walk.check(self.looked_up.len() + 1, limit, "lookups")?;
-        let (mut rows, mut steps, steps_left) = (BTreeSet::new(), 0, self.most_steps() - self.steps);
+        let (mut rows, mut steps, steps_left) = (BTreeSet::new(), 0, self.limits.most_steps() - self.steps);
         (self.lookup)(bucket.0, &bucket.1, &mut |row| {
             if rows.len() <= limit && steps <= steps_left && rows.insert(row.to_owned()) {
-                steps += row.len() / 64;
+                steps += row.len() / BYTES_PER_STEP;
             }
         });
         self.spend(walk, steps)?;

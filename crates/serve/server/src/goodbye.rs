@@ -46,6 +46,7 @@ fn explain(end: End) -> Option<Refusal> {
         End::KeysChanged => Reason::KeyUnknown.because("The keys have changed, so connect again"),
         End::Drained | End::NotReady => Reason::NotReady.because("This node stopped serving"),
         End::OverQuota => Reason::OverQuota.because("This node needs the memory of this user's streams"),
+        End::OutOfFiles => Reason::Overloaded.because("This node is short of open files"),
         End::TooManyBuckets | End::Failed => Reason::Failed.because("The stream failed"),
     })
 }

@@ -15,6 +15,7 @@ mod budget;
 mod catch_up;
 mod charged;
 mod credentials;
+mod descriptors;
 mod downloads;
 mod drain;
 mod enrollment;

@@ -98,7 +98,7 @@ pub async fn admit(shared: &Shared) -> Result<StreamPermit, Refusal> {
     {
         return Err(unavailable.into());
     }
-    let place = shared.metrics.streams.add_one_below(shared.max_streams);
+    let place = shared.descriptors.admit_stream(&shared.metrics);
     place
         .map(|_place| StreamPermit { _place, revocations: shared.credentials.revocations() })
         .ok_or_else(|| Reason::Overloaded.because("This node has as many streams as it can hold"))
@@ -285,11 +285,11 @@ async fn rsocket_handshake<'a>(
         Event::Setup { .. } => return Err(out_of_order()),
         Event::Left => return Ok(None),
     };
-    let (Route { path }, charge) = request::parse(&shared.downloads, charge, route).await?;
+    let (Route { path }, charge) = request::parse(shared, charge, route).await?;
     if path != "/sync/stream" {
         return Err(Reason::NotFound.because("There is nothing at this path"));
     }
-    let (request, charge) = request::parse(&shared.downloads, charge, request).await?;
+    let (request, charge) = request::parse(shared, charge, request).await?;
     let (format, encoding) = (Format::Bson, link.rsocket_encoding());
     let asked = Asked { admission, origin, identity, request, charge, format, encoding };
     open(shared, Box::new(asked)).await.map(Some)

@@ -79,8 +79,7 @@ impl Default for Limits {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             max_streams: None,
-            // 10,000 buckets with names of 350 bytes.
-            max_request_bytes: 4 << 20,
+            max_request_bytes: bucketsync_stream::Limits::default().request_bytes(),
             max_session_bytes: 1 << 30,
             max_resident_bytes: usize::MAX,
             max_unsent_bytes: 512 << 20,

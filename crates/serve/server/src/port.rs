@@ -24,39 +24,28 @@ use crate::write_batch::BatchedTcp;
 /// A client that has closed its side after waiting this long has left. Before, it may merely have said all that it has to.
 const LONG_HANDSHAKE_WAIT: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct Port {
-    max_sockets: usize,
     closed: CancellationToken,
 }
 
 impl Port {
-    /// Also returns how many of its sockets may be streams.
-    pub fn within_open_files() -> (Self, usize) {
-        let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        let (max_sockets, max_streams) = divide_open_files(open_files.unwrap_or(1 << 20) as usize);
-        (Self { max_sockets, closed: CancellationToken::new() }, max_streams)
-    }
-
     /// Connections that the kernel has accepted are still served.
     pub fn close(&self) {
         self.closed.cancel();
     }
 }
 
-/// How many client sockets, and how many streams among them, a process with this limit can afford. The store
-/// and the peers keep a share, and so do probes and other short requests: of 20,000, streams get 18,500.
-fn divide_open_files(limit: usize) -> (usize, usize) {
-    let sockets = limit - (limit / 20).max(256).min(limit / 2);
-    (sockets, sockets - (limit / 40).max(64).min(sockets / 2))
-}
-
 /// Until the port is [closed](Port::close).
 pub async fn accept(shared: &Arc<Shared>, listener: TcpListener, admin: Router) {
-    let Port { max_sockets, closed } = &shared.port;
+    let Port { closed } = &shared.port;
     let _open = shared.metrics.unanswered.add(1);
     let Metrics { sockets, streams, .. } = &*shared.metrics;
     let has_room = || shared.budget.has_room_beside(sockets.get().saturating_sub(streams.get()));
-    let take = |(tcp, address)| match has_room().then(|| sockets.add_one_below(*max_sockets)).flatten() {
+    let take = |(tcp, address)| match has_room()
+        .then(|| sockets.add_one_below(shared.descriptors.max_sockets()))
+        .flatten()
+    {
         Some(counted) => {
             let unanswered = shared.metrics.unanswered.add(1);
             tokio::spawn(connection(shared.clone(), tcp, address, admin.clone(), counted, unanswered));
@@ -136,16 +125,4 @@ pub async fn secure(shared: &Shared, tcp: TcpStream) -> Option<Socket> {
     }
     let handshake = timeout(shared.timeouts.request, Box::pin(TlsStream::accept(tls, tcp)));
     Some(Socket::Right(handshake.await.ok()?.ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn streams_leave_descriptors_for_files_and_probes() {
-        assert_eq!(divide_open_files(20_000), (19_000, 18_500));
-        assert_eq!(divide_open_files(1024), (768, 704));
-        assert_eq!(divide_open_files(256), (128, 64));
-    }
 }

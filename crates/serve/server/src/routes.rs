@@ -151,7 +151,7 @@ pub fn probes(shared: Arc<Shared>) -> Router {
 }
 
 fn probe(shared: &Shared, kind: Probe) -> Response {
-    let mut readiness = shared.availability.readiness();
+    let mut readiness = shared.readiness();
     if let (Probe::Room, Some(why)) = (kind, shared.overload.decisions().no_room) {
         readiness = readiness.and(Err(Unavailable(why.to_string())));
     }
@@ -238,6 +238,9 @@ async fn record_write_checkpoint(
     request: WriteRequest,
 ) -> Result<u64, Refusal> {
     opening::check_client_id(&client_id)?;
+    let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
+        Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")
+    })?;
     let number =
         shared.availability.ask(shared.backend.write_checkpoint(user_id, client_id, request)).await?;
     shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
@@ -273,5 +276,5 @@ async fn json_body<T: DeserializeOwned + Send + 'static>(
     };
     let late = |_| Reason::TooSlow.because("The request's body did not arrive in time");
     let content = tokio::time::timeout(shared.timeouts.request, read).await.map_err(late)??;
-    request::parse(&shared.downloads, charge, content).await
+    request::parse(shared, charge, content).await
 }

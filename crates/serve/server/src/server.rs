@@ -15,6 +15,7 @@ use crate::availability::Availability;
 use crate::budget::{self, Budget};
 use crate::catch_up::CatchUps;
 use crate::credentials::Credentials;
+use crate::descriptors::Descriptors;
 use crate::downloads::Downloads;
 use crate::enrollment::Enrollments;
 use crate::metrics::Metrics;
@@ -26,7 +27,7 @@ use crate::registry::{End, Registry};
 use crate::snapshot::Snapshots;
 use crate::{
     AuthOptions, Backend, Connection, Drain, InvalidOptions, Limits, Options, Stats, Timeouts, TlsOptions,
-    referral, routes, socket,
+    Unavailable, referral, routes, socket,
 };
 
 /// The longest time over which streams are asked to show a new token, once a key is no longer trusted.
@@ -46,7 +47,7 @@ pub struct Server(Arc<Shared>);
 pub struct Shared {
     pub limits: Limits,
     pub timeouts: Timeouts,
-    pub max_streams: usize,
+    pub descriptors: Descriptors,
     pub hub: Arc<Hub>,
     pub backend: Arc<dyn Backend>,
     pub registry: Arc<Registry>,
@@ -67,7 +68,6 @@ pub struct Shared {
 impl Server {
     pub fn new(options: Options, hub: Arc<Hub>, backend: Arc<dyn Backend>) -> Result<Self, InvalidOptions> {
         let Options { auth, tls, cluster_secret, snapshots, limits, timeouts } = options;
-        let (port, room_for_streams) = Port::within_open_files();
         let catch_ups = CatchUps::new(limits.catch_up_threads)
             .map(Arc::new)
             .map_err(|error| InvalidOptions(format!("could not start the catch-up threads: {error}")))?;
@@ -83,7 +83,7 @@ impl Server {
         let sessions = hub.clone();
         Ok(Self(Arc::new(Shared {
             budget: Budget::new(&limits, move || sessions.shared_bytes()),
-            max_streams: limits.max_streams.unwrap_or(usize::MAX).min(room_for_streams),
+            descriptors: Descriptors::new(limits.max_streams),
             credentials: Credentials::new(auth, tls.as_ref(), cluster_secret, &timeouts)?,
             referrals: Default::default(),
             registry: Registry::new(limits.remembered_connections),
@@ -99,7 +99,7 @@ impl Server {
                 crowd_writes: Arc::default(),
                 other_writes: Arc::default(),
             },
-            port,
+            port: Port::default(),
             catch_ups,
             downloads,
             overload,
@@ -118,7 +118,11 @@ impl Server {
     pub async fn serve(&self, listener: TcpListener, admin: Router) -> io::Result<()> {
         socket::tune(&listener, self.0.credentials.tls().is_some())?;
         let shared = self.0.clone();
-        tracing::info!(max_streams = shared.max_streams, "accepting clients on {}", listener.local_addr()?);
+        tracing::info!(
+            max_streams = shared.descriptors.max_streams(),
+            "accepting clients on {}",
+            listener.local_addr()?
+        );
         let admin = admin.fallback(routes::not_found);
         // On a worker, whose own queue then takes the new connections' tasks, even if this future is not.
         let mut work = tokio::task::JoinSet::new();
@@ -128,6 +132,7 @@ impl Server {
                 shared.availability.dismiss_when_unready(&shared.registry),
                 overload::control(&shared),
                 shed(&shared.budget, &shared.registry),
+                shared.descriptors.watch(&shared.metrics, &shared.registry),
                 sweep_lines(&shared.hub),
                 shared.credentials.keep_keys_fresh(&shared.timeouts)
             );
@@ -175,12 +180,12 @@ impl Server {
     }
 
     pub fn stats(&self) -> Stats {
-        let Shared { budget, limits, metrics, max_streams, catch_ups, overload, .. } = &*self.0;
+        let Shared { budget, limits, metrics, descriptors, catch_ups, overload, .. } = &*self.0;
         let decisions = overload.decisions();
         Stats {
             open_sockets: metrics.sockets.get(),
             open_streams: metrics.streams.get(),
-            max_streams: *max_streams,
+            max_streams: descriptors.max_streams(),
             streams_started: metrics.streams_started.load(Relaxed),
             refused: metrics.refused.snapshot(),
             ended: metrics.ended.snapshot(),
@@ -217,6 +222,17 @@ impl Server {
 }
 
 impl Shared {
+    /// Whether tablets should be sent here. One that comes all the same is told what is wrong with its token.
+    pub fn readiness(&self) -> Result<(), Unavailable> {
+        self.availability.readiness()?;
+        let has_no_key = self.credentials.authenticator().awaits_keys();
+        if has_no_key {
+            Err(Unavailable("This node has no key to verify tokens with".into()))
+        } else {
+            Ok(())
+        }
+    }
+
     pub fn count_refusal(&self, refusal: &Refusal) {
         self.metrics.refused.count(refusal.reason.name());
         if refusal.reason.is_about_token() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bucketsync_store::{BucketKey, Head};
 use bucketsync_stream::{Contents, Meaning};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::btree::{PAGE_BYTES, PageNumber, Pages};
 use crate::rows::Rows;
@@ -121,6 +121,14 @@ impl FilePlan {
         let tables: BTreeSet<_> = tables.map(|(name, _)| name.as_str()).collect();
         let buckets = self.parts.iter().flat_map(|part| &part.buckets).map(|(key, head)| (key.name(), head));
         Skeleton::new(buckets, tables.into_iter(), self.schema.as_ref())
+    }
+
+    /// A hash of which buckets it has and what they mean, but not of their rows.
+    pub fn scope(&self) -> u64 {
+        let buckets = self.parts.iter().flat_map(|part| part.buckets.iter().zip(&part.meanings));
+        buckets
+            .map(|((key, _), meaning)| xxh3_64_with_seed(key.name().as_bytes(), meaning.0))
+            .fold(0, u64::wrapping_add)
     }
 
     /// Whether the request that this plan is for may read all of a part, which may be from an earlier checkpoint.

@@ -1,6 +1,6 @@
 //! All that a tablet which holds nothing would download, for a reader that is not a stream.
 
-use bucketsync_model::{Fingerprint, WireOp, bucket_prefix};
+use bucketsync_model::{WireOp, bucket_prefix};
 use bucketsync_store::{BucketKey, Cursor, Head, Step, TabletPosition};
 
 use crate::{Error, Footprint, Session};
@@ -10,7 +10,7 @@ pub struct Contents(Session);
 
 /// Which rows and columns the sync config puts in a bucket. A deploy can change that and keep the bucket's name.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Meaning(Fingerprint, bool);
+pub struct Meaning(pub u64);
 
 impl Contents {
     /// The session must be newly opened.
@@ -37,7 +37,10 @@ impl Contents {
     pub fn meaning(&self, key: &BucketKey) -> Meaning {
         let rules = self.0.rules();
         let definition = rules.definition_of(bucket_prefix(key.name())).expect("these rules granted it");
-        Meaning(rules.plan.definitions()[definition].fingerprint, rules.plan.hides_private_columns())
+        Meaning(
+            rules.plan.definitions()[definition].fingerprint.0
+                ^ u64::from(rules.plan.hides_private_columns()),
+        )
     }
 
     /// Those that have ever had an op.

@@ -12,6 +12,9 @@ use crate::rules::RuleCache;
 use crate::stats::Counters;
 use crate::{Contents, Error, Session, Stats};
 
+/// A position in a request, with its bucket's prefix and without its parameters.
+const POSITION_BYTES: usize = 200;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// For each tablet.
@@ -28,6 +31,19 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// Room for a request that names every bucket which a tablet can be granted. Escaping may double their parameters.
+    pub fn request_bytes(&self) -> usize {
+        let parameters = self.of_rules().bytes();
+        let positions = self.buckets.max(Self::default().buckets).saturating_mul(POSITION_BYTES);
+        parameters.saturating_mul(2).saturating_add(positions)
+    }
+
+    fn of_rules(&self) -> bucketsync_rules::Limits {
+        bucketsync_rules::Limits { buckets: self.buckets, lookup_results: self.lookup_results }
+    }
+}
+
 pub struct Hub {
     store: Arc<Store>,
     pub(crate) limits: bucketsync_rules::Limits,
@@ -40,12 +56,9 @@ pub struct Hub {
 impl Hub {
     pub fn new(store: Arc<Store>, limits: Limits) -> Arc<Self> {
         Arc::new(Self {
-            lookups: SharedLookups::new(store.clone(), limits.lookup_results),
+            lookups: SharedLookups::new(store.clone(), limits.of_rules()),
             store,
-            limits: bucketsync_rules::Limits {
-                buckets: limits.buckets,
-                lookup_results: limits.lookup_results,
-            },
+            limits: limits.of_rules(),
             cache: LineCache::new(limits.cache_bytes),
             counters: Counters::default(),
             rules: RuleCache::default(),

@@ -53,6 +53,15 @@ impl Round {
         self.queue.last().map(|&at| buckets.all[at].priority)
     }
 
+    /// Has the next round complete each priority that this one has not, even if it then has nothing to send of it.
+    pub fn give_up(self, buckets: &mut Buckets) {
+        let mut last = None;
+        for at in self.queue {
+            let bucket = &mut buckets.all[at];
+            bucket.is_changed |= last.replace(bucket.priority) != Some(bucket.priority);
+        }
+    }
+
     /// Sends one data line, as a rule.
     pub fn step(&mut self, buckets: &mut Buckets, mut sender: Sender) -> Result<Sent, Error> {
         let following = sender.following;

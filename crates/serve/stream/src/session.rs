@@ -241,7 +241,8 @@ impl Session {
     }
 
     fn give_up_round(&mut self) {
-        (self.round, self.news) = (None, self.news.max(News::Checkpoint));
+        self.round.take().into_iter().for_each(|round| round.give_up(&mut self.buckets));
+        self.news = self.news.max(News::Checkpoint);
     }
 
     fn should_interrupt(&self) -> bool {

@@ -319,3 +319,57 @@ async fn limits_hold_for_a_shared_lookup_that_grows_but_not_for_one_that_only_pa
         assert!(matches!(tablet.sync(), Err(Error::Limit(_))));
     }
 }
+
+#[tokio::test]
+async fn a_lookup_with_too_much_text_is_refused_without_being_read_whole() {
+    // These limits allow 3.2 MB.
+    let node = Node::new(Limits { buckets: 500, lookup_results: 500, ..Limits::default() });
+    let (store, bucket) = (node.hub.store(), format!(r#"{}["0"]"#, node.lookups[0]));
+    let mut batch = BatchBuilder::new(store.published());
+    for id in 0..400 {
+        let (subkey, data) = (id.to_string(), format!(r#"["{id}{}"]"#, "x".repeat(100_000)));
+        let row = Row { subkey: &subkey, data: &data, ..Row::default() };
+        batch.push(&bucket, Change::Put { replaces: None }, &row, row.digest());
+    }
+    let mut tablet = node.connect(asking(0, &["direct"]));
+    store.apply(store.applied() + 1, &batch.finish(true, 0).unwrap().0).unwrap();
+    let error = tablet.sync().unwrap_err().to_string();
+    assert!(error.contains("steps to work out buckets"), "{error}");
+    assert!(node.hub.shared_bytes() < 4 << 20, "{} bytes were read", node.hub.shared_bytes());
+}
+
+#[tokio::test]
+async fn a_priority_is_completed_although_its_round_is_given_up_after_its_last_line() {
+    let mut node = Node::new(Limits::default());
+    (0..2).for_each(|key| node.fill(key, 0..1, if key == 0 { |_| 5 } else { |_| 6 }));
+    let urgent = node.expected(asking(0, &["asked"])).into_keys().next().unwrap();
+    let store = node.hub.store().clone();
+    let mut batch = BatchBuilder::new(store.published());
+    for id in (0..1000).map(|id| id.to_string()) {
+        let row = Row { object_type: "a", object_id: &id, subkey: "", data: "{}" };
+        batch.push(&urgent, Change::Put { replaces: None }, &row, row.digest());
+    }
+    store.apply(store.applied() + 1, &batch.finish(true, 0).unwrap().0).unwrap();
+
+    let (request, claims) = asking(0, &["direct", "asked"]);
+    let (mut session, mut text) = (node.hub.open(request, claims).unwrap(), String::new());
+    for gained in 100.. {
+        let mut body = Body::new(Format::Ndjson, Encoding::Identity);
+        let reserve = &mut |_| true;
+        let step = Allowance {
+            bytes: 1,
+            long_line_bytes: None,
+            may_make_long_line: false,
+            may_block: true,
+            reserve,
+        };
+        let progress = session.advance(&mut body, step).unwrap();
+        text += &String::from_utf8(body.take().concat()).unwrap();
+        if progress == Progress::Idle {
+            break;
+        }
+        node.commit([(0, 0, gained, Some(gained))]);
+    }
+    assert!(text.contains("checkpoint_diff"), "the round was not given up");
+    assert!(text.contains("partial_checkpoint_complete"));
+}

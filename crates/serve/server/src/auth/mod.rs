@@ -105,6 +105,12 @@ impl Authenticator {
         verdict
     }
 
+    /// Whether all of its keys are to come from URLs, and it has none.
+    pub fn awaits_keys(&self) -> bool {
+        let has_keys = |jwks: &Arc<Jwks>| jwks.keys().is_some_and(|set| !set.keys.is_empty());
+        self.configured.is_empty() && !self.published.is_empty() && !self.published.iter().any(has_keys)
+    }
+
     pub fn health(&self) -> KeyHealth {
         let mut health = KeyHealth::default();
         self.published.iter().for_each(|jwks| jwks.report(&mut health));

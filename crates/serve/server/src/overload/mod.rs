@@ -111,14 +111,14 @@ pub async fn control(shared: &Shared) {
         }
         shared.overload.gate.delay_crowds(decisions.crowd_delay);
         shared.backend.set_busy(decisions.lacks_cpu);
-        shared.backend.report_load(shared.availability.readiness().is_ok().then_some(decisions.load));
+        shared.backend.report_load(shared.readiness().is_ok().then_some(decisions.load));
         shared.registry.dismiss_some(decisions.streams_to_shed, End::Referred);
     }
 }
 
 fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Measurements {
     let gate = &shared.overload.gate;
-    let streams = shared.metrics.streams.get();
+    let (streams, max_streams) = (shared.metrics.streams.get(), shared.descriptors.max_streams());
     Measurements {
         elapsed: (now.at - before.at).max(PERIOD),
         cores: shared.limits.catch_up_threads.max(1),
@@ -132,7 +132,7 @@ fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Me
         },
         steps_waiting: shared.catch_ups.waiting(),
         streams,
-        nearly_out_of: if streams > shared.max_streams - shared.max_streams / 100 {
+        nearly_out_of: if streams > max_streams - max_streams / 100 {
             Some(Resource::Connections)
         } else {
             shared.budget.is_nearly_full().then_some(Resource::Memory)

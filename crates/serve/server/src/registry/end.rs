@@ -13,6 +13,7 @@ pub enum End {
     NotReady,
     TooManyBuckets,
     OverQuota,
+    OutOfFiles,
     Failed,
 }
 
@@ -29,6 +30,7 @@ impl End {
             Self::NotReady => "not_ready",
             Self::TooManyBuckets => "too_many_buckets",
             Self::OverQuota => "over_quota",
+            Self::OutOfFiles => "out_of_files",
             Self::Failed => "failed",
         }
     }

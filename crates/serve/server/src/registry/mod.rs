@@ -60,6 +60,13 @@ impl Registry {
         staying.take(count).for_each(|(_, record)| record.dismiss(why));
     }
 
+    /// Dismisses all but `count` of the streams that are staying.
+    pub fn dismiss_beyond(&self, count: usize, why: End) {
+        let staying =
+            self.records.lock().open.iter().filter(|(_, record)| record.dismissal().is_none()).count();
+        self.dismiss_some(staying.saturating_sub(count), why);
+    }
+
     /// Ends a quarter of a user's streams, the newest.
     pub fn shed(&self, user_id: &str) {
         let mut records = self.open();

@@ -1,4 +1,4 @@
-//! The name by which a client asks for the rest of a snapshot: the length of its head, whom it is for, and each part's id and length.
+//! The name by which a client asks for the rest of a snapshot: the length of its head, whom and which buckets it is for, and each part's id and length.
 
 use std::fmt;
 
@@ -22,6 +22,8 @@ impl Owner {
 pub struct SnapshotId {
     pub head_bytes: u64,
     pub owner: Owner,
+    /// As [`FilePlan::scope`](bucketsync_snapshot::FilePlan::scope).
+    pub scope: u64,
     pub parts: Vec<(PartId, u64)>,
 }
 
@@ -31,10 +33,11 @@ impl SnapshotId {
             let (id, bytes) = text.split_once('.')?;
             Some((PartId(u128::from_str_radix(id, 16).ok()?), bytes.parse().ok()?))
         };
-        let mut fields = text.splitn(2 + MAX_PARTS, '-');
+        let mut fields = text.splitn(3 + MAX_PARTS, '-');
         Some(Self {
             head_bytes: fields.next()?.parse().ok()?,
             owner: Owner(u64::from_str_radix(fields.next()?, 16).ok()?),
+            scope: u64::from_str_radix(fields.next()?, 16).ok()?,
             parts: fields.map(part).collect::<Option<_>>()?,
         })
     }
@@ -53,7 +56,7 @@ impl SnapshotId {
 
 impl fmt::Display for SnapshotId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{}-{:x}", self.head_bytes, self.owner.0)?;
+        write!(out, "{}-{:x}-{:x}", self.head_bytes, self.owner.0, self.scope)?;
         self.parts.iter().try_for_each(|(id, bytes)| write!(out, "-{id}.{bytes}"))
     }
 }
@@ -65,14 +68,20 @@ mod tests {
     #[test]
     fn an_offset_names_the_parts_that_are_left() {
         let (light, heavy) = (PartId(1), PartId(u128::MAX));
-        let id =
-            SnapshotId { head_bytes: 10, owner: Owner::of("ann"), parts: vec![(light, 5), (heavy, 100)] };
+        let id = SnapshotId {
+            head_bytes: 10,
+            owner: Owner::of("ann"),
+            scope: 7,
+            parts: vec![(light, 5), (heavy, 100)],
+        };
         assert_eq!(SnapshotId::parse(&id.to_string()).as_ref(), Some(&id));
         assert_eq!(id.parts_from(12), Some(vec![(light, 5, 2), (heavy, 100, 0)]));
         assert_eq!(id.parts_from(15), Some(vec![(heavy, 100, 0)]));
         assert_eq!([9, 115, 116].map(|offset| id.parts_from(offset)), [None, Some(vec![]), None]);
         assert!(
-            ["", "1-a-2", "1-a-2.3-4.5-6.7", "1-a\r\n"].iter().all(|text| SnapshotId::parse(text).is_none())
+            ["", "1-a-b-2", "1-a-b-2.3-4.5-6.7", "1-a-b\r\n"]
+                .iter()
+                .all(|text| SnapshotId::parse(text).is_none())
         );
     }
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bucketsync_snapshot::{Error, FilePlan, Part, Resume, SnapshotRequest};
+use bucketsync_snapshot::{Error, FilePlan, Part, PartId, Resume, SnapshotRequest};
 use bucketsync_stream::{Contents, Footprint};
 use bucketsync_wire::Encoding;
 use parking_lot::Mutex;
@@ -140,7 +140,16 @@ impl Request<'_> {
             Ok::<_, Error>((plan.head(&Vec::from_iter(parts.iter().map(|(it, _)| &it.summary)))?, parts))
         };
         let (head, parts) = self.run_briefly(add_head).await??;
-        Ok((SnapshotId { head_bytes: head.len() as u64, owner: self.owner, parts: ids }, head, parts))
+        Ok((
+            SnapshotId {
+                head_bytes: head.len() as u64,
+                owner: self.owner,
+                scope: self.plan.scope(),
+                parts: ids,
+            },
+            head,
+            parts,
+        ))
     }
 
     /// Another node can go on with a download too, if the buckets of the parts that are left have not changed.
@@ -149,20 +158,28 @@ impl Request<'_> {
             .ok_or_else(|| Reason::BadRequest.because("`resume.id` is no snapshot's"))?;
         let gone = || Reason::NotFound.because("This node cannot resume that snapshot there");
         let (plan, mut parts) = (self.plan.clone(), Vec::new());
+        // The client saves the parts that it has already too, so it must not have lost one of their buckets.
+        let is_readable = |&(part_id, _): &_| {
+            plan.parts.iter().any(|part| part.id == part_id) || self.earlier(part_id).is_some()
+        };
+        if id.scope != plan.scope() && !id.parts.iter().all(is_readable) {
+            return Err(gone());
+        }
         for (part_id, bytes, first) in
             id.parts_from(*offset).filter(|_| id.owner == self.owner).ok_or_else(gone)?
         {
             let written = match plan.parts.iter().find(|part| part.id == part_id) {
                 Some(part) => Some(self.obtain(part).await?),
-                None => self
-                    .tenure
-                    .cache
-                    .get((part_id, self.stored_encoding))
-                    .filter(|it| plan.may_read(&it.part.lock())),
+                None => self.earlier(part_id),
             };
             parts.push((written.filter(|it| it.summary.bytes == bytes).ok_or_else(gone)?, first));
         }
         Ok((id, Vec::new(), parts))
+    }
+
+    /// A part of an earlier checkpoint, if it is kept and this request may read it.
+    fn earlier(&self, id: PartId) -> Option<Arc<Written>> {
+        self.tenure.cache.get((id, self.stored_encoding)).filter(|it| self.plan.may_read(&it.part.lock()))
     }
 
     async fn obtain(&mut self, part: &Arc<Part>) -> Result<Arc<Written>, Refusal> {

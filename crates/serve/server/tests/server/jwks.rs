@@ -220,3 +220,35 @@ async fn a_skipped_key_is_named_in_the_warnings_and_in_its_tokens_refusals() {
         "{warnings:?}"
     );
 }
+
+#[tokio::test]
+async fn a_node_is_ready_only_once_it_has_a_key() {
+    let (issuer, mut options) = Issuer::start(&[], "127.0.0.1").await;
+    *issuer.keys.lock() = None;
+    (options.auth.keys, options.timeouts.jwks_retry) = (Vec::new(), Duration::ZERO);
+    let node = Node::start(options).await;
+    let probe = async |name| node.call(&format!("GET /probes/{name}"), "", "").await.status;
+    assert_eq!((probe("readiness").await, probe("room").await, probe("liveness").await), (400, 400, 200));
+
+    let key = Signer::generate("ES256").named("key");
+    issuer.publish(&[&key.jwk]);
+    let ready = async {
+        while probe("readiness").await != 200 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, ready).await.unwrap();
+    assert_eq!(node.try_stream(&key.token()).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_url_that_is_refused_is_named_without_its_secrets() {
+    let node = Node::start(options()).await;
+    for uri in
+        ["ftp://app:hunter2@127.0.0.1/keys?key=hunter2", "app:hunter2@127.0.0.1", "http://app:hunter2@:x"]
+    {
+        let auth = bucketsync_server::AuthOptions { jwks_uris: vec![uri.into()], ..options().auth };
+        let error = node.server.reload(auth, None).unwrap_err().to_string();
+        assert!(error.contains("jwks_uri") && !error.contains("hunter2"), "{error}");
+    }
+}

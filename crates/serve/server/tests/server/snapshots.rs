@@ -282,6 +282,25 @@ async fn a_download_that_began_with_one_users_rows_is_not_finished_for_another()
 }
 
 #[tokio::test]
+async fn a_download_is_not_finished_once_a_bucket_that_it_has_received_is_lost() {
+    let (node, _directory) = start(|_, _| ()).await;
+    node.cluster.put("asked#t[7]", (0..5000).map(|id| (id.to_string(), "x".repeat(2000))));
+    let change = |list: u32| node.cluster.put(&format!("asked#t[{list}]"), [("small".into(), "{}".into())]);
+    (8..10).for_each(change);
+    let (head, _) = fetch(&node, "ann", &json!({"packed": 1, "parameters": {"lists": [7, 8]}}), "gzip").await;
+    let resumes = async |lists: &[u32]| {
+        let resume = json!({"id": id_in(&head), "offset": 1_000_003});
+        let body = json!({"packed": 1, "parameters": {"lists": lists}, "resume": resume});
+        fetch(&node, "ann", &body, "gzip").await.0.contains(" 200 ")
+    };
+    change(8);
+    assert!(resumes(&[7, 8, 9]).await && !resumes(&[7]).await);
+    // As on another node.
+    node.server.discard_snapshots().await;
+    assert!(resumes(&[7, 8]).await && !resumes(&[7]).await);
+}
+
+#[tokio::test]
 async fn users_at_once_share_one_writing_of_a_large_bucket_and_a_later_one_gets_its_newest_rows() {
     // There is disk to write it once.
     let (node, _directory) =

@@ -9,6 +9,7 @@ use bucketsync_testkit::Certificates;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::node::*;
@@ -252,4 +253,14 @@ async fn a_device_that_offers_the_hybrid_key_exchange_needs_no_second_hello() {
     let group = tls.get_ref().1.negotiated_key_exchange_group().unwrap().name();
     assert_eq!(group, rustls::NamedGroup::X25519MLKEM768);
     assert_eq!(tls.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
+
+#[tokio::test]
+async fn a_tablet_with_as_many_buckets_as_it_may_have_can_name_them_all() {
+    let node = Node::start(options()).await;
+    let name = |n| format!(r#"asked#t["{n:04}{}"]"#, "x".repeat(380));
+    let buckets: Vec<_> =
+        (0..10_000).map(|n| json!({"name": name(n), "after": i64::MAX.to_string()})).collect();
+    let request = json!({"buckets": buckets}).to_string();
+    node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
 }

@@ -5,11 +5,14 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bucketsync_model::{OpId, Row};
+use bucketsync_rules::Limits;
 use foldhash::HashMap;
 use slab::Slab;
 
 /// A reader that is more changes behind than this reads all results again, which then costs about as much.
 const MAX_CHANGES: usize = 4096;
+/// The same for the text of results that have gone.
+const MAX_GONE_BYTES: usize = 1 << 20;
 
 /// 96 bits of a row's identity, under random seeds. Among 100 million rows, two collide once in 10^13 lookups.
 type RowKey = [u32; 3];
@@ -24,6 +27,8 @@ pub(super) struct Results {
     text_bytes: usize,
     /// Each result that came or went after `known_from`, oldest first.
     changes: VecDeque<Change>,
+    /// The text that only `changes` holds.
+    gone_bytes: usize,
     known_from: OpId,
 }
 
@@ -31,6 +36,12 @@ struct Change {
     op: OpId,
     result: Arc<str>,
     is_added: bool,
+}
+
+impl Change {
+    fn gone_bytes(&self) -> usize {
+        if self.is_added { 0 } else { self.result.len() }
+    }
 }
 
 /// How the results at one op differ from those at an earlier one.
@@ -46,8 +57,8 @@ impl Results {
         Self { known_from: op, ..Self::default() }
     }
 
-    pub fn len(&self) -> usize {
-        self.keys.len()
+    pub fn is_within(&self, limits: Limits) -> bool {
+        !limits.refuses_lookup(self.keys.len(), self.text_bytes)
     }
 
     pub fn rows(&self) -> usize {
@@ -55,7 +66,11 @@ impl Results {
     }
 
     pub fn bytes(&self) -> usize {
-        20 * self.rows.capacity() + 96 * self.keys.capacity() + 64 * self.changes.capacity() + self.text_bytes
+        20 * self.rows.capacity()
+            + 96 * self.keys.capacity()
+            + 64 * self.changes.capacity()
+            + self.text_bytes
+            + self.gone_bytes
     }
 
     /// The results are the same at every op from this one on.
@@ -127,11 +142,13 @@ impl Results {
     }
 
     fn record(&mut self, change: Change) {
-        if self.changes.len() == MAX_CHANGES {
-            self.known_from = self.changes.pop_front().expect("it is full").op;
-        }
         if change.op > self.known_from {
+            self.gone_bytes += change.gone_bytes();
             self.changes.push_back(change);
+        }
+        while self.changes.len() >= MAX_CHANGES || self.gone_bytes > MAX_GONE_BYTES {
+            let oldest = self.changes.pop_front().expect("it is full");
+            (self.known_from, self.gone_bytes) = (oldest.op, self.gone_bytes - oldest.gone_bytes());
         }
     }
 }
@@ -177,5 +194,16 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn the_old_values_of_a_large_row_are_counted_and_let_go() {
+        let mut results = Results::as_of(OpId::ZERO);
+        for op in 1..=100 {
+            results.put(OpId(op), Row { data: &format!("{op:03}").repeat(100_000), ..Row::default() });
+        }
+        let held: BTreeSet<_> = results.changes.iter().map(|change| &change.result).collect();
+        let held: usize = held.iter().map(|result| result.len()).sum();
+        assert!(held <= results.bytes() && held < 2 << 20, "{held} bytes are held");
     }
 }

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::task::{Context, Wake, Waker};
 
 use bucketsync_model::OpId;
+use bucketsync_rules::Limits;
 use bucketsync_store::{BucketKey, CheckpointGuard, Followed, Follower, Head, Store, View};
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -22,7 +23,7 @@ use crate::Error;
 /// A node's shared lookups. Each lasts as long as it has a reader.
 pub(crate) struct SharedLookups {
     store: Arc<Store>,
-    max_results: usize,
+    limits: Limits,
     /// By name, and by how often the store had been rewound.
     all: Mutex<HashMap<(String, u64), Weak<SharedLookup>>>,
     bytes: AtomicUsize,
@@ -46,7 +47,7 @@ struct SharedLookup {
 }
 
 struct State {
-    /// It stops at one result over the limit, which is enough to refuse its readers.
+    /// It stops at one result over the limits, which is enough to refuse its readers.
     results: Results,
     head: Head,
 }
@@ -72,14 +73,8 @@ impl Wake for Enqueue {
 }
 
 impl SharedLookups {
-    pub fn new(store: Arc<Store>, max_results: usize) -> Arc<Self> {
-        Arc::new(Self {
-            store,
-            max_results,
-            all: Mutex::default(),
-            bytes: 0.into(),
-            changed: OnceLock::new(),
-        })
+    pub fn new(store: Arc<Store>, limits: Limits) -> Arc<Self> {
+        Arc::new(Self { store, limits, all: Mutex::default(), bytes: 0.into(), changed: OnceLock::new() })
     }
 
     pub fn bytes(&self) -> usize {
@@ -222,21 +217,21 @@ impl SharedLookup {
         view: &View,
         to: Head,
     ) -> Option<Results> {
-        let limit = self.owner.max_results;
+        let limits = self.owner.limits;
         let has_all =
             view.recent_ops(&self.followed().key(), from, to, |op, row, is_remove| match is_remove {
-                _ if results.len() > limit => {}
+                _ if !results.is_within(limits) => {}
                 true => results.remove(op, row),
                 false => results.put(op, row),
             });
-        (has_all && results.len() <= limit && results.rows() == to.live_rows as usize).then_some(results)
+        (has_all && results.is_within(limits) && results.rows() == to.live_rows as usize).then_some(results)
     }
 
     fn read_all(&self, view: &View, head: Head) -> Result<Results, Error> {
         let mut results = Results::as_of(head.last_op);
         view.rows_while(&self.owner.store, &self.followed().key(), head, |row| {
             results.put(head.last_op, row);
-            results.len() <= self.owner.max_results
+            results.is_within(self.owner.limits)
         })?;
         Ok(results)
     }
@@ -303,7 +298,7 @@ impl Reader {
         self.lookup.advance(view, self.head)?;
         let seen = std::mem::replace(&mut self.seen, self.head.last_op);
         let state = self.lookup.state.read();
-        let within = state.as_ref().filter(|state| state.results.len() <= self.lookup.owner.max_results);
+        let within = state.as_ref().filter(|state| state.results.is_within(self.lookup.owner.limits));
         Ok(within.and_then(|state| state.results.difference(seen, self.seen)))
     }
 
