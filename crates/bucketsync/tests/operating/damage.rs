@@ -17,6 +17,8 @@ async fn settled() -> (Cluster, Postgres) {
     postgres
         .sql("INSERT INTO jobs SELECT n, 'north', md5(n::text) FROM generate_series(1001, 9000) n")
         .unwrap();
+    // Enough that the row index does not merge its whole file with the next entry's.
+    postgres.sql("INSERT INTO jobs SELECT n, 'south', '' FROM generate_series(10001, 60000) n").unwrap();
     let cluster = builder(&postgres, 3).start().await.unwrap();
     cluster.node(0).admin(&["erase"]).await.unwrap();
     (cluster, postgres)
@@ -62,6 +64,7 @@ async fn replace_the_followers_disks(folder: &str, damage: impl FnOnce(PathBuf))
         node.wait_ready().await.unwrap();
         wait_for("the sender to find its damage", async || is_over().then_some(())).await.unwrap();
         all_ready(&cluster).await;
+        assert!(node.log().matches("malformed data").count() <= 1, "the same damage was fetched again");
     }
     for node in cluster.nodes() {
         Device::new(&cluster).sync(node, &postgres).await;
@@ -103,34 +106,21 @@ async fn damage_just_after_a_repair_is_repaired_too() {
             let _ = fs::File::options().write(true).open(run.path()).and_then(|file| file.set_len(0));
         }
     };
-    empty_the_runs();
-    let (url, token) = (node.url(), cluster.token("ada"));
-    let tablets = tokio::spawn(async move {
-        loop {
-            let mut device = Device::with_token(token.clone());
-            if let Some(mut connection) = device.connect(&url).await {
-                device.complete(&mut connection).await;
-            }
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    });
-    for round in 1..=5 {
-        // Sooner than the node looks at its store again.
+    for round in 1..=12 {
+        // Sooner than the node looks at its store again. A ranking reads the store even before the node serves.
+        empty_the_runs();
+        let _ = node.get("/admin/status?detail=true").await;
         let is_replaced = async {
             while copies() < round {
-                if node.is_ready().await && !node.data_dir().join("damaged").exists() {
-                    // A tablet may have put the rows in the cache just before they were lost.
+                if !node.data_dir().join("damaged").exists() && node.is_ready().await {
+                    // The ranking may have come from a cache.
                     let _ = node.admin_output(&["verify"]).await;
                 }
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
         };
         tokio::time::timeout(Duration::from_secs(90), is_replaced).await.expect("the node takes no copy");
-        if round < 5 {
-            empty_the_runs();
-        }
     }
-    tablets.abort();
     wait_for("the repair to end", async || (!node.data_dir().join("damaged").exists()).then_some(()))
         .await
         .unwrap();
