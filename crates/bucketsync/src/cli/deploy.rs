@@ -133,7 +133,10 @@ async fn await_version(client: &Client, version: u64) -> Result<()> {
         if active == version && !is_repairing {
             return Ok(());
         }
-        ensure!(newest <= version, "sync config {newest} was deployed meanwhile, and replaced this one");
+        ensure!(
+            newest <= version,
+            "sync config {newest} was deployed meanwhile, and replaced this one; the leader's log says if it was refused"
+        );
         match source.deploy.and_then(|deploy| deploy.error).or(source.stopped_because) {
             Some(why) if well_at.elapsed() > STUCK_LIMIT => {
                 ensure!(

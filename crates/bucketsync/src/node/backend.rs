@@ -92,6 +92,13 @@ impl bucketsync_server::Backend for Backend {
         .boxed()
     }
 
+    fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        let opened = self.ingest.request(Request::OpenEra);
+        opened
+            .map(|it| it.map(drop).map_err(|_| Unavailable("no checkpoint can be published just now".into())))
+            .boxed()
+    }
+
     fn write_checkpoint(
         &self,
         user_id: String,

@@ -55,7 +55,8 @@ impl Witness {
         work: impl FnOnce(Source) -> F,
     ) -> Result<T, String> {
         let attempt = async {
-            let idle = self.idle.lock().take();
+            // Ingest may have passed over the host, as a server that we have left.
+            let idle = self.idle.lock().take().filter(|(source, _)| source.is_preferred(&self.options));
             let source = match idle {
                 Some((source, _)) => source,
                 None => Source::connect(&self.options).await?,

@@ -1,6 +1,7 @@
 //! What an operator does, done to real processes: every command, and a node's life from start to repair.
 
 mod access;
+mod both_restored;
 mod commands;
 mod damage;
 mod deploys;

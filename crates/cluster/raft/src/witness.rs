@@ -27,7 +27,7 @@ pub trait Witness: Send + Sync + 'static {
     /// Durably writes `new` if the record is still `expected`. Returns whether it did.
     fn compare_and_set(&self, expected: Option<Owner>, new: Owner) -> BoxFuture<'_, Result<bool, String>>;
 
-    /// Whether the source holds anything of ours. After a teardown it does not, and a leader leaves it that way.
+    /// Whether the source holds anything of ours. If it does not, a leader leaves it that way.
     fn is_in_use(&self) -> BoxFuture<'_, Result<bool, String>> {
         ready(Ok(true)).boxed()
     }

@@ -51,6 +51,8 @@ pub struct Configs {
     pub definitions: BTreeMap<DefinitionId, String>,
     /// Prefixes whose buckets have yet to be dropped.
     pub retired: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked: Option<Unchecked>,
     /// While no config is active: the one by which tablets have rows all the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     predecessor: Option<Predecessor>,
@@ -58,6 +60,15 @@ pub struct Configs {
     last_version: u64,
     #[serde(flatten)]
     pub files: ConfigFiles,
+}
+
+/// A deploy that came while the source's catalog was out of reach. It is undone if that would have refused it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unchecked {
+    pub version: u64,
+    pub may_wait: bool,
+    /// The text of the pending config that it replaced.
+    pub displaced: Option<String>,
 }
 
 /// A config whose buckets are lost.

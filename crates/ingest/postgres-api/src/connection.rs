@@ -32,6 +32,12 @@ pub trait Source: Send + Sync + 'static {
 /// Its calls run in order. It closes when the last handle is dropped.
 #[async_trait]
 pub trait Connection: Send + Sync + 'static {
+    /// As [`Source::address`], but of the one host that has answered.
+    fn address(&self) -> String;
+
+    /// Has later connections try the source's other hosts first.
+    fn pass_over(&self) {}
+
     /// Covers which tables exist and are published, and what `scope` adds. It is cheap, and waits for no lock on a table.
     /// From the first call on, this and `describe` fail if they have relied on dead rows after the slot was lost.
     async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion>;

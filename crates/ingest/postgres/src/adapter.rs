@@ -116,6 +116,16 @@ impl Connection {
 
 #[async_trait]
 impl source::Connection for Connection {
+    fn address(&self) -> String {
+        let options = &self.database.connection;
+        let host = &options.hosts()[self.sql.place];
+        format!("{}:{}/{}", host.name, host.port, options.database)
+    }
+
+    fn pass_over(&self) {
+        self.database.connection.pass_over(self.sql.place);
+    }
+
     async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
         let (mut probe, mut standbys) = (probe.lock().await, self.standbys.lock().await);

@@ -22,6 +22,8 @@ pub struct Source {
     pub(crate) timeout: Duration,
     /// As `server_version_num`.
     pub(crate) version: u32,
+    /// The place in the list of the host that answered.
+    pub(crate) place: usize,
     pub(crate) equalities: Arc<Equalities>,
     encoding: Encoding,
 }
@@ -34,16 +36,22 @@ impl Source {
         net::within(options.connect_timeout, connection.query(&format!("SET lock_timeout = {lock_timeout}")))
             .await?;
         let encoding = net::within(options.connect_timeout, Encoding::of(&mut connection)).await?;
-        let version = connection.server.version;
+        let (version, place) = (connection.server.version, connection.server.place);
         let (client, driver) = connection.into_client().await?;
         Ok(Self {
             client: Arc::new(client),
             _driver: Arc::new(driver),
             timeout: options.query_timeout,
             version,
+            place,
             equalities: Arc::default(),
             encoding,
         })
+    }
+
+    /// Whether a new connection would try this one's host first.
+    pub fn is_preferred(&self, options: &ConnectOptions) -> bool {
+        self.place == options.preferred_place()
     }
 
     /// Commits a transaction that holds only this message. It arrives as [`Message::Marker`](crate::Message), after

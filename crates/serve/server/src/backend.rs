@@ -53,6 +53,9 @@ pub trait Backend: Send + Sync + 'static {
     /// It is called for each new stream, so concurrent calls should share their round trips.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
 
+    /// Has a checkpoint published in a later era, unless that has been asked for too often.
+    fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
+
     /// Records a client's write checkpoint after all that the source has committed so far, and returns
     /// the number that now stands.
     fn write_checkpoint(

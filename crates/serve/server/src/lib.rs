@@ -23,6 +23,7 @@ mod goodbye;
 mod http;
 mod line_size;
 mod link;
+mod lost_checkpoints;
 mod metrics;
 mod negotiate;
 mod notices;

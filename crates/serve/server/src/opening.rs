@@ -25,7 +25,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
 use crate::waiting::{self, Queued, SILENT_WAIT};
-use crate::{enrollment, line_size, referral, request};
+use crate::{enrollment, line_size, lost_checkpoints, referral, request};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -176,6 +176,7 @@ impl Applicant {
         shared.availability.may_serve()?;
         shared.availability.ask(shared.backend.read_barrier()).await?;
         shared.metrics.read_barrier.record(began.elapsed());
+        lost_checkpoints::pass(shared, &self.request).await?;
         enrollment::renew_if_back(shared, &self.identity.user_id, &self.request).await?;
         if record.dismissal() == Some(End::NotReady) {
             return Err(Reason::NotReady.because("This node stopped serving"));

@@ -166,6 +166,11 @@ impl Store {
         self.snapshot().catalog().cloned()
     }
 
+    /// An id above every checkpoint that the cluster knows it may have lost.
+    pub fn lost_before(&self) -> Option<OpId> {
+        self.snapshot().0.timeline.lost_before
+    }
+
     /// The last cold start after which the leader has caught up with the source.
     pub fn confirmed_incarnation(&self) -> Option<u64> {
         self.snapshot().0.timeline.confirmed_incarnation

@@ -276,6 +276,10 @@ impl Drop for Wire {
 
 #[async_trait]
 impl Connection for Wire {
+    fn address(&self) -> String {
+        "fake".into()
+    }
+
     async fn catalog_version(&self, _scope: &CatalogScope) -> Result<CatalogVersion> {
         self.has_probed.store(true, Ordering::Relaxed);
         self.call(|server| {

@@ -29,6 +29,7 @@ use self::takeover::Takeovers;
 use crate::admission::{self, IfMissing, admit, compile};
 use crate::census::{Census, Count};
 use crate::config_files::Offer;
+use crate::configs::Unchecked;
 use crate::recorder::Recorder;
 use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
@@ -41,6 +42,9 @@ use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
 const RETIREMENT: Duration = Duration::from_secs(2);
+
+const UNCHECKED: &str = "the leader is not reading the source, so it checks this config later, and undoes the deploy \
+                         if it would have refused it";
 
 /// A request that brings a sync config.
 pub struct Proposal {
@@ -191,6 +195,9 @@ impl Deploys {
     ) -> stop::Result {
         assert!(Arc::ptr_eq(&self.reviewed.0, &self.rules), "the tables were reviewed under other rules");
         self.finish_switch(writer);
+        if writer.state().configs.unchecked.is_some() && self.undo_if_refused(writer) {
+            return Ok(());
+        }
         let (rules, rng) = (&self.rules, &mut self.rng);
         if standby::tend(writer, rules, rng, failures, self.standby_lost_a_name)
             || std::mem::take(&mut self.may_need_rebuilds) && rebuild::start(writer, rules, rng)
@@ -310,13 +317,17 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = compile(config)?;
-        let warnings = admit(&writer.state().configs, self.publication.as_deref(), &plan, if_missing)?;
+        let mut warnings = admit(&writer.state().configs, self.publication.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && newest.config == config
             && newest.language_revision == plan.revision() as u32
             && self.broken_config.is_none()
         {
-            return Ok(DeployReply { version: newest.version, started: false, warnings });
+            let version = newest.version;
+            if let Some(unchecked) = &mut writer.state_mut().configs.unchecked {
+                unchecked.may_wait |= if_missing == IfMissing::Wait;
+            }
+            return Ok(DeployReply { version, started: false, warnings });
         }
 
         let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, &plan);
@@ -325,7 +336,17 @@ impl Deploys {
         if self.broken_config.take().is_some() {
             state.abandon_configs();
         }
+        let pending = state.configs.pending.as_ref();
+        let displaced = match state.configs.unchecked.take() {
+            Some(earlier) => earlier.displaced,
+            None => pending.map(|pending| pending.config.clone()),
+        };
         let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
+        if self.publication.is_none() && state.configs.active.is_some() {
+            let may_wait = if_missing == IfMissing::Wait;
+            state.configs.unchecked = Some(Unchecked { version, may_wait, displaced });
+            warnings.push(UNCHECKED.into());
+        }
         let readers = ReaderIndex::new(&plan);
         let is_read =
             |table: &Tracked| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
@@ -334,6 +355,33 @@ impl Deploys {
         self.recompile(writer);
         self.show(writer.state(), None);
         Ok(DeployReply { version, started: true, warnings })
+    }
+
+    /// Checks a deploy that came with no catalog to check it by. Returns whether the configs have changed.
+    fn undo_if_refused(&mut self, writer: &mut Writer) -> bool {
+        let unchecked = writer.state_mut().configs.unchecked.take();
+        let (state, Unchecked { version, may_wait, displaced }) =
+            (writer.state(), unchecked.expect("there is one"));
+        let is_pending = state.configs.pending.as_ref().is_some_and(|pending| pending.version == version);
+        // There is no going back to a config that a lost deploy had replaced.
+        let active =
+            state.configs.active.as_ref().filter(|_| is_pending && !state.identity.recorded.awaits_config());
+        let Some((active, plan)) = active.zip(self.rules.pending_plan()) else { return false };
+        let if_missing = if may_wait { IfMissing::Wait } else { IfMissing::Refuse };
+        let Err(why) = admit(&state.configs, self.publication.as_deref(), plan, if_missing) else {
+            return false;
+        };
+        tracing::warn!(version, "a sync config was not deployed: {why}");
+
+        let config = displaced.unwrap_or_else(|| active.config.clone());
+        // The description does not cover its tables, and it was admitted before.
+        let publication = self.publication.take();
+        let outcome = self.start_deploy(writer, &config, IfMissing::Wait);
+        self.publication = publication;
+        let configs = &mut writer.state_mut().configs;
+        configs.unchecked = None;
+        configs.files.note_deploy(config_hash(&config), None);
+        outcome.is_ok_and(|reply| reply.started)
     }
 
     /// Has `status` show this version as active, from the next checkpoint.

@@ -90,6 +90,7 @@ impl Driver {
         }
         let facts = SourceFacts {
             settings: Settings { slot: self.source.slot_name(0)?, publication: publication.name.clone() },
+            address: connection.address(),
             keeps_table_oids,
             server,
             publication: publication.oid,
@@ -98,7 +99,7 @@ impl Driver {
             watermarks: record::watermarks(&record)?,
             era_mark: era_mark.map(Era),
         };
-        let origin = self.pipeline.judge_source(&facts)?;
+        let origin = self.pipeline.judge_source(&facts).inspect_err(|_| connection.pass_over())?;
         self.claim(connection, &record).await?;
 
         let mut succession = self.pipeline.plan_succession(&facts, origin)?;

@@ -48,7 +48,9 @@ pub struct Known {
 pub struct Found {
     pub server: Server,
     pub publication: ObjectId,
+    /// Whether we have read the source at this host, and whether at any that the settings list beside it.
     pub is_known_address: bool,
+    pub is_known_list: bool,
     pub has_our_slot: bool,
     /// The origin that the server's record names, if that record is of our history.
     pub origin: Option<Origin>,
@@ -106,7 +108,9 @@ pub fn judge(known: &Known, found: &Found) -> Result<u64, String> {
 /// one that we have never read, so it is no copy that we have left.
 fn is_lagging_standby(known: &Known, found: &Found, recorded: Origin) -> bool {
     let ours = known.origin.database.wal_id.timeline;
-    found.is_known_address && recorded.database.wal_id.timeline <= ours && found.server.wal_id.timeline > ours
+    (found.is_known_address || found.is_known_list)
+        && recorded.database.wal_id.timeline <= ours
+        && found.server.wal_id.timeline > ours
 }
 
 /// `pg_upgrade` keeps the record as it was and the OIDs of the database and its tables, and goes on in a later segment of the
@@ -140,6 +144,7 @@ mod tests {
             server: SERVER,
             publication: 9,
             is_known_address: true,
+            is_known_list: false,
             has_our_slot: true,
             origin: Some(origin),
             is_record_current: true,
@@ -184,6 +189,7 @@ mod tests {
         };
         assert_eq!(lagging(|_| {}), Some(4));
         assert_eq!(lagging(|found| found.is_known_address = false), None);
+        assert_eq!(lagging(|found| (found.is_known_address, found.is_known_list) = (false, true)), Some(4));
         assert_eq!(lagging(|found| found.origin.as_mut().unwrap().database.wal_id.timeline = 3), None);
     }
 

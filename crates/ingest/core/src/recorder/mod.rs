@@ -25,6 +25,8 @@ const ADDRESSES_REMEMBERED: usize = 16;
 pub struct SourceFacts {
     pub server: Server,
     pub publication: ObjectId,
+    /// Of the host that has answered.
+    pub address: String,
     pub settings: Settings,
     /// As in [`Found`].
     pub keeps_table_oids: bool,
@@ -53,7 +55,11 @@ pub struct Aftermath {
 /// What one term knows about the record, beyond the replicated state.
 pub struct Recorder {
     incarnation: u64,
+    /// All the hosts in the settings, and the one that last answered.
+    hosts: String,
     address: String,
+    /// Whether the last two connections were to different databases, and both were refused.
+    has_rival_refusals: bool,
     /// The database that was last refused, and the one that an operator has since adopted.
     refused: Option<Database>,
     adopted: Option<Database>,
@@ -77,7 +83,9 @@ impl Recorder {
     pub fn new(incarnation: u64, address: String, options: &Options) -> Self {
         Self {
             incarnation,
+            hosts: address.clone(),
             address,
+            has_rival_refusals: false,
             refused: None,
             adopted: None,
             settings: None,
@@ -143,6 +151,8 @@ impl Recorder {
         let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
             (facts, facts.watermarks.as_ref());
         let (state, database) = (writer.state(), Database::from(server));
+        let earlier_address = std::mem::replace(&mut self.address, facts.address.clone());
+        self.has_rival_refusals = self.refused.is_some() && earlier_address != self.address;
         let (logged, address) = (state.identity.recorded.watermarks.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.identity.history);
         // Release 0.1 stored only this much.
@@ -168,6 +178,7 @@ impl Recorder {
                 server,
                 publication,
                 is_known_address: addresses.is_empty() || addresses.contains(&address),
+                is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
                 has_our_slot: has_our_slot && is_same_prefix,
                 keeps_table_oids: facts.keeps_table_oids,
                 origin: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
@@ -310,10 +321,12 @@ impl Recorder {
             let recorded = &mut writer.state_mut().identity.recorded;
             (recorded.addresses, recorded.addressed_start_us) = (Vec::new(), started_us);
         }
-        if !writer.state().identity.recorded.addresses.contains(&self.address) {
-            let addresses = &mut writer.state_mut().identity.recorded.addresses;
-            addresses.push(self.address.clone());
-            addresses.drain(..addresses.len().saturating_sub(ADDRESSES_REMEMBERED));
+        for address in [&self.hosts, &self.address] {
+            if !writer.state().identity.recorded.addresses.contains(address) {
+                let addresses = &mut writer.state_mut().identity.recorded.addresses;
+                addresses.push(address.clone());
+                addresses.drain(..addresses.len().saturating_sub(ADDRESSES_REMEMBERED));
+            }
         }
     }
 
@@ -333,6 +346,11 @@ impl Recorder {
 
     /// Takes an operator's word for the database that was last refused, and for no other.
     pub fn adopt_source(&mut self, responder: Responder) {
+        if self.has_rival_refusals && self.refused.is_some() {
+            let why = "the leader refuses several of the hosts in `uri`; stop the others, or list only the one to adopt";
+            _ = responder.send(Err(Refusal::Invalid(why.into())));
+            return;
+        }
         self.adopted = self.refused;
         let nothing =
             || Refusal::Invalid("the leader has refused no database, so there is none to adopt".into());

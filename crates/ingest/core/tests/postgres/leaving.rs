@@ -1,6 +1,7 @@
 //! Teardowns, and servers, slots and settings that are not to be taken for ours.
 
 use bucketsync_ingest::{Reply, Request, release_record};
+use bucketsync_postgres::{ConnectOptions, SslMode};
 use bucketsync_testkit::Postgres;
 
 use crate::identity::{LOST_CONFIG, NARROW, NOT_OURS, back_up, replace_source, repoint, start, start_on};
@@ -74,7 +75,7 @@ async fn a_server_whose_disk_was_moved_to_another_address_is_not_followed_back()
 #[tokio::test]
 #[ignore = "run by `scripts/test versions`"]
 async fn a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade() {
-    let [old, new] = [14, 18].map(|version| Postgres::builder().version(version).start().unwrap());
+    let [old, new] = [15, 18].map(|version| Postgres::builder().version(version).start().unwrap());
     let mut rig = Rig::on(old, &format!("{ITEMS} {}", insert_items(1, 10)));
     rig.deploy(BY_LIST).await;
     rig.catch_up().await;
@@ -157,4 +158,42 @@ async fn another_slot_prefix_or_publication_is_used_only_once_most_voters_have_i
         rig.sql(&format!("UPDATE items SET body = '{prefix}'"));
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     }
+}
+
+/// The next leader's settings name these servers, and it has yet to reach either.
+fn list(rig: &mut Rig, first: &Postgres, second: &Postgres) {
+    let uri = format!("postgresql://postgres@{},{}/postgres", first.address(), second.address());
+    rig.source.connection =
+        ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&uri).unwrap() };
+}
+
+#[tokio::test]
+async fn a_stale_copy_is_not_read_for_being_listed_beside_the_source() {
+    let mut rig = start().await;
+    let mut copy = rig.postgres_mut().snapshot().unwrap();
+    copy.restart().unwrap();
+    rig.sql("UPDATE items SET body = 'since the copy'");
+    let source = rig.postgres.clone();
+    list(&mut rig, &source, &copy);
+    drop(source);
+    rig.change_leader().await;
+    rig.catch_up().await;
+    rig.postgres_mut().stop().unwrap();
+    rig.stopped_because(&format!("{}/postgres {NOT_OURS}", copy.address())).await;
+    rig.postgres_mut().restart().unwrap();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn an_old_primary_that_is_listed_first_does_not_hide_the_new_one() {
+    let mut rig = start().await;
+    let promoted = rig.postgres.standby().unwrap();
+    promoted.promote().unwrap();
+    let old = repoint(&mut rig, promoted).await;
+    rig.catch_up().await;
+    let new = rig.postgres.clone();
+    list(&mut rig, &old, &new);
+    rig.change_leader().await;
+    rig.sql("UPDATE items SET body = 'since the failover'");
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }

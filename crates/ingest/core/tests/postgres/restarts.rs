@@ -177,3 +177,29 @@ async fn the_deploy_after_the_loss_of_every_disk_waits_for_what_it_names_unless_
     rig.deploy(&active).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
+
+#[tokio::test]
+async fn a_deploy_that_comes_while_the_source_is_away_is_undone_if_it_would_have_been_refused() {
+    for waits in [true, false] {
+        let mut rig = start().await;
+        if waits {
+            deploy_before_migration(&rig, AFTER_NEW_COLUMN).await;
+        }
+        rig.postgres_mut().stop().unwrap();
+        rig.status_until("the outage", |status| status.stopped_because.is_some()).await;
+        let refused =
+            rig.begin_deploy("bucket_definitions: {typo: {data: [SELECT * FROM things]}}").await.version;
+        rig.postgres_mut().restart().unwrap();
+        rig.catch_up().await;
+        assert_ne!(history(&rig).await.pending, Some(refused));
+
+        rig.sql("CREATE TABLE things (id int PRIMARY KEY); ALTER TABLE items ADD private int DEFAULT 0");
+        rig.active(refused + 1).await;
+        match waits {
+            true => {
+                rig.assert_serves("open", "SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM items").await
+            }
+            false => rig.comes_to_serve("by_list", ITEMS_BY_LIST).await,
+        }
+    }
+}

@@ -12,11 +12,33 @@ const CANNOT_CONNECT_NOW: &str = "57P03";
 /// Where the primary last answered, shared by clones. It is tried first, so that a dead host delays one connection
 /// and not each, and so that a node's connections stay on one server.
 #[derive(Clone, Debug, Default)]
-pub struct LastReached(Arc<Mutex<Option<(HostAddress, Endpoint)>>>);
+pub struct LastReached(Arc<Mutex<Preference>>);
+
+#[derive(Clone, Debug, Default)]
+struct Preference {
+    host: Option<HostAddress>,
+    endpoint: Option<Endpoint>,
+}
 
 impl LastReached {
-    fn lock(&self) -> MutexGuard<'_, Option<(HostAddress, Endpoint)>> {
+    fn lock(&self) -> MutexGuard<'_, Preference> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl ConnectOptions {
+    /// Has later connections try this host last, by its place in the list.
+    pub(crate) fn pass_over(&self, place: usize) {
+        if !self.other_hosts.is_empty() {
+            let host = self.hosts().into_iter().cycle().nth(place + 1);
+            *self.last_reached.lock() = Preference { host, endpoint: None };
+        }
+    }
+
+    /// The place in the list of the host that is tried first.
+    pub(crate) fn preferred_place(&self) -> usize {
+        let preferred = self.last_reached.lock().host.clone();
+        self.hosts().iter().position(|host| Some(host) == preferred.as_ref()).unwrap_or(0)
     }
 }
 
@@ -34,11 +56,11 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
     options: &ConnectOptions,
     connect: impl Fn(Endpoint) -> F,
 ) -> Result<Connection> {
-    let (last_host, last_endpoint) = options.last_reached.lock().clone().unzip();
-    let mut hosts = options.hosts();
-    hosts.sort_by_key(|host| Some(host) != last_host.as_ref());
+    let last_endpoint = options.last_reached.lock().endpoint.clone();
+    let mut hosts: Vec<_> = options.hosts().into_iter().enumerate().collect();
+    hosts.rotate_left(options.preferred_place());
     let (mut failures, mut standby) = (Vec::new(), None);
-    for host in hosts {
+    for (place, host) in hosts {
         let mut fail = |why: String| failures.push(format!("{} port {}: {why}", host.name, host.port));
         let mut endpoints = match within(options.connect_timeout, resolve(&host)).await {
             Err(Error::Connection(why)) => {
@@ -54,8 +76,9 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
                     fail("it is a standby".into());
                     standby = Some(connection);
                 }
-                Ok(primary) => {
-                    *options.last_reached.lock() = Some((host, endpoint));
+                Ok(mut primary) => {
+                    *options.last_reached.lock() = Preference { host: Some(host), endpoint: Some(endpoint) };
+                    primary.server.place = place;
                     return Ok(primary);
                 }
                 Err(Error::Connection(why)) => fail(why),

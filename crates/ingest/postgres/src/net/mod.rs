@@ -74,6 +74,8 @@ pub(crate) struct ServerInfo {
     /// As `server_version_num`.
     pub version: u32,
     pub is_standby: bool,
+    /// Its host's place in the list.
+    pub place: usize,
 }
 
 /// Judges the result of [`SESSION_CHECK`].
@@ -86,7 +88,7 @@ fn check_session(rows: &[Row]) -> Result<ServerInfo> {
     if [row.get::<String>(1)?, row.get(2)?, row.get(3)?] != ["pg_catalog,pg_temp", "off", "UTC"] {
         return Err(Error::pooler("it ignored the session settings"));
     }
-    Ok(ServerInfo { version, is_standby: row.get::<char>(4)? == 't' })
+    Ok(ServerInfo { version, is_standby: row.get::<char>(4)? == 't', place: 0 })
 }
 
 pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -206,6 +206,10 @@ impl Cluster {
 }
 
 impl Backend for Cluster {
+    fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(async { Err(Unavailable("this cluster has one era".into())) })
+    }
+
     fn readiness(&self) -> watch::Receiver<Result<(), Unavailable>> {
         self.readiness.subscribe()
     }

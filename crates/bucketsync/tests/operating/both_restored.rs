@@ -1,0 +1,91 @@
+//! Postgres and the node are restored from one cold backup, which they cannot tell from a reboot.
+
+use bucketsync_client::{Event, Transport};
+use bucketsync_testkit::{Cluster, Node, Postgres};
+
+use crate::support::*;
+use crate::upgrade::copy;
+
+struct Backup(Postgres, tempfile::TempDir);
+
+/// Both sides start again afterwards.
+async fn back_up(cluster: &Cluster, postgres: &mut Postgres) -> Backup {
+    let (node, disk) = (cluster.node(0), tempfile::tempdir().unwrap());
+    node.stop().await.unwrap();
+    let backup = postgres.snapshot().unwrap();
+    copy(&node.data_dir(), disk.path());
+    postgres.stop().unwrap();
+    postgres.restart().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    Backup(backup, disk)
+}
+
+async fn restore(node: &Node, lost: Postgres, Backup(mut postgres, disk): Backup) -> Postgres {
+    node.stop().await.unwrap();
+    node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
+    postgres.take_address_of(lost).unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    postgres
+}
+
+async fn next_checkpoint(device: &mut Device, node: &Node) -> u64 {
+    let mut connection = device.connect(&node.url()).await.unwrap();
+    loop {
+        let line = connection.next_line().await.unwrap().unwrap();
+        if let Event::Complete(it) = device.tablet.receive(Transport::default().format(), line).unwrap() {
+            return it.checkpoint;
+        }
+    }
+}
+
+/// The user's last checkpoint before the restore and the first one afterwards, if jobs of this crew are lost.
+async fn checkpoints_around_restore(user: &str, crew: &str) -> (u64, u64) {
+    let (cluster, mut postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::with_token(cluster.token(user)));
+    let backup = back_up(&cluster, &mut postgres).await;
+    postgres
+        .sql(&format!("INSERT INTO jobs SELECT n, '{crew}', 'lost' FROM generate_series(401, 3000) n"))
+        .unwrap();
+    node.admin(&["verify"]).await.unwrap();
+    let before = next_checkpoint(&mut device, node).await;
+
+    let postgres = restore(node, postgres, backup).await;
+    let after = next_checkpoint(&mut device, node).await;
+    if user == "ada" {
+        device.sync(node, &postgres).await;
+    }
+    (before, after)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablets_checkpoint_does_not_go_back_whether_or_not_the_lost_changes_were_its_own() {
+    for crew in ["north", "south"] {
+        let (before, after) = checkpoints_around_restore("ada", crew).await;
+        assert!(after > before, "{after} came after {before}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a checkpoint went back")]
+async fn known_issue_the_checkpoint_of_a_tablet_with_no_position_goes_back() {
+    let (before, after) = checkpoints_around_restore("in no crew", "north").await;
+    assert!(after > before, "known issue: a checkpoint went back, from {before} to {after}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the deploy was undone")]
+async fn known_issue_a_restore_of_both_sides_undoes_a_deploy() {
+    let (cluster, mut postgres) = start(1).await;
+    let (node, file) = (cluster.node(0), cluster.config_path().with_file_name("narrow.yaml"));
+    let backup = back_up(&cluster, &mut postgres).await;
+    let narrow = RULES.replace("SELECT * FROM jobs", "SELECT id FROM jobs");
+    std::fs::write(&file, &narrow).unwrap();
+    node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
+
+    let _postgres = restore(node, postgres, backup).await;
+    let active = node.admin(&["config"]).await.unwrap();
+    assert!(active.trim() == narrow.trim(), "known issue: the deploy was undone");
+}
