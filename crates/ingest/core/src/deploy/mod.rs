@@ -231,9 +231,9 @@ impl Deploys {
 
     /// Switches to the pending config. Every table that it reads must be complete, or postponed.
     fn activate(&mut self, writer: &mut Writer) {
-        upgrade::check_kept_buckets(writer, &self.rules);
         let (now_ms, deadline) = (writer.now.unix_ms(), standby::deadline(writer, self.standby_time));
-        let (takeovers, repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
+        let (takeovers, mut repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
+        repaired.extend(upgrade::repair_kept_buckets(writer, &self.rules));
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
         self.switch = Some((catalog.version, repaired));

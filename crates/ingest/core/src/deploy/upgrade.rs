@@ -3,6 +3,7 @@
 //! A stored config is always compiled as it was when it was deployed. If it would now give other rows, the definitions
 //! concerned are held until it is deployed again, since the earlier reading may be handing out too much.
 
+use bucketsync_row_index::TableId;
 use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
 
 use crate::rules::{Rules, reads};
@@ -63,12 +64,18 @@ pub fn definitions_with_other_columns(writer: &Writer, rules: &Rules, plan: &Pla
     (0..plan.definitions().len()).filter(is_affected).collect()
 }
 
-/// Marks for a check the tables of each kept definition whose rows the pending config may write otherwise.
-pub fn check_kept_buckets(writer: &mut Writer, rules: &Rules) {
-    let tables = tracked_tables(writer.state());
-    let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return };
+/// Marks for repair the tables of each kept definition whose rows the pending config may write otherwise, and returns them.
+/// Their readers are held meanwhile, and so go from the old config to the new at one checkpoint.
+pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
+    let (tables, mut repaired) = (tracked_tables(writer.state()), Vec::new());
+    let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return repaired };
     for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
-        let reason = "the new sync config may write its rows otherwise";
-        writer.state_mut().tables.require(Urgency::Check, reason, |table| reads(definition, table.names()));
+        for (id, table) in
+            writer.state_mut().tables.iter_mut().filter(|(_, it)| reads(definition, it.names()))
+        {
+            table.require(Urgency::Repair, "the new sync config may write its rows otherwise");
+            repaired.push(id);
+        }
     }
+    repaired
 }

@@ -1,6 +1,6 @@
 //! Changing the sync config while serving.
 
-use bucketsync_ingest::{Refusal, Request};
+use bucketsync_ingest::{Refusal, Reply, Request};
 
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items, large};
 
@@ -225,4 +225,30 @@ async fn a_nodes_file_is_deployed_when_it_is_edited_and_never_undoes_a_later_dep
     rig.change_leader().await;
     assert_eq!(offer(&rig, &edited, Some(&first)).await, (false, 3));
     assert_eq!(offer(&rig, &first, Some(&first)).await, (false, 3));
+}
+
+fn in_edition(edition: u32, more: &str) -> String {
+    format!("config: {{edition: {edition}}}\nstreams:\n  items: {{query: SELECT * FROM items}}\n{more}")
+}
+
+#[tokio::test]
+async fn a_column_that_comes_while_a_change_of_edition_is_pending_changes_with_it() {
+    for (before, after) in [(3, 2), (2, 3)] {
+        let schema = format!("{ITEMS} {} CREATE TABLE notes (id int PRIMARY KEY)", insert_items(1, 100));
+        let rig = Rig::start(&schema, &in_edition(before, "")).await;
+        let config = in_edition(after, "  notes: {query: 'SELECT id, later FROM notes'}\n");
+        let Reply::Deploy(reply) = rig.insist(Request::DeployBeforeMigration { config }).await else {
+            panic!()
+        };
+        rig.sql("ALTER TABLE items ADD _note text; UPDATE items SET _note = 'private' WHERE id = 1");
+        rig.catch_up().await;
+        rig.at_every_checkpoint(|it| {
+            let is_shown = it.served("items").any(|(_, row)| row["_note"] == "private");
+            assert_eq!(is_shown, it.catalog.as_ref().unwrap().config.contains("edition: 3"));
+        });
+        rig.sql("ALTER TABLE notes ADD later text");
+        rig.active(reply.version).await;
+        let hidden = if after == 2 { "- '_note'" } else { "" };
+        rig.assert_serves("items", &format!("SELECT '[]'::jsonb, to_jsonb(i) {hidden} FROM items i")).await;
+    }
 }
