@@ -5,7 +5,7 @@ use bucketsync_ingest::{DefinitionChange, FleetPreview, Gains, Preview, SAMPLED_
 use super::output::{bytes, count, table};
 
 pub fn describe(
-    Preview { takes_rows_away, gives_access, gains, definitions, fleet, .. }: &Preview,
+    Preview { takes_rows_away, gives_access, gains, lost_columns, definitions, fleet, .. }: &Preview,
 ) -> String {
     let rows = definitions.iter().map(|definition| {
         let change = match (definition.change, definition.readers_change || definition.has_new_readers) {
@@ -28,14 +28,19 @@ pub fn describe(
     let headings = ["DEFINITION", "CHANGE", "ROWS ADDED", "ROWS REMOVED", "NEW BUCKETS", "FLEET DOWNLOADS"];
     let verdict = match takes_rows_away {
         true if fleet.rows_lost > 0 => "This takes rows away from tablets.",
+        true if !lost_columns.is_empty() => "This may take rows or columns away from tablets.",
         true => "This may take rows away from tablets.",
         false => "This takes no row away.",
+    };
+    let verdict = match lost_columns.join(", ") {
+        none if none.is_empty() => verdict.to_owned(),
+        columns => format!("{verdict}\n- Columns that some users may no longer get as they are: {columns}."),
     };
     let access = describe_gains(gains, *gives_access);
     format!("{}\n{}\n{verdict}\n{access}", table(headings, rows), describe_fleet(fleet))
 }
 
-fn describe_gains(Gains { tables, users, columns, .. }: &Gains, gives_access: bool) -> String {
+fn describe_gains(Gains { tables, users, columns, wider_columns, .. }: &Gains, gives_access: bool) -> String {
     let mut lines = Vec::new();
     for TableGain { table, rows, tablets, rows_for_anyone } in tables {
         if *rows_for_anyone > 0 {
@@ -56,8 +61,16 @@ fn describe_gains(Gains { tables, users, columns, .. }: &Gains, gives_access: bo
     if !columns.is_empty() {
         lines.push(format!("Columns that were not synced before: {}.", columns.join(", ")));
     }
+    let is_certain = !lines.is_empty();
+    if !wider_columns.is_empty() {
+        lines
+            .push(format!("Columns in which some users may get other values: {}.", wider_columns.join(", ")));
+    }
     let verdict = match gives_access {
-        true if lines.is_empty() => {
+        true if !is_certain && !wider_columns.is_empty() => {
+            "This may give users data that they do not have today."
+        }
+        true if !is_certain => {
             "This may give users data that they do not have today, though none of those tried."
         }
         true => "This gives users data that they do not have today.",

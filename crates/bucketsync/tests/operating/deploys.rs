@@ -49,7 +49,7 @@ async fn a_dry_run_counts_what_the_deploy_then_does() {
     assert_eq!([&lost["fleet"]["tablets"], &lost["fleet"]["rows_lost"]], [&json!(1), &json!(ADAS_JOBS)]);
     let slimmer = dry_run(node, &fewer_columns()).await;
     assert_eq!(summary(&slimmer, "by_crew"), json!(["changed", 0, 0]));
-    assert_eq!(slimmer["takes_rows_away"], false);
+    assert_eq!(json!([slimmer["takes_rows_away"], slimmer["lost_columns"]]), json!([true, ["jobs.crew"]]));
     assert_eq!(summary(&dry_run(node, ONLY_NOTICES).await, "by_crew"), json!(["removed", 0, 400]));
     let misspelt = saved(&RULES.replace("jobs", "jbos"));
     let refusal = refused(node, &["deploy", "--dry-run", misspelt.path().to_str().unwrap()]).await;
@@ -104,8 +104,10 @@ fn deploy_on_terminal(cluster: &Cluster, config: &str, typed: &str) -> (bool, St
 async fn a_terminal_is_asked_only_before_rows_are_given_or_taken_away() {
     let (cluster, _postgres) = start(1).await;
     let active = async || cluster.node(0).admin(&["config"]).await.unwrap();
-    let (succeeded, shown) = deploy_on_terminal(&cluster, &fewer_columns(), "n\n");
+    let (succeeded, shown) = deploy_on_terminal(&cluster, &format!("# A comment\n{RULES}"), "n\n");
     assert!(succeeded && !shown.contains("[y/N]"), "{shown}");
+    let (succeeded, shown) = deploy_on_terminal(&cluster, &fewer_columns(), "y\n");
+    assert!(succeeded && shown.contains("[y/N]") && shown.contains("jobs.crew"), "{shown}");
 
     let (succeeded, shown) = deploy_on_terminal(&cluster, &rules_with_notices(), "n\n");
     assert!(!succeeded && shown.contains("Anyone with a token can get 3 more"), "{shown}");
@@ -200,6 +202,73 @@ async fn a_dry_run_says_who_gains_rows_and_columns() {
     node.deploy(&fewer_columns()).await.unwrap();
     let wider = dry_run(node, RULES).await;
     assert_eq!(json!([wider["gives_access"], wider["gains"]["columns"]]), json!([true, ["jobs.crew"]]));
+}
+
+#[tokio::test]
+async fn a_dry_run_calls_a_deploy_harmless_only_if_the_queries_prove_it() {
+    let (cluster, postgres) = start(1).await;
+    let node = cluster.node(0);
+    // With no row and no tablet, there is nothing to count.
+    postgres
+        .sql(
+            "CREATE TABLE staff (id int PRIMARY KEY, org int, name text, pay text, ssn text, _note text);
+             CREATE TABLE roles (id int PRIMARY KEY, user_id text, org int, role text)",
+        )
+        .unwrap();
+    let config = |edition: u32, queries: &[&str]| {
+        let streams = queries.iter().enumerate().map(|(nth, query)| {
+            let query = query
+                .replace(
+                    "ADMINS",
+                    "org IN (SELECT org FROM roles WHERE user_id = auth.user_id() AND role = 'admin')",
+                )
+                .replace("MEMBERS", "org IN (SELECT org FROM roles WHERE user_id = auth.user_id())");
+            format!("  s{nth}:\n    auto_subscribe: true\n    query: SELECT {query}\n")
+        });
+        format!("config: {{edition: {edition}}}\nstreams:\n{}", String::from_iter(streams))
+    };
+    let verdict = async |config: &str| {
+        let preview = dry_run(node, config).await;
+        json!([preview["gives_access"], preview["takes_rows_away"]])
+    };
+    let (for_hr, both) = (
+        "* FROM staff WHERE auth.parameter('role') = 'hr'",
+        ["id FROM roles WHERE ADMINS", "id FROM staff WHERE MEMBERS"],
+    );
+    // Each narrower config, and a wider one.
+    let cases: [(&[&str], &[&str]); 6] = [
+        (&["id, name FROM staff", for_hr], &["* FROM staff", for_hr]),
+        (&["*, NULL AS pay FROM staff"], &["* FROM staff"]),
+        (
+            &["id, name FROM staff", "id, pay FROM staff WHERE ADMINS"],
+            &["id, name, pay FROM staff", "id, pay FROM staff WHERE ADMINS"],
+        ),
+        (&[both[0], both[1], "* FROM staff WHERE ADMINS"], &[both[0], both[1], "* FROM staff WHERE MEMBERS"]),
+        (&["*, NULL AS ssn FROM staff"], &["*, substring(ssn, 1, 3) AS ssn FROM staff"]),
+        (&["id FROM staff WHERE ADMINS"], &["id FROM staff WHERE MEMBERS"]),
+    ];
+    for (narrower, wider) in cases.map(|(narrower, wider)| (config(3, narrower), config(3, wider))) {
+        node.deploy(&narrower).await.unwrap();
+        assert_eq!(verdict(&wider).await[0], true, "{wider}");
+        assert_eq!(verdict(&format!("# A comment\n{narrower}")).await, json!([false, false]), "{narrower}");
+        node.deploy(&wider).await.unwrap();
+        assert_eq!(verdict(&narrower).await[1], true, "{narrower}");
+    }
+    assert_eq!(verdict(&config(3, &["id FROM staff WHERE ADMINS AND org > 1"])).await[0], false);
+
+    node.deploy(&config(2, &["* FROM staff WHERE org > 1"])).await.unwrap();
+    for wider in [config(3, &["* FROM staff WHERE org > 1"]), config(2, &["* FROM staff WHERE org > 0"])] {
+        assert_eq!(verdict(&wider).await[0], true, "{wider}");
+    }
+
+    node.deploy(&config(3, &["*, NULL AS ssn FROM staff"])).await.unwrap();
+    postgres.sql("ALTER TABLE staff RENAME ssn TO tax_id").unwrap();
+    let is_seen = async || node.status().await.ok()?.to_string().contains("is now tax_id").then_some(());
+    wait_for("the rename to be seen", is_seen).await.unwrap();
+    assert_eq!(verdict(&config(3, &["id, name FROM staff"])).await[0], false);
+    for wider in [config(3, &["* FROM staff"]), config(3, &["id, tax_id FROM staff"])] {
+        assert_eq!(verdict(&wider).await[0], true, "{wider}");
+    }
 }
 
 #[tokio::test]

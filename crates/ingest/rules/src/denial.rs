@@ -18,29 +18,45 @@ type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
 type Path = Vec<Vec<Value<'static>>>;
 
 impl Plan {
-    /// For each definition, the ways in which its buckets are given out. They can be compared between plans.
+    /// For each definition, the ways in which its buckets are given out, with each lookup known only by its table. They can be
+    /// compared between plans.
     pub fn grant_descriptions(&self) -> Vec<BTreeSet<String>> {
         let mut described = vec![BTreeSet::new(); self.definitions.len()];
-        for (name, stream) in &self.streams {
-            for grant in &stream.grants {
-                let words = Words { plan: self, stream, grant };
-                let steps = grant.route.steps.iter().map(|step| match step {
-                    Step::Require(conditions) => format!("if {}", words.all(conditions)),
-                    Step::Each(array) => format!("each of {}", words.expr(array)),
-                    Step::Lookup { definition, key } => {
-                        format!("{} by {}", words.table(*definition), words.all(key))
-                    }
-                });
-                let route = format!(
-                    "{}: {}",
-                    steps.collect::<Vec<_>>().join("; "),
-                    words.all(&grant.route.parameters)
-                );
-                let to_whom = if stream.is_default { "everyone" } else { name };
-                described[grant.definition].insert(format!("{} {to_whom}: {route}", stream.is_default));
-            }
+        for (grant, route) in self.described_grants() {
+            described[grant.definition].insert(route);
         }
         described
+    }
+
+    pub(crate) fn described_grants(&self) -> impl Iterator<Item = (&Grant, String)> {
+        self.streams.iter().flat_map(move |(name, stream)| {
+            stream.grants.iter().map(move |grant| {
+                let words = Words { plan: self, stream, grant };
+                // Two lookups may be of one table, so its name does not say which step a value comes from.
+                let spell = |exprs: &[Expr<Slot>]| {
+                    let mut steps = Vec::new();
+                    for expr in exprs {
+                        expr.visit_leaves(&mut |slot| {
+                            if let Slot::Produced { step, .. } = slot {
+                                steps.push(*step);
+                            }
+                        });
+                    }
+                    format!("{} {steps:?}", words.all(exprs))
+                };
+                let steps = grant.route.steps.iter().map(|step| match step {
+                    Step::Require(conditions) => format!("if {}", spell(conditions)),
+                    Step::Each(array) => format!("each of {}", spell(std::slice::from_ref(array))),
+                    Step::Lookup { definition, key } => {
+                        format!("{} by {}", words.table(*definition), spell(key))
+                    }
+                });
+                let (steps, parameters) =
+                    (steps.collect::<Vec<_>>().join("; "), spell(&grant.route.parameters));
+                let to_whom = if stream.is_default { "everyone" } else { name };
+                (grant, format!("{} {to_whom}: {steps}: {parameters}", stream.is_default))
+            })
+        })
     }
 
     pub fn stream_names(&self) -> impl Iterator<Item = &str> {

@@ -27,6 +27,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod access;
 mod compile;
 mod denial;
 mod diagnostic;
@@ -41,6 +42,7 @@ mod selection;
 mod synced_query;
 mod upgrade;
 
+pub use access::{Excess, Schema};
 pub use compile::{ClientType, ColumnType, Fault, SourceColumn, SourceTable};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};

@@ -19,6 +19,9 @@ pub struct Gains {
     pub users: Vec<(String, u64)>,
     /// Each as `table.column`, of the tables that are synced already.
     pub columns: Vec<String>,
+    /// Those that are synced already, and in which some users may get values that they do not get today.
+    #[serde(default)]
+    pub wider_columns: Vec<String>,
 }
 
 /// The rows of one of the tablets' tables.
@@ -59,7 +62,13 @@ impl GainTally {
     }
 
     /// `scale` turns a count of sampled tablets into one of the fleet.
-    pub fn finish(self, sample: &[Asker], columns: Vec<String>, scale: impl Fn(u64) -> u64) -> Gains {
+    pub fn finish(
+        self,
+        sample: &[Asker],
+        columns: Vec<String>,
+        wider_columns: Vec<String>,
+        scale: impl Fn(u64) -> u64,
+    ) -> Gains {
         let all = || self.rows.values().flatten();
         let tables = self.rows.iter().map(|(table, rows)| TableGain {
             table: table.clone(),
@@ -77,6 +86,7 @@ impl GainTally {
             tables: tables.collect(),
             users: users.unique_by(|(user, _)| user.clone()).take(USERS_NAMED).collect(),
             columns,
+            wider_columns,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
 use bucketsync_postgres_api::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
-use bucketsync_rules::{Asker, Limits, Output, Plan, Scratch};
+use bucketsync_rules::{Asker, Limits, Output, Plan, Schema, Scratch};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -20,6 +20,7 @@ use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
 use crate::admission::{self, IfMissing};
 use crate::rules::ReaderIndex;
+use crate::source_tables::source_tables;
 
 /// One for each bit of a set of tablets, but the stranger's.
 pub const SAMPLED_TABLETS: usize = STRANGER.trailing_zeros() as usize;
@@ -66,7 +67,10 @@ impl Inspector {
         let comparison = Comparison { plans, publication, snapshot };
 
         let (readers, refused) = comparison.resolve(&request).await?;
-        let mut tally = Tally::new(old.as_ref(), &new, readers);
+        let renames = state.schema.masked_columns().iter().filter_map(|it| it.rename()).flat_map(|it| it.1);
+        let masked = renames.map(|it| (it.from, it.to)).collect_vec();
+        let tables = source_tables(&comparison.publication.tables);
+        let mut tally = Tally::new(old.as_ref(), &new, readers, Schema { tables: &tables, masked: &masked });
         for table in &comparison.publication.tables {
             let differs = comparison.plans.iter().any(|(_, plan, readers)| {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))

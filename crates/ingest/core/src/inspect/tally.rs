@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Fingerprint;
-use bucketsync_rules::{DefinitionKind, Output, Plan};
+use bucketsync_rules::{DefinitionKind, Output, Plan, Schema};
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -15,13 +15,16 @@ use super::savings::Savings;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
-    /// Whether some tablet would lose a row, or may.
+    /// Whether some tablet would lose a row or a column, or may.
     pub takes_rows_away: bool,
     /// Whether some user would be sent a row or a column that they are not sent today, or may be.
     #[serde(default = "may")]
     pub gives_access: bool,
     #[serde(default)]
     pub gains: Gains,
+    /// Each as `table.column`. Some users may no longer get it, or may get another value.
+    #[serde(default)]
+    pub lost_columns: Vec<String>,
     pub definitions: Vec<DefinitionPreview>,
     pub fleet: FleetPreview,
     pub warnings: Vec<String>,
@@ -100,10 +103,18 @@ pub struct Tally {
     losers: Tablets,
     rows_gained: u64,
     rows_lost: u64,
+    /// What the queries alone show that each side may give, and the other does not.
+    surplus: [Surplus; 2],
+}
+
+#[derive(Default)]
+struct Surplus {
+    is_possible: bool,
+    columns: BTreeSet<String>,
 }
 
 impl Tally {
-    pub fn new(old: Option<&Plan>, new: &Plan, readers: [Readers; 2]) -> Self {
+    pub fn new(old: Option<&Plan>, new: &Plan, readers: [Readers; 2], schema: Schema) -> Self {
         let fingerprints =
             |plan: &Plan| plan.definitions().iter().map(|it| it.fingerprint).collect::<BTreeSet<_>>();
         let kept = &old.map(fingerprints).unwrap_or_default() & &fingerprints(new);
@@ -138,6 +149,23 @@ impl Tally {
                 [_, None] => definition.change = DefinitionChange::Removed,
             }
         }
+        // Today's rows and the sampled tablets cannot show that nobody will ever gain.
+        let mut surplus = <[Surplus; 2]>::default();
+        for (side, plan, other) in
+            old.into_iter().flat_map(|old| [(Side::Old, old, new), (Side::New, new, old)])
+        {
+            for excess in plan.excess_over(other, schema) {
+                let (entry, is_kept) = entries[&plan.definitions()[excess.definition].fingerprint];
+                let (definition, surplus) = (&mut definitions[entry], &mut surplus[side as usize]);
+                match side {
+                    Side::Old => definition.readers_change |= is_kept && excess.readers,
+                    Side::New => definition.has_new_readers |= is_kept && excess.readers,
+                }
+                // The rows that a changed condition takes away are counted.
+                surplus.is_possible |= side == Side::New || excess.readers || excess.values;
+                surplus.columns.extend(excess.columns);
+            }
+        }
         let (places, holders, gains) = Default::default();
         Self {
             definitions,
@@ -150,6 +178,7 @@ impl Tally {
             losers: 0,
             rows_gained: 0,
             rows_lost: 0,
+            surplus,
         }
     }
 
@@ -230,15 +259,21 @@ impl Tally {
             rows_lost: scale(self.rows_lost),
             bytes: definitions.iter().map(|it| it.fleet_bytes).sum(),
         };
-        let takes_rows_away = count(self.losers | refused) > 0
+        let [lost, gained] = self.surplus;
+        let takes_rows_away = lost.is_possible
+            || count(self.losers | refused) > 0
             || definitions.iter().any(|it| it.rows_removed > 0 || it.readers_change);
-        let gains = self.gains.finish(&request.sample, new_columns, scale);
+        let wider_columns = gained.columns.into_iter().filter(|it| !new_columns.contains(it)).collect();
+        let gains = self.gains.finish(&request.sample, new_columns, wider_columns, scale);
         let is_wider = |it: &DefinitionPreview| {
             it.rows_added > 0 || it.has_new_readers || it.change == DefinitionChange::Added
         };
-        let gives_access =
-            !gains.tables.is_empty() || !gains.columns.is_empty() || definitions.iter().any(is_wider);
-        Preview { takes_rows_away, gives_access, gains, definitions, fleet, warnings }
+        let gives_access = gained.is_possible
+            || !gains.tables.is_empty()
+            || !gains.columns.is_empty()
+            || definitions.iter().any(is_wider);
+        let lost_columns = lost.columns.into_iter().collect();
+        Preview { takes_rows_away, gives_access, gains, lost_columns, definitions, fleet, warnings }
     }
 }
 

@@ -1,0 +1,157 @@
+//! Proves that one config gives nobody more than another does, whatever the rows and whoever asks.
+//!
+//! A query is covered by one of the other config that goes to the same users, has no condition that it lacks, and sends each
+//! of its columns as it does. Anything else may give more.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::expr::Expr;
+use crate::plan::Step;
+use crate::selection::{Field, Member, Selection, Shape, mask};
+use crate::{Plan, SourceTable};
+
+/// Stands for any column that a table may gain. No name in a query is empty.
+const FUTURE_COLUMN: &str = "";
+
+/// What one query may give that the other config does not.
+#[derive(Debug, Default, PartialEq)]
+pub struct Excess {
+    pub definition: usize,
+    /// Whether the other config has no query on its table that is sure to go to all the same users.
+    pub readers: bool,
+    /// Whether it may give those users other rows.
+    pub rows: bool,
+    /// Whether it may give them other values in the same rows.
+    pub values: bool,
+    /// The columns that have those values, each as `table.column`. Others may not exist yet.
+    pub columns: Vec<String>,
+}
+
+/// The source, as far as it decides what `*` sends.
+#[derive(Clone, Copy)]
+pub struct Schema<'a> {
+    pub tables: &'a [SourceTable],
+    /// The name under which each renamed column was masked, and its name now.
+    pub masked: &'a [(String, String)],
+}
+
+/// One query of a definition, and one way in which that is given out.
+struct Offer<'p> {
+    definition: usize,
+    selection: &'p Selection,
+    /// The route, but for what its lookups hold.
+    route: String,
+    lookups: Vec<usize>,
+}
+
+impl Plan {
+    /// Empty if nobody can get a row or a value under this plan that they do not get under the `other`.
+    pub fn excess_over(&self, other: &Self, schema: Schema) -> Vec<Excess> {
+        let mut theirs = HashMap::<_, Vec<_>>::new();
+        other.offers().for_each(|offer| theirs.entry(offer.key()).or_default().push(offer));
+        let excess = self.offers().map(|ours| {
+            let has_readers = |theirs: &&Offer| {
+                ours.lookups.iter().zip(&theirs.lookups).all(|(&a, &b)| self.finds_no_more(a, other, b))
+            };
+            let alike = Vec::from_iter(theirs.get(&ours.key()).into_iter().flatten().filter(has_readers));
+            let has_rows =
+                |it: &&Offer| self.options == other.options && is_within(ours.selection, it.selection);
+            let wider = Vec::from_iter(alike.iter().copied().filter(has_rows));
+            let nearest = if wider.is_empty() { &alike } else { &wider };
+            let columns = unmatched_columns(ours.selection, nearest, schema);
+            Excess {
+                definition: ours.definition,
+                readers: alike.is_empty(),
+                rows: wider.is_empty(),
+                values: !columns.is_empty(),
+                columns: columns.into_iter().flatten().collect(),
+            }
+        });
+        excess.filter(|it| it.rows || it.values).collect()
+    }
+
+    fn offers(&self) -> impl Iterator<Item = Offer<'_>> {
+        self.described_grants().flat_map(|(grant, route)| {
+            let lookups = Vec::from_iter(grant.route.steps.iter().filter_map(|step| match step {
+                Step::Lookup { definition, .. } => Some(*definition),
+                Step::Require(_) | Step::Each(_) => None,
+            }));
+            self.definitions[grant.definition].selections.iter().map(move |selection| Offer {
+                definition: grant.definition,
+                selection,
+                route: route.clone(),
+                lookups: lookups.clone(),
+            })
+        })
+    }
+
+    /// Whether every result of our lookup is one of theirs, under the same key.
+    fn finds_no_more(&self, ours: usize, other: &Self, theirs: usize) -> bool {
+        self.definitions[ours].selections.iter().all(|ours| {
+            other.definitions[theirs].selections.iter().any(|theirs| {
+                matches!((&ours.shape, &theirs.shape), (Shape::Tuple(a), Shape::Tuple(b)) if a == b)
+                    && is_within(ours, theirs)
+            })
+        })
+    }
+}
+
+impl Offer<'_> {
+    fn key(&self) -> [String; 3] {
+        let table = &self.selection.table;
+        [&self.route, &table.schema, &table.table].map(String::clone)
+    }
+}
+
+/// Whether `wider` files every row that `narrower` does, and in the same buckets.
+fn is_within(narrower: &Selection, wider: &Selection) -> bool {
+    (&narrower.table.schema, &narrower.table.table, &narrower.expansions, &narrower.keys)
+        == (&wider.table.schema, &wider.table.table, &wider.expansions, &wider.keys)
+        && wider.filters.iter().all(|it| narrower.filters.contains(it))
+}
+
+/// The columns that `ours` sends and none of `theirs` sends alike, by name if they exist. There are none without `theirs`.
+fn unmatched_columns(ours: &Selection, theirs: &[&Offer], schema: Schema) -> Vec<Option<String>> {
+    let (Shape::Object { rename, members }, [_, ..]) = (&ours.shape, theirs) else { return Vec::new() };
+    let theirs = Vec::from_iter(theirs.iter().filter_map(|it| match &it.selection.shape {
+        Shape::Object { rename: theirs, members } if theirs == rename => Some(&members[..]),
+        _ => None,
+    }));
+    let tables = schema.tables.iter().filter(|it| ours.table.matches(&it.schema, &it.name));
+    let tables = Vec::from_iter(tables);
+    let columns = tables.iter().flat_map(|it| &it.columns).map(|it| it.name.as_str());
+    let present = BTreeSet::from_iter(columns.chain(named(members)));
+    let possible = theirs.iter().flat_map(|it| named(it)).chain([FUTURE_COLUMN]);
+    let is_unmatched = |name: &&str| {
+        let is_in_all =
+            !tables.is_empty() && tables.iter().all(|it| it.columns.iter().any(|it| it.name == *name));
+        let sources = |members| sources(members, name, is_in_all, schema.masked);
+        let ours = sources(members);
+        ours.iter().any(|it| it.any_leaf(|_| true)) && theirs.iter().all(|it| sources(it) != ours)
+    };
+    let table = rename.as_ref().unwrap_or(&ours.table.table);
+    let names = BTreeSet::from_iter(present.iter().copied().chain(possible)).into_iter().filter(is_unmatched);
+    names.map(|name| present.contains(name).then(|| format!("{table}.{name}"))).collect()
+}
+
+fn named(members: &[Member]) -> impl Iterator<Item = &str> {
+    members.iter().filter_map(|it| if let Member::Named(name, _) = it { Some(name.as_str()) } else { None })
+}
+
+/// What may be sent under a name. `is_column` is whether every table that is read has a column of that name.
+fn sources(members: &[Member], name: &str, is_column: bool, masked: &[(String, String)]) -> Vec<Expr<Field>> {
+    let is_hidden = masked.iter().any(|(former, now)| now == name && mask(members, former).is_some());
+    let (column, mut sources) = (Expr::Leaf(Field::Column(name.to_owned())), Vec::new());
+    for member in members {
+        match member {
+            Member::Named(named, value) if named == name => sources = vec![value.clone()],
+            Member::Named(..) => {}
+            _ if is_hidden && sources.is_empty() => {}
+            Member::AllColumns if is_column => sources = vec![column.clone()],
+            Member::OtherColumns if name.starts_with('_') => {}
+            _ if sources.contains(&column) => {}
+            Member::AllColumns | Member::OtherColumns => sources.push(column.clone()),
+        }
+    }
+    sources
+}
