@@ -31,10 +31,8 @@ impl Migration {
         let alter = "ALTER TABLE checker_items";
         let stamp = |last| format!("UPDATE checker_items SET stamp = {tick} WHERE id <= {last};");
         match self {
-            // A column that comes and goes before any row is written need never be shown.
             Self::AddColumn(value) => format!(
-                "{alter} DROP IF EXISTS extra; {alter} ADD extra bigint {}; {alter} ALTER extra DROP DEFAULT;
-                 UPDATE checker_items SET stamp = stamp WHERE id = 1;",
+                "{alter} DROP IF EXISTS extra; {alter} ADD extra bigint {}; {alter} ALTER extra DROP DEFAULT;",
                 value.map_or_else(String::new, |value| format!("DEFAULT {value}"))
             ),
             Self::DropColumn => format!("{alter} DROP extra;"),

@@ -16,7 +16,6 @@ fn every_checkpoint_has_the_rows_of_one_commit_and_the_hard_paths_are_reached() 
     for what in [
         "changes of holds",
         "commits kept invisible",
-        "definitions rebuilt for a default",
         "deploys",
         "edited definitions that kept their buckets",
         "filters that came and went",

@@ -264,25 +264,24 @@ impl Rules {
         evolution: &Evolution,
         wanted: impl Fn(&Target) -> bool,
     ) -> Vec<Binding> {
-        let (mut bindings, renamed) = (Vec::new(), evolution.renamed(table));
+        let (mut bindings, renamed, views) =
+            (Vec::new(), evolution.renamed(table), views_for(table, evolution));
         for (layer, is_active) in self.layers() {
             let is_faulty = |target: &Target| evolution.faulty_readers.contains(&target.id);
             let wanted = layer.readers_of(table).filter(|(_, target)| wanted(target) && !is_faulty(target));
-            let views =
-                wanted.map(|(definition, target)| (views_for(table, evolution, target.id), definition));
-            let mut views = views.into_group_map().into_iter().collect_vec();
-            views.sort_by_key(|(_, definitions)| definitions[0]);
-            for (views, definitions) in views {
-                let bind = |them: &[usize]| layer.plan.bind_views(&views, &renamed, them.to_vec());
-                let mut table = bind(&definitions);
-                if !table.is_sound() {
-                    let resolves = |&definition: &usize| bind(&[definition]).is_sound();
-                    table = bind(&definitions.into_iter().filter(resolves).collect_vec());
-                }
-                if !table.is_empty() {
-                    let (values, targets) = (value_options(&layer.plan), layer.targets.clone());
-                    bindings.push(Binding { table, values, targets, is_active });
-                }
+            let definitions = wanted.map(|(definition, _)| definition).collect_vec();
+            if definitions.is_empty() {
+                continue;
+            }
+            let bind = |them: &[usize]| layer.plan.bind_views(&views, &renamed, them.to_vec());
+            let mut table = bind(&definitions);
+            if !table.is_sound() {
+                let resolves = |&definition: &usize| bind(&[definition]).is_sound();
+                table = bind(&definitions.into_iter().filter(resolves).collect_vec());
+            }
+            if !table.is_empty() {
+                let (values, targets) = (value_options(&layer.plan), layer.targets.clone());
+                bindings.push(Binding { table, values, targets, is_active });
             }
         }
         bindings
@@ -294,14 +293,13 @@ impl Rules {
         table: &Table,
         evolution: &Evolution,
     ) -> impl Iterator<Item = (&Target, BoundTable)> + use<'_> {
-        let (mut all, renamed) = (Vec::new(), evolution.renamed(table));
+        let (mut all, renamed, views) = (Vec::new(), evolution.renamed(table), views_for(table, evolution));
         for (layer, _) in self.layers() {
-            all.extend(layer.readers_of(table).map(|(definition, target)| {
-                (
-                    target,
-                    layer.plan.bind_views(&views_for(table, evolution, target.id), &renamed, [definition]),
-                )
-            }));
+            all.extend(
+                layer.readers_of(table).map(|(definition, target)| {
+                    (target, layer.plan.bind_views(&views, &renamed, [definition]))
+                }),
+            );
         }
         all.into_iter()
     }
@@ -401,17 +399,9 @@ fn is_zoned(ty: &Type) -> Option<bool> {
     }
 }
 
-/// The [`views`], with what one definition's `*` makes of each column.
-fn views_for<'t>(table: &'t Table, evolution: &Evolution, definition: DefinitionId) -> Vec<View<'t>> {
-    let star = |name: &str| {
-        let is_withheld = evolution.withheld_columns.get(name).is_some_and(|from| from.contains(&definition));
-        match is_withheld {
-            true => Star::Never,
-            false if evolution.sparse_columns.contains(name) => Star::UnlessNull,
-            false => Star::Always,
-        }
-    };
-    views(table, star)
+/// The [`views`], with what `*` makes of each column.
+fn views_for<'t>(table: &'t Table, evolution: &Evolution) -> Vec<View<'t>> {
+    views(table, |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always })
 }
 
 /// A row as [`BoundTable::evaluate`] takes it. Each column has its text if it is read and is not NULL.

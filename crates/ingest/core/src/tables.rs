@@ -209,12 +209,6 @@ impl Tables {
         self.untidy.remove(&id);
     }
 
-    /// Whether a definition's `*` leaves out a new column.
-    pub fn withholds_from(&self, definition: DefinitionId) -> bool {
-        let mut withheld = self.followed.values().flat_map(|table| table.evolution.withheld_columns.values());
-        withheld.any(|definitions| definitions.contains(&definition))
-    }
-
     /// The definitions whose rows are not kept up, because a column or a table that they name is out of reach.
     pub fn lapsed_definitions(&self, rules: &Rules) -> BTreeSet<DefinitionId> {
         let mut lapsed: BTreeSet<_> =

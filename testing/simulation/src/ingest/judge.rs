@@ -56,12 +56,6 @@ impl Part {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Hashes {
-    whole: u64,
-    without_extra: u64,
-}
-
 #[derive(Default)]
 pub struct Judge {
     pub breach: Option<String>,
@@ -72,10 +66,10 @@ pub struct Judge {
     commit: usize,
     last_id: OpId,
     /// Each live PUT, published or not.
-    live: BTreeMap<RowKey, (Replaced, Hashes)>,
+    live: BTreeMap<RowKey, (Replaced, u64)>,
     events: Vec<Event>,
     /// The published rows, by prefix and object type.
-    published: BTreeMap<(String, String), Vec<Hashes>>,
+    published: BTreeMap<(String, String), Vec<u64>>,
     catalog: Catalog,
     holds: Holds,
     /// The parts that tablets last had rows of, each with the table that those came from.
@@ -163,15 +157,14 @@ impl Judge {
     /// Whether nothing is held, and tablets have exactly the latest rows.
     pub fn is_current(&self, server: &FakeServer) -> bool {
         self.holds.is_empty()
-            && self.unheld().iter().all(|part| self.sum(part) == expected(part, server.latest(), true))
+            && self.unheld().iter().all(|part| self.sum(part) == expected(part, server.latest()))
     }
 
     fn publish(&mut self) {
         for event in std::mem::take(&mut self.events) {
             match event {
                 Event::Activate(catalog) => {
-                    let is_rebuild = catalog.config == self.catalog.config;
-                    self.count(if is_rebuild { "definitions rebuilt for a default" } else { "deploys" });
+                    self.count("deploys");
                     let is_back = |prefix: &String| {
                         self.served.keys().any(|(it, _)| it == prefix)
                             && !self.catalog.prefixes.values().any(|it| it == prefix)
@@ -222,59 +215,31 @@ impl Judge {
     }
 
     fn sum(&self, part: &Part) -> u64 {
-        self.rows(part).map(|row| row.whole).fold(0, u64::wrapping_add)
+        self.rows(part).copied().fold(0, u64::wrapping_add)
     }
 
-    fn rows(&self, part: &Part) -> impl Iterator<Item = &Hashes> {
+    fn rows(&self, part: &Part) -> impl Iterator<Item = &u64> {
         self.published.get(&part.key()).into_iter().flatten()
-    }
-
-    /// A column that is dropped from a large table leaves its rows one by one, from when ingest sees that in the catalog.
-    /// Every other column must be exact, and a row that has `extra` must have the last value that the source gave it.
-    fn is_fading(&self, part: &Part, commit: usize, server: &FakeServer) -> bool {
-        let (table, state) = (part.table, |commit: usize| &*server.commits[commit].state);
-        let number = |commit| state(commit).tables[table].extra().map(|extra| extra.number);
-        let last = server.commits.len() - 1;
-        let rest = self.rows(part).map(|row| row.without_extra).fold(0, u64::wrapping_add);
-        if !server.looks_large
-            || number(commit).is_some() && number(commit) == number(last)
-            || rest != hashes(part, state(commit), false).fold(0, u64::wrapping_add)
-        {
-            return false;
-        }
-        let before_drops = (0..commit).filter(|&it| number(it).is_some() && number(it) != number(it + 1));
-        let sources = before_drops.filter(|_| number(commit).is_none()).chain([commit]);
-        let known: BTreeSet<_> = sources.flat_map(|it| hashes(part, state(it), true)).collect();
-        self.rows(part).all(|row| row.whole == row.without_extra || known.contains(&row.whole))
     }
 
     fn may_serve(&self, part: &Part, commit: usize, server: &FakeServer) -> bool {
         let (sum, table, state) = (self.sum(part), part.table, &server.commits[commit].state);
         let later = || server.commits[commit..].iter().map(|it| &it.state);
-        // A default may be left out while a large table is rebuilt, or if its column was dropped before it was seen.
-        let may_lack_default = state.tables[table].extra().is_some_and(|extra| {
-            let is_dropped =
-                server.latest().tables[table].extra().is_none_or(|now| now.number != extra.number);
-            extra.backfill.is_some() && (server.looks_large || is_dropped)
-        });
         // A definition may be deployed ahead of its table, and the last one of that name may have been dropped.
         let has_no_table = |state: &Arc<State>| match self.served.get(&part.key()) {
             Some(&oid) => ![oid, state.tables[table].last_named].contains(&state.tables[table].oid),
             None => !state.resolves(table),
         };
-        sum == expected(part, state, true)
-            || may_lack_default && part.query != "extras" && sum == expected(part, state, false)
-            || self.is_fading(part, commit, server)
-            || sum == 0 && later().any(has_no_table)
+        sum == expected(part, state) || sum == 0 && later().any(has_no_table)
     }
 }
 
-fn expected(part: &Part, state: &State, has_extra: bool) -> u64 {
-    hashes(part, state, has_extra).fold(0, u64::wrapping_add)
+fn expected(part: &Part, state: &State) -> u64 {
+    hashes(part, state).fold(0, u64::wrapping_add)
 }
 
 /// One for each of a part's rows. Identical source rows make one.
-fn hashes<'a>(part: &Part, state: &'a State, has_extra: bool) -> impl Iterator<Item = u64> + use<'a> {
+fn hashes<'a>(part: &Part, state: &'a State) -> impl Iterator<Item = u64> + use<'a> {
     let (name, is_by_list) = (part.query, part.query == "items" || part.prefix.starts_with("mixed#"));
     let passes = |list: &str| match name {
         "none" => false,
@@ -291,21 +256,17 @@ fn hashes<'a>(part: &Part, state: &'a State, has_extra: bool) -> impl Iterator<I
             (BODY, "all items" | "some items" | "bare notes") => None,
             (BODY, _) => Some(("body", value)),
             (LIST, _) => Some(("list", value)),
-            _ => (has_extra && ["items", "extras", "tags"].contains(&name)).then_some(("extra", value)),
+            _ => ["items", "extras", "tags"].contains(&name).then_some(("extra", value)),
         });
         let parameters = if is_by_list { format!("[\"{}\"]", row[&LIST]) } else { "[]".into() };
         hash(&parameters, fields.map(|(column, value)| (column, &**value)))
     })
 }
 
-fn hash_of_op(bucket: &str, data: &str) -> Hashes {
+fn hash_of_op(bucket: &str, data: &str) -> u64 {
     let fields: BTreeMap<&str, Option<&str>> = serde_json::from_str(data).unwrap_or_default();
     let fields = fields.iter().filter_map(|(&column, &value)| Some((column, value?)));
-    let parameters = &bucket[bucket_prefix(bucket).len()..];
-    Hashes {
-        whole: hash(parameters, fields.clone()),
-        without_extra: hash(parameters, fields.filter(|(column, _)| *column != "extra")),
-    }
+    hash(&bucket[bucket_prefix(bucket).len()..], fields)
 }
 
 /// The order of the fields does not matter. A value is known by its length and its start, which is random.

@@ -6,7 +6,7 @@
 //! | File | Decides |
 //! | --- | --- |
 //! | `takeover` | Which edited definitions keep the buckets of those that they replace |
-//! | `rebuild` | When a definition that lacks a new column gets new buckets |
+//! | `rebuild` | When a definition that is built again switches to its new buckets |
 //! | `standby` | How long a replaced config is kept up for a rollback |
 //! | `upgrade` | What to do about a stored config whose meaning has changed |
 
@@ -80,8 +80,6 @@ pub struct Deploys {
     takeovers: Takeovers,
     /// The version that has become active, while its readers wait for the repair of these tables.
     switch: Option<(u64, Vec<TableId>)>,
-    /// Whether the tables have been reviewed since rebuilds were last started.
-    may_need_rebuilds: bool,
     /// Whether the last review found that a standby reads something that is gone.
     standby_lost_a_name: bool,
     /// The rules that the tables were last reviewed under, and since when.
@@ -111,7 +109,6 @@ impl Deploys {
             obstacle: None,
             takeovers: Takeovers::default(),
             switch: None,
-            may_need_rebuilds: false,
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
         };
@@ -140,7 +137,7 @@ impl Deploys {
         self.takeovers.take_census()
     }
 
-    /// Says which column tablets lack because one of the `failures` stops a rebuild, and gives that failure.
+    /// Says which rebuild one of the `failures` stops, and gives that failure.
     pub fn stalled_rebuild<'f>(
         &self,
         state: &State,
@@ -177,7 +174,6 @@ impl Deploys {
             writer.state_mut().configs.files.note_wait();
         }
         self.takeovers.note_review(writer, &self.rules);
-        self.may_need_rebuilds = true;
         self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &publication);
         self.publication = Some(publication);
         if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
@@ -199,9 +195,7 @@ impl Deploys {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
-        if standby::tend(writer, rules, rng, failures, self.standby_lost_a_name)
-            || std::mem::take(&mut self.may_need_rebuilds) && rebuild::start(writer, rules, rng)
-        {
+        if standby::tend(writer, rules, rng, failures, self.standby_lost_a_name) {
             self.recompile(writer);
             return Ok(());
         }

@@ -1,8 +1,7 @@
 //! Builds definitions again under new names, while tablets go on reading the old ones.
 //!
-//! That is how a large table's readers get a column that was added with a default, and how buckets lose rows that the
-//! row index does not know. A rebuild is no part of a deploy, which may wait for a migration for any length of time. Either
-//! can finish first.
+//! That is how buckets lose rows that the row index does not know. A rebuild is no part of a deploy, which may wait for a
+//! migration for any length of time. Either can finish first.
 
 use std::collections::BTreeSet;
 
@@ -11,31 +10,14 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 
+use crate::configs::definition_name;
 use crate::record::DefinitionId;
 use crate::rules::Rules;
 use crate::state::State;
 use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;
 
-const DEFAULTED: &str = "a column was added with a default";
 const DAMAGED: &str = "verify found that the buckets differ";
-
-/// Starts on each definition that lacks a new column and is served, or will be. Returns whether the configs have changed.
-pub fn start(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> bool {
-    let configs = &writer.state().configs;
-    let withheld = writer.state().tables.values().flat_map(|it| it.evolution.withheld_columns.values());
-    let outdated = withheld.flatten().filter(|id| !configs.rebuilds.contains_key(id));
-    let is_active = |id: &DefinitionId| rules.target(*id).is_some_and(|target| target.is_active);
-    let (active, mut pending): (BTreeSet<_>, BTreeSet<_>) = outdated.copied().partition(is_active);
-    pending.retain(|&id| configs.is_in_newest(id));
-    if active.is_empty() && pending.is_empty() {
-        return false;
-    }
-    active.iter().for_each(|&id| writer.state_mut().configs.start_rebuild(id, rng));
-    require_tables(writer, rules, &active, DEFAULTED);
-    in_pending_config(writer, rules, rng, &pending, DEFAULTED);
-    true
-}
 
 /// Gives up the buckets with these prefixes. Those that are served go once their replacements are complete.
 pub fn replace(writer: &mut Writer, rules: &Rules, rng: &mut StdRng, prefixes: &BTreeSet<String>) {
@@ -97,7 +79,7 @@ fn delays(rules: &Rules, table: &Tracked, definition: DefinitionId) -> bool {
     table.description.is_none() || rules.readers(table.names()).any(|reader| reader.id == definition)
 }
 
-/// Says which column tablets lack because a copy fails, and why that does. One that gets on shows only as a copy.
+/// Says which definition is not built again because a copy fails, and why that does. One that gets on shows only as a copy.
 pub fn find_failure<'c>(
     state: &State,
     rules: &Rules,
@@ -106,10 +88,7 @@ pub fn find_failure<'c>(
     state.configs.rebuilds.iter().find_map(|(old, &new)| {
         let is_cause = |id| state.tables.get(&id).is_some_and(|table| delays(rules, table, new));
         let (_, failure) = failures.iter().copied().find(|&(id, _)| is_cause(id))?;
-        let (table, column) = state.tables.values().find_map(|table| {
-            let (column, _) = table.evolution.withheld_columns.iter().find(|(_, from)| from.contains(old))?;
-            Some((&table.name, column))
-        })?;
-        Some((format!("tablets lack column {column} of {table} until its buckets are built again"), failure))
+        let name = definition_name(&state.configs.definitions[old]);
+        Some((format!("the buckets of `{name}` have yet to be built again"), failure))
     })
 }

@@ -68,9 +68,7 @@ impl Candidate {
         let differing = self.differing.iter().flat_map(|id| state.tables.get(id)).filter(|it| self.edits(it));
         let edited = differing.flat_map(|it| &it.description);
         let rows = edited.flat_map(|table| publication.estimated_rows.get(&table.oid));
-        rows.sum::<u64>() <= self.max_edited_rows()
-            && !state.suspended.contains_key(&predecessor)
-            && !state.tables.withholds_from(predecessor)
+        rows.sum::<u64>() <= self.max_edited_rows() && !state.suspended.contains_key(&predecessor)
     }
 
     fn question(&self, state: &State) -> Question {
@@ -136,7 +134,6 @@ impl Takeovers {
         !self.candidates.is_empty()
             && table.need_urgency() == Some(Urgency::Extend)
             && table.incomplete.is_none()
-            && table.evolution.fading_columns.is_empty()
             && unserved.peek().is_some()
             && unserved.all(|reader| inherits(reader.id))
     }

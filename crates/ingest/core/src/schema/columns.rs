@@ -1,11 +1,10 @@
 //! What a change to a table's columns means for the rows that we hold.
 //!
-//! | Change | Small table | Large table |
-//! | --- | --- | --- |
-//! | A nullable column is added, or one that is passed through by name is renamed | Nothing | Nothing |
-//! | A column with a default is added | Repaired | *Withheld* from `*` until its readers have been built again |
-//! | A column that is passed through is dropped | Repaired | It *fades*: a copy takes it out of each row, and nobody waits |
-//! | Any other change to a column that is read | Repaired | Repaired |
+//! | Change | Its readers |
+//! | --- | --- |
+//! | A nullable column is added | Go on |
+//! | A column that is read is altered, or may have been, but its rows are the same | Are held until the stream has passed it |
+//! | Any other change to a column that is read | Are held for a repair, however large the table is |
 
 use std::collections::BTreeSet;
 
@@ -18,10 +17,6 @@ use super::shape::prints_alike;
 use crate::record::DefinitionId;
 use crate::rules::{Target, Usage};
 use crate::table::{Evolution, NewLabels};
-
-/// Up to this many rows, a table's readers wait while a column is filled in or taken out, which takes a fraction of a
-/// second.
-const FILLED_IN_PLACE: u64 = 50_000;
 
 const COLUMNS: Drift = "its columns or their types changed";
 const OBJECT_RENAMED: Drift = "an object that a column may name was renamed or dropped";
@@ -40,17 +35,16 @@ impl Comparison<'_> {
         let before = rules.usage(then, earlier, is_continuing);
         let after = rules.usage(now, evolution, is_continuing);
         self.check_stand_ins(&before, &after)?;
-        require(now.columns.iter().all(|it| !earlier.fading_columns.contains(&it.name)), COLUMNS)?;
         // A rename changes no row if, before it or after it, the column is read only as a stand-in.
         let is_only_a_stand_in = |table: &Table, evolution: &Evolution, number| {
-            let plain =
-                rules.usage(table, &Evolution { renames: Vec::new(), ..evolution.clone() }, is_continuing);
-            plain.columns(table).all(|it| it.number != number)
+            let mut plain = evolution.clone();
+            plain.renames.clear();
+            rules.usage(table, &plain, is_continuing).columns(table).all(|it| it.number != number)
         };
 
         let (added, kept): (Vec<_>, Vec<_>) = after.columns(now).partition(|column| self.is_added(column));
         let (were, dropped): (Vec<_>, Vec<_>) = before.columns(then).partition(|it| self.remains(it.number));
-        require(kept.len() == were.len(), COLUMNS)?;
+        require(kept.len() == were.len() && dropped.is_empty(), COLUMNS)?;
         for (now, then) in kept.iter().zip(&were) {
             let keeps_name = now.name == then.name
                 || is_only_a_stand_in(self.now, evolution, now.number)
@@ -62,6 +56,7 @@ impl Comparison<'_> {
             self.named_objects(now, then, evolution, upkeep)?;
             if now.version != then.version {
                 evolution.column_altered = Some(self.as_of);
+                upkeep.may_have_differed = true;
             }
         }
         let count = |table: &Table| (table.columns.len() + table.unstreamed.len()) as i64;
@@ -75,19 +70,13 @@ impl Comparison<'_> {
         self.note_labels(&kept, &added, evolution);
         let names = |table: &Table| table.columns.iter().map(|it| it.name.clone()).collect_vec();
         upkeep.outdates_copy |= names(now) != names(then);
-        for column in dropped {
-            let is_large = now.identity.key().is_some() && self.estimated_rows > FILLED_IN_PLACE;
-            // A transaction that wrote the column and then dropped it has left values that no commit ever showed.
-            require(is_large && column.name != "id" && !self.has_unseen_writes, COLUMNS)?;
-            evolution.fading_columns.insert(column.name.clone());
-            upkeep.extends_pending = true;
-        }
-        // A column that came and went may have had a fading one's name, and the stale values would pass for its own.
-        let is_every_addition_seen =
-            self.added().count() as i64 == i64::from(now.last_column - then.last_column);
-        require(evolution.fading_columns.is_empty() || is_every_addition_seen, COLUMNS)?;
+        // A column may have come and gone, or have had a name for a while that a query finds missing.
+        upkeep.may_have_differed |= self.added().count() as i64
+            != i64::from(now.last_column - then.last_column)
+            || !after.missing.is_empty() && now.columns != then.columns;
         for column in added.into_iter().filter(|column| column.is_backfilled) {
-            self.withhold(column, evolution)?;
+            let served = rules.usage(now, evolution, |target| target.is_active);
+            require(served.columns(now).all(|it| it.number != column.number), DEFAULTED)?;
             upkeep.extends_pending = true;
         }
         Ok(())
@@ -179,22 +168,6 @@ impl Comparison<'_> {
         let noted = self.new_labels(evolution);
         noted.ambiguous.extend(labels.into_iter().filter(|_| is_ambiguous));
         noted.columns.extend(columns);
-    }
-
-    /// Keeps a column with a default from the definitions that are served, which lack it in every row.
-    fn withhold(&self, column: &Column, evolution: &mut Evolution) -> Result<(), Drift> {
-        let now = self.now;
-        require(now.identity.key().is_some(), DEFAULTED)?;
-        let reads_it = |reader: &&Target| {
-            let usage = self.rules.usage(now, evolution, |target| target.id == reader.id);
-            reader.is_active && usage.columns(now).any(|read| read.number == column.number)
-        };
-        let readers: BTreeSet<_> = self.rules.readers(now.names()).filter(reads_it).map(|it| it.id).collect();
-        if !readers.is_empty() {
-            require(self.estimated_rows > FILLED_IN_PLACE, DEFAULTED)?;
-            evolution.withheld_columns.insert(column.name.clone(), readers);
-        }
-        Ok(())
     }
 
     pub(super) fn added(&self) -> impl Iterator<Item = &Column> {

@@ -16,12 +16,14 @@ pub type Drift = &'static str;
 pub struct Upkeep {
     /// Why to compare the table in the background.
     pub check: Option<&'static str>,
-    /// Whether a copy has to add or take away a column's values, while tablets go on.
+    /// Whether a copy has to add a column's values, for definitions that are not served.
     pub extends_pending: bool,
     /// Partitions that may have brought rows of their own.
     pub attached: Vec<ObjectId>,
     /// Whether a copy by the earlier description would miss columns, or fail.
     pub outdates_copy: bool,
+    /// Whether the rows may have been otherwise between the two descriptions, with nothing in the stream to show it.
+    pub may_have_differed: bool,
 }
 
 pub struct Comparison<'a> {
@@ -30,9 +32,6 @@ pub struct Comparison<'a> {
     pub now: &'a Table,
     /// When `now` was read.
     pub as_of: Position,
-    pub estimated_rows: u64,
-    /// Whether the log has transactions whose DDL was unknown when they were applied.
-    pub has_unseen_writes: bool,
     pub empty_heaps: &'a BTreeSet<ObjectId>,
 }
 
@@ -40,7 +39,6 @@ impl Comparison<'_> {
     pub fn judge(&self, evolution: &mut Evolution) -> Result<Upkeep, Drift> {
         let (then, now) = (self.then, self.now);
         let earlier = evolution.clone();
-        evolution.forget_replaced_columns(Some(then), now);
         evolution.note_renames(then, now);
         require(now.oid == then.oid, "it was dropped and created again")?;
         require(!evolution.may_be_renumbered(then, now), "its columns are numbered otherwise")?;

@@ -79,15 +79,17 @@ impl Review<'_> {
         self.park_tables(state, tables, &wanted, &mut outcome);
         for (id, tracked) in tables.iter_mut() {
             self.advance(tracked);
+            if tracked.evolution.take_lagging_columns() {
+                tracked.require(rules.urgency_of_fault(tracked), "a column was added or dropped");
+                outcome.changed.push(id);
+            }
             let now = wanted.remove(&tracked.name);
             if now != tracked.description.as_ref() {
                 let rerouted = now.map_or_else(Vec::new, |now| self.note_changeover(tracked, now));
                 outcome.changed.push(id);
                 let heaps = |table: Option<&Table>| table.map(|it| it.heaps.len());
                 outcome.grown.extend((heaps(now) > heaps(tracked.description.as_ref())).then_some(id));
-                outcome
-                    .outdated
-                    .extend(self.redescribe(tracked, now, !state.unseen().is_empty()).then_some(id));
+                outcome.outdated.extend(self.redescribe(state, tracked, now).then_some(id));
                 if !rerouted.is_empty() {
                     tracked.require_heaps(
                         rules.urgency_of_fault(tracked),
@@ -302,36 +304,28 @@ impl Review<'_> {
     }
 
     /// Returns whether a copy that is under way must start again.
-    fn redescribe(&self, tracked: &mut Tracked, now: Option<&Table>, has_unseen_writes: bool) -> bool {
+    fn redescribe(&self, state: &mut SchemaState, tracked: &mut Tracked, now: Option<&Table>) -> bool {
         let urgency = self.rules.urgency_of_fault(tracked);
         let then = std::mem::replace(&mut tracked.description, now.cloned());
         let judged = match (then, now) {
             (Some(mut then), Some(now)) => {
                 drift::upgrade(&mut then, now);
-                let Publication { as_of, estimated_rows, empty_heaps, .. } = self.publication;
-                let estimated_rows = estimated_rows.get(&now.oid).copied().unwrap_or_default();
-                Comparison {
-                    rules: self.rules,
-                    then: &then,
-                    now,
-                    as_of: *as_of,
-                    estimated_rows,
-                    has_unseen_writes,
-                    empty_heaps,
-                }
-                .judge(&mut tracked.evolution)
+                let Publication { as_of, empty_heaps, .. } = self.publication;
+                Comparison { rules: self.rules, then: &then, now, as_of: *as_of, empty_heaps }
+                    .judge(&mut tracked.evolution)
             }
-            (None, Some(now)) => {
-                tracked.evolution.forget_replaced_columns(None, now);
-                Err("it is new to the publication")
-            }
+            (None, Some(_)) => Err("it is new to the publication"),
             (_, None) => Err("it was dropped or renamed, or is no longer published"),
         };
         let urgency = urgency.max(self.rules.urgency_of_fault(tracked));
         match judged {
-            Ok(Upkeep { check, extends_pending, attached, outdates_copy }) => {
+            Ok(Upkeep { check, extends_pending, attached, outdates_copy, may_have_differed }) => {
+                if may_have_differed && self.position < self.publication.as_of {
+                    let readers = self.rules.readers(tracked.names()).map(|reader| reader.id);
+                    state.hold_until(self.publication.as_of, readers);
+                }
                 if extends_pending {
-                    tracked.require(Urgency::Extend, "a column was added or dropped");
+                    tracked.require(Urgency::Extend, "a column was added");
                 }
                 if let Some(reason) = check {
                     tracked.require(Urgency::Check, reason);
@@ -357,10 +351,6 @@ impl Review<'_> {
             }
         }
         tracked.readers = Some(readers);
-        tracked.evolution.withheld_columns.retain(|_, definitions| {
-            definitions.retain(|&id| self.rules.target(id).is_some());
-            !definitions.is_empty()
-        });
     }
 
     /// A partition stays empty for as long as the stream does not announce it, unless the stream has had a gap.

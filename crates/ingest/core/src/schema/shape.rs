@@ -22,10 +22,8 @@ pub fn fit(
             && prints_alike(streamed.type_oid, column.type_oid)
     };
     let known = |streamed| table.columns.iter().find(|column| is_same(streamed, column)).cloned();
-    let columns = relation
-        .columns
-        .iter()
-        .map(|streamed| known(streamed).unwrap_or_else(|| unknown(streamed, evolution)));
+    let columns =
+        relation.columns.iter().map(|streamed| known(streamed).unwrap_or_else(|| unknown(streamed)));
     let streamed = with_columns(table, columns.collect())?;
     // A column and the one that had its name before can both be in one tuple.
     if !streamed.columns.iter().map(|it| it.number).filter(|&number| number != 0).all_unique() {
@@ -60,11 +58,9 @@ fn has_identity(relation: &Relation, table: &Table) -> bool {
         }
 }
 
-/// A fading column is given no name, so that nothing reads it.
-fn unknown(streamed: &RelationColumn, evolution: &Evolution) -> Column {
-    let is_fading = evolution.fading_columns.contains(&streamed.name);
+fn unknown(streamed: &RelationColumn) -> Column {
     Column {
-        name: if is_fading { String::new() } else { streamed.name.clone() },
+        name: streamed.name.clone(),
         number: 0,
         type_oid: streamed.type_oid,
         type_modifier: streamed.type_modifier,

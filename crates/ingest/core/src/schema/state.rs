@@ -99,6 +99,13 @@ impl SchemaState {
         self.transient_hold.as_ref()
     }
 
+    /// Adds to the transient hold.
+    pub(super) fn hold_until(&mut self, until: Position, readers: impl Iterator<Item = DefinitionId>) {
+        let hold = self.transient_hold.get_or_insert(TransientHold { until, definitions: BTreeSet::new() });
+        hold.until = hold.until.max(until);
+        hold.definitions.extend(readers);
+    }
+
     /// The stream has reached the position until which the definitions were held.
     pub fn end_transient_hold(&mut self) {
         self.transient_hold = None;

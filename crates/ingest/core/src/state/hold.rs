@@ -21,7 +21,7 @@ pub enum Hold {
     Unresolved { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },
-    /// A table may have joined the definition and left it again, at a place that the stream has yet to pass.
+    /// A table or a column may have joined the definition and left it again, at a place that the stream has yet to pass.
     Transient,
     /// The definition masks a column that would be forgotten if the nodes lost their disks.
     UnrecordedMask,
@@ -42,7 +42,7 @@ impl Hold {
         match self {
             Self::Suspended { why } | Self::Unresolved { why } | Self::Repair { why, .. } => why,
             Self::Transient => {
-                "the stream has yet to pass DDL that may have given a definition another table"
+                "the stream has yet to pass DDL that may have given a definition another table or column"
             }
             Self::UnrecordedMask => {
                 "a masked column is noted in our record in Postgres; look for a lock or a missing standby"

@@ -15,12 +15,10 @@ use crate::record::DefinitionId;
 pub struct Evolution {
     /// Columns that were added with no default. `*` leaves them out while they are NULL, so no row had to change.
     pub sparse_columns: BTreeSet<String>,
-    /// Columns that were added with a default, each with the definitions whose `*` leaves it out until they have been
-    /// built again under new names.
-    pub withheld_columns: BTreeMap<String, BTreeSet<DefinitionId>>,
-    /// Columns that were dropped from a large table, and that rows still show until its copy has reached them.
+    /// Earlier releases let a large table's rows lack a new column, or keep a dropped one, until a copy in the background.
+    withheld_columns: BTreeMap<String, BTreeSet<DefinitionId>>,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub fading_columns: BTreeSet<String>,
+    fading_columns: BTreeSet<String>,
     /// The former names that a query still uses, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub renames: Vec<Rename>,
@@ -97,14 +95,11 @@ impl Evolution {
         self.new_labels.take_if(|labels| !is_open(&mut labels.before));
     }
 
-    /// A column is withheld by name, which must not pass to another column that takes that name.
-    pub fn forget_replaced_columns(&mut self, then: Option<&Table>, now: &Table) {
-        let find = |table: &Table, name: &str| {
-            table.columns.iter().find(|column| column.name == name).map(|column| (table.oid, column.number))
-        };
-        self.withheld_columns.retain(|name, _| {
-            find(now, name).is_none_or(|column| then.and_then(|then| find(then, name)) == Some(column))
-        });
+    /// Whether an earlier release has left a column lagging behind the source. The caller must have the table repaired.
+    pub fn take_lagging_columns(&mut self) -> bool {
+        let (withheld, fading) =
+            (std::mem::take(&mut self.withheld_columns), std::mem::take(&mut self.fading_columns));
+        !withheld.is_empty() || !fading.is_empty()
     }
 
     /// Why a write through this partition of `table` leaves rows that the stream will never remove, if it may.
@@ -191,5 +186,19 @@ impl Evolution {
     /// What a column that the stream gives under a followed name is called now.
     pub fn present_name<'a>(&'a self, streamed: &'a str) -> &'a str {
         self.renames.iter().find(|it| it.is_followed && it.from == streamed).map_or(streamed, |it| &it.to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_that_an_earlier_release_left_lagging_is_found_once() {
+        for stored in [r#"{"withheld_columns": {"size": [3]}}"#, r#"{"fading_columns": ["nick"]}"#] {
+            let mut evolution: Evolution = serde_json::from_str(stored).unwrap();
+            assert!(evolution.take_lagging_columns());
+            assert!(!evolution.take_lagging_columns());
+        }
     }
 }

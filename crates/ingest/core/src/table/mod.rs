@@ -110,9 +110,6 @@ impl Tracked {
         let all = || self.description.iter().flat_map(|table| &table.heaps).map(|heap| heap.oid).collect();
         let left = &need.heaps.clone().unwrap_or_else(all) - read;
         self.need = (!left.is_empty()).then_some(Need { heaps: Some(left), ..need });
-        if self.need.is_none() {
-            self.evolution.fading_columns.clear();
-        }
     }
 
     /// Records a need for a whole copy. It is no less urgent than any that it replaces.
@@ -134,11 +131,8 @@ impl Tracked {
         }
     }
 
-    /// The copy has changed a bucket that is being served, which was therefore wrong unless a column is fading.
+    /// The copy has changed a bucket that is being served, which was therefore wrong.
     pub fn escalate(&mut self) {
-        if self.need_urgency() == Some(Urgency::Extend) && !self.evolution.fading_columns.is_empty() {
-            return;
-        }
         let heaps = self.need.take().and_then(|need| need.heaps);
         self.need = Some(Need {
             urgency: Urgency::Repair,

@@ -7,7 +7,7 @@ use crate::support::{Disks, Rig, large};
 const PEOPLE: &str = "
     CREATE TABLE people (id int PRIMARY KEY, name text, nick text, ssn text, private bool);
     INSERT INTO people SELECT n, 'name' || n, 'nick' || n, 'secret' || n, n = 3 FROM generate_series(1, 20) n;";
-/// The statistics make the table look too large to repair while its readers wait.
+/// The statistics make the table look large, which must make no difference.
 const LARGE: &str = "ANALYZE; UPDATE pg_class SET reltuples = 1e6 WHERE relname = 'people';";
 
 fn config(columns: &str) -> String {
@@ -56,11 +56,10 @@ async fn a_dropped_column_is_left_out_until_it_is_back() {
 }
 
 #[tokio::test]
-async fn a_renamed_column_is_followed_with_no_wait_no_copy_and_no_op() {
+async fn a_renamed_column_is_followed_with_no_copy_and_no_op() {
     let mut rig = start(PEOPLE, &config("id, name, nick")).await;
     rig.sql(&format!("UPDATE people SET nick = {} WHERE id < 5", large(8, "id")));
     rig.catch_up().await;
-    rig.at_every_checkpoint_held_or_not(|it| assert!(it.holds.is_empty()));
     let (ops, copied) = (rig.ops(), rig.handle().status().counters.rows_copied);
     rig.sql(
         "BEGIN; UPDATE people SET name = 'a' WHERE id = 1; ALTER TABLE people RENAME nick TO alias;
@@ -178,28 +177,64 @@ async fn a_new_partition_knows_the_former_names_of_its_columns() {
 }
 
 #[tokio::test]
-async fn a_column_fades_from_a_large_table_while_its_readers_go_on() {
-    for columns in ["id, name, nick", "*"] {
+async fn no_checkpoint_has_a_later_commit_without_a_migration_of_a_large_table() {
+    let cases = [
+        ("id, name, nick", "DROP nick", "id, name"),
+        ("*", "DROP nick", "id, name"),
+        ("*", "ADD size int DEFAULT 7", "id, name, nick, size"),
+    ];
+    for (columns, change, served) in cases {
         let schema = format!("{PEOPLE} ALTER TABLE people DROP ssn, DROP private; {LARGE}");
         let rig = start(&schema, &config(columns)).await;
-        rig.at_every_checkpoint_held_or_not(|it| assert!(it.holds.is_empty()));
-        rig.sql("BEGIN; UPDATE people SET name = 'a' WHERE id = 1; ALTER TABLE people DROP nick; COMMIT");
-        rig.sql("DELETE FROM people WHERE id = 2");
-        rig.catch_up().await;
-        assert_eq!(rig.verify(false).await.differences, []);
-        assert_serves(&rig, "id, name").await;
+        let count = served.split(',').count();
+        rig.at_every_checkpoint(move |it| {
+            let is_later = it.served("people").any(|(_, row)| row["name"] == "later");
+            assert!(!is_later || it.served("people").all(|(_, row)| row.as_object().unwrap().len() == count));
+        });
+        rig.sql(&format!(
+            "BEGIN; ALTER TABLE people {change}; UPDATE people SET name = 'later' WHERE id = 1; COMMIT"
+        ));
+        assert_serves(&rig, served).await;
     }
 }
 
 #[tokio::test]
-async fn a_fading_value_does_not_pass_for_that_of_a_new_column() {
+async fn no_checkpoint_lacks_a_migration_that_was_undone_before_it_was_seen() {
+    let cases = [
+        ("ADD size int DEFAULT 7", "DROP size", "size"),
+        ("RENAME nick TO alias", "RENAME alias TO nick", "alias"),
+    ];
+    for (change, undo, column) in cases {
+        let schema = format!(
+            "{PEOPLE} ALTER TABLE people DROP ssn, DROP private; CREATE TABLE notes (id int PRIMARY KEY)"
+        );
+        let config = format!("{}  notes: {{query: SELECT * FROM notes}}\n", config("*"));
+        let mut rig = start(&schema, &config).await;
+        rig.stop().await;
+        // A long transaction puts a checkpoint before itself.
+        rig.sql(&format!(
+            "BEGIN; ALTER TABLE people {change}; INSERT INTO notes VALUES (0); COMMIT;
+             BEGIN; ALTER TABLE people {undo}; INSERT INTO notes SELECT generate_series(1, 50000); COMMIT"
+        ));
+        rig.at_every_checkpoint_held_or_not(move |it| {
+            assert!(!it.is_held("notes"));
+            let is_between = it.served("notes").take(2).count() == 1 && !it.is_held("people");
+            assert!(!is_between || it.served("people").all(|(_, row)| !row[column].is_null()));
+        });
+        rig.lead();
+        assert_serves(&rig, "id, name, nick").await;
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_value_does_not_pass_for_that_of_a_new_column() {
     let role = "CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON people TO sync;";
     let mut rig = Rig::new(&format!("{PEOPLE} ALTER TABLE people DROP ssn, DROP private; {LARGE} {role}"));
     rig.source.connection.user = "sync".into();
     rig.change_leader().await;
     rig.deploy(&config("*")).await;
     rig.sql("REVOKE SELECT ON people FROM sync; ALTER TABLE people DROP nick");
-    rig.catch_up().await;
+    rig.has_problem("permission denied").await;
     rig.sql("ALTER TABLE people ADD nick text");
     rig.has_problem("permission denied").await;
     rig.sql("GRANT SELECT ON people TO sync");
@@ -221,7 +256,7 @@ async fn a_child_does_not_serve_a_column_that_its_parent_has_lost() {
 }
 
 #[tokio::test]
-async fn a_column_does_not_fade_if_a_namesake_has_come_and_gone() {
+async fn a_dropped_column_is_not_served_beside_a_namesake_that_has_come_and_gone() {
     let mut rig = start(&format!("{PEOPLE} {LARGE}"), &config("id, nick")).await;
     rig.stop().await;
     // The row with id 100 exists only while `nick` is the new column. A long transaction puts a checkpoint before itself.

@@ -55,15 +55,21 @@ async fn assert_followed(schema: &str, publication: &str, config: &str, expected
 }
 
 #[tokio::test]
-async fn routine_changes_to_columns_cost_no_wait_no_op_and_no_copy() {
+async fn routine_changes_to_columns_cost_no_op_and_no_copy() {
     let steps = [
         "ALTER TABLE items ADD colour text",
-        "ALTER TABLE items ADD size int; ALTER TABLE items ALTER size SET DEFAULT 3, ALTER list SET NOT NULL",
         "CREATE INDEX ON items (list); REINDEX TABLE CONCURRENTLY items",
-        "ALTER TABLE items ALTER body TYPE varchar",
         "ALTER TYPE mood ADD VALUE 'glad'",
     ];
+    // A column that has been written may have had another name meanwhile, so readers wait for the stream to pass these.
+    let alterations = [
+        "ALTER TABLE items ADD size int; ALTER TABLE items ALTER size SET DEFAULT 3, ALTER list SET NOT NULL",
+        "ALTER TABLE items ALTER body TYPE varchar",
+    ];
     let rig = start(WITH_MOOD, "", BY_LIST).await;
+    assert_no_op_and_no_copy(&rig, &alterations).await;
+    // The counters then include the rows that `verify` has read.
+    rig.catch_up().await;
     assert_free(&rig, &steps).await;
     rig.catch_up().await;
     let copied = rig.handle().status().counters.rows_copied;
@@ -120,62 +126,19 @@ async fn setting_a_publications_options_as_they_are_holds_nobody() {
 }
 
 #[tokio::test]
-async fn a_large_table_gains_a_default_in_the_background_and_at_one_checkpoint() {
+async fn a_large_table_gains_a_default_at_one_checkpoint_under_any_leader() {
     let schema = format!("{ITEMS} {} ANALYZE;", insert_items(1, 60_000));
     let mut rig = Rig::start(&schema, BY_LIST).await;
-    let mut last = None;
-    rig.at_every_checkpoint_held_or_not(move |it| {
-        assert!(it.holds.is_empty());
-        let prefix = it.prefix("by_list").map(str::to_owned);
-        if std::mem::replace(&mut last, prefix.clone()) != prefix {
-            let filled = it.served("by_list").filter(|(_, row)| row["n"] == 7).count();
-            assert_eq!(filled, if it.catalog.as_ref().unwrap().version == 1 { 0 } else { 60_000 });
-        }
+    rig.at_every_checkpoint(|it| {
+        let is_later = it.served("by_list").any(|(list, _)| list == r#"["b"]"#);
+        let filled = it.served("by_list").filter(|(_, row)| row["n"] == 7).count();
+        assert!(filled == 60_000 || filled == 0 && !is_later, "{filled}");
     });
     rig.sql("UPDATE items SET list = 'a' WHERE id = 1; ALTER TABLE items ADD n int NOT NULL DEFAULT 7");
     rig.sql("UPDATE items SET list = 'b' WHERE id = 2");
-    rig.catch_up().await;
+    rig.until("the repair to begin", async || (rig.ops() > 60_010).then_some(())).await;
     rig.change_leader().await;
-    rig.active(2).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-}
-
-/// `by_list` also reads an empty table, which cannot be copied until the connection that is returned closes.
-async fn with_rebuilds_locked_out(schema: &str) -> (Rig, tokio_postgres::Client) {
-    let schema = format!("CREATE TABLE locked (id int PRIMARY KEY, list text); {schema}");
-    let rig =
-        Rig::start(&schema, &format!("{BY_LIST}      - SELECT * FROM locked WHERE list = bucket.list")).await;
-    let lock = rig.postgres.client().await.unwrap();
-    lock.batch_execute("BEGIN; LOCK locked").await.unwrap();
-    (rig, lock)
-}
-
-#[tokio::test]
-async fn a_column_is_not_withheld_for_an_earlier_one_of_its_name() {
-    let swap = "CREATE TABLE new (LIKE items INCLUDING ALL); INSERT INTO new TABLE items; DROP TABLE items;
-                ALTER TABLE new RENAME TO items";
-    let replacements: [&[&str]; 4] = [
-        &["ALTER TABLE items DROP n", "ALTER TABLE items ADD n int"],
-        &["ALTER TABLE items DROP n, ADD n int"],
-        &["ALTER TABLE items DROP n; ALTER TABLE items RENAME body TO n"],
-        &[swap],
-    ];
-    for steps in replacements {
-        // The statistics make the table look too large to fill in place.
-        let schema = format!(
-            "{ITEMS} {} ANALYZE; UPDATE pg_class SET reltuples = 1e6 WHERE relname = 'items'",
-            insert_items(1, 20)
-        );
-        let (rig, _lock) = with_rebuilds_locked_out(&schema).await;
-        rig.sql("ALTER TABLE items ADD n int DEFAULT 7");
-        rig.assert_serves("by_list", &ITEMS_BY_LIST.replace("to_jsonb(i)", "to_jsonb(i) - 'n'")).await;
-        for step in steps {
-            rig.sql(&format!("BEGIN; {step}; COMMIT"));
-            rig.catch_up().await;
-        }
-        rig.sql("UPDATE items SET n = '8' WHERE id = 1");
-        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-    }
 }
 
 #[tokio::test]
@@ -391,7 +354,7 @@ async fn no_checkpoint_lacks_the_rows_of_a_table_that_joined_and_left_unseen() {
     }
 }
 
-/// The statistics make the table look too large to fill in place.
+/// The statistics make the table look large.
 fn large_items() -> String {
     format!(
         "{ITEMS} {} ANALYZE; UPDATE pg_class SET reltuples = 1e6 WHERE relname = 'items'",
@@ -409,12 +372,10 @@ async fn a_new_column_does_not_wait_for_a_deploy() {
     {
         let rig =
             Rig::start(&format!("CREATE TABLE other (id int PRIMARY KEY); {}", large_items()), BY_LIST).await;
-        rig.at_every_checkpoint_held_or_not(|it| assert!(it.holds.is_empty()));
         rig.insist(Request::DeployBeforeMigration { config: config.clone() }).await;
         rig.sql("ALTER TABLE items ADD n int DEFAULT 7; UPDATE items SET n = 8 WHERE id = 1");
         rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
         assert_eq!(rig.handle().status().deploy.map(|it| it.version), Some(2));
-        rig.disks.model.lock().invariants.clear();
 
         rig.sql("ALTER TABLE other ADD later int");
         rig.active(2).await;
@@ -423,21 +384,4 @@ async fn a_new_column_does_not_wait_for_a_deploy() {
         }
         assert_eq!(rig.verify(false).await.differences, []);
     }
-}
-
-#[tokio::test]
-async fn a_column_that_stays_withheld_is_a_problem_and_verify_does_not_pass() {
-    let (mut rig, lock) = with_rebuilds_locked_out(&large_items()).await;
-    rig.sql("ALTER TABLE items ADD n int DEFAULT 7");
-    rig.has_problem("tablets lack column n of public.items").await;
-    let verdict = rig.ask(Request::Verify { repair: false }).await;
-    assert!(verdict.is_err(), "{verdict:?}");
-
-    // A deploy that comes meanwhile does not end the rebuild, and nor does a change of leader.
-    let config = rig.disks.model.lock().published.catalog.clone().unwrap().config;
-    rig.begin_deploy(&format!("# A comment\n{config}")).await;
-    rig.change_leader().await;
-    drop(lock);
-    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
-    assert_eq!(rig.verify(false).await.problems, []);
 }

@@ -41,16 +41,6 @@ pub struct Migration {
     pub undo: Option<String>,
 }
 
-impl Migration {
-    /// Whether ingest need not show it, if it is undone before the catalog is read. A table that joins or leaves another
-    /// must always be shown.
-    pub fn may_pass_unseen(&self) -> bool {
-        let moves_a_table =
-            ["PARTITION ", "INHERIT", "DROP TABLE p"].iter().any(|it| self.change.contains(it));
-        self.undo.is_some() && !moves_a_table
-    }
-}
-
 const LISTED: &str = "TABLE stamp, t, p, k, parent";
 
 pub struct Draw {

@@ -105,7 +105,7 @@ impl Judge {
         for (((name, ..), served), expected) in DEFINITIONS.iter().zip(definitions).zip(&history[number]) {
             let Some(served) = served else { continue };
             self.compared += 1;
-            let is_right = |it: &Expected| it.is_exactly(&served) || it.unmigrated.as_ref() == Some(&served);
+            let is_right = |it: &Expected| it.is_exactly(&served);
             let is_right = is_right(expected) || expected.next.as_deref().is_some_and(is_right);
             assert!(is_right, "{}", difference(name, number, &served, expected));
         }
@@ -136,23 +136,18 @@ impl Run {
             match self.draw.random.random_range(0..14) {
                 0 => {
                     let migration = self.draw.migration();
-                    let attempt = self.source.attempt(
-                        &migration.change,
-                        in_subtransaction,
-                        migration.may_pass_unseen(),
-                    );
-                    if attempt.await == Outcome::Done {
+                    if self.source.attempt(&migration.change, in_subtransaction).await == Outcome::Done {
                         self.undos.extend(migration.undo);
                     }
                 }
                 1 => {
                     if let Some(undo) = self.undos.pop()
-                        && self.source.attempt(&undo, in_subtransaction, false).await == Outcome::Locked
+                        && self.source.attempt(&undo, in_subtransaction).await == Outcome::Locked
                     {
                         self.undos.push(undo);
                     }
                 }
-                _ => _ = self.source.attempt(&self.draw.write(), in_subtransaction, false).await,
+                _ => _ = self.source.attempt(&self.draw.write(), in_subtransaction).await,
             }
         }
         self.source.commit().await;
@@ -247,7 +242,7 @@ impl Run {
         self.end_rivals().await;
         self.source.begin().await;
         while let Some(undo) = self.undos.pop() {
-            self.source.attempt(&undo, false, false).await;
+            self.source.attempt(&undo, false).await;
         }
         self.source.commit().await;
         println!("settling");

@@ -20,9 +20,6 @@ pub struct Expected {
     pub resolves: bool,
     /// Whether the last table that had the query's name at a commit has been dropped, and no other has that name.
     pub is_dropped: bool,
-    /// The rows before a migration that is undone later, for as long as nothing else has changed them. Ingest need not
-    /// show a migration that was over before it could be seen.
-    pub unmigrated: Option<Rows>,
     /// The rows without a renamed column, if ingest may never have seen that column under the name in the query.
     pub unfollowed: Option<Rows>,
     /// What is expected once the commit with no number that came next is in. Checkpoints of this number may have it.
@@ -72,7 +69,7 @@ impl Source {
             history: History::default(),
         };
         source.begin().await;
-        source.observe(false).await;
+        source.observe().await;
         source.commit().await;
         source
     }
@@ -82,7 +79,7 @@ impl Source {
     }
 
     /// Postgres gives a subtransaction's changes another id, so both ways are of interest.
-    pub async fn attempt(&mut self, sql: &str, in_subtransaction: bool, is_undone_later: bool) -> Outcome {
+    pub async fn attempt(&mut self, sql: &str, in_subtransaction: bool) -> Outcome {
         let patience = if self.has_rivals { "SET LOCAL lock_timeout = 20;" } else { "" };
         let ending = if in_subtransaction { "SET LOCAL lock_timeout = 0;" } else { "ROLLBACK TO attempt;" };
         if let Err(error) = self.try_query(&format!("{patience} {sql}; {ending}"), "attempt").await {
@@ -97,7 +94,7 @@ impl Source {
             sql.split_whitespace().join(" "),
             if in_subtransaction { " -- in a savepoint" } else { "" }
         );
-        self.observe(is_undone_later).await;
+        self.observe().await;
         Outcome::Done
     }
 
@@ -117,7 +114,7 @@ impl Source {
     /// Follows a commit that has no number: another connection's, or a migration that cannot run in a transaction.
     pub async fn note_other_commit(&mut self) {
         self.begin().await;
-        self.observe(false).await;
+        self.observe().await;
         let last = self.history.last_mut().expect("the first commit has a number");
         last.iter_mut().zip(&self.now).for_each(|(last, now)| last.next = Some(now.clone().into()));
         self.commit().await;
@@ -131,16 +128,15 @@ impl Source {
         has_worked
     }
 
-    async fn observe(&mut self, is_undone_later: bool) {
+    async fn observe(&mut self) {
         for (index, (_, table, query)) in DEFINITIONS.into_iter().enumerate() {
             let (query, unfollowed) = self.follow_columns(table, query).await;
             self.now[index].unfollowed = unfollowed;
             let rows = self.rows(table, &query).await;
             let now = &mut self.now[index];
             now.resolves = rows.is_some();
-            if let Some(rows) = rows.filter(|rows| *rows != now.rows) {
-                let before = std::mem::replace(&mut now.rows, rows);
-                now.unmigrated = is_undone_later.then(|| now.unmigrated.take().unwrap_or(before));
+            if let Some(rows) = rows {
+                now.rows = rows;
             }
         }
     }
