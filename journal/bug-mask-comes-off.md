@@ -1,6 +1,6 @@
 # A mask comes off when its column's table moves
 
-Found by independent tests of the rules and access, and of the operator's tools, by a model. The wait for the record was a gap that
+Found by independent tests of the rules and access, of the core and of the operator's tools, by a model. The wait for the record was a gap that
 the project had noted.
 
 ## How it showed
@@ -11,7 +11,11 @@ Under `SELECT *, '***' AS ssn`, with `ssn` renamed to `tax_id`, tablets got the 
 - the column was renamed while a column list left it out;
 - the database was moved by `pg_dump` and adopted. The same move could hide `name`, or send `ssn` as `name` to a query that never
   mentioned it;
+- the partition in which the mask had been noted was dropped, and the column renamed, while no config read the table;
 - the record could not be written, and the nodes then lost their disks.
+
+A restore or a lossy failover did as the dump did. Postgres gave a lost column's number to the next new one, which then went out under
+the lost one's name.
 
 ## Cause
 
@@ -23,7 +27,8 @@ waited for a mask to reach the record.
 
 A mask now says which database its numbers are of. There it is followed by OID and number, whatever the table is called and whether
 or not the column is published. In a table that replaces that one, or in another database, it is matched by its last name. If that
-name is gone as well, every new column is hidden, since any may be it. A table that lacks the masked name and has the later one,
+name is gone as well, every new column is hidden, since any may be it. The first version took the old columns from the table's last
+description, which is not kept while no config reads it. So each mask lists them itself. A table that lacks the masked name and has the later one,
 as next year's table of a wildcard does, gets the mask too.
 
 Renames that a query follows err the other way, because following the wrong column sends it. At each new epoch of the source, every

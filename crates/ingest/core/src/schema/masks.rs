@@ -12,6 +12,7 @@ use bucketsync_postgres_api::{ObjectId, Publication, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::Review;
 use crate::identity::Database;
 use crate::rules::Rules;
 use crate::table::Rename;
@@ -29,6 +30,9 @@ pub struct MaskedColumn {
     /// Where those numbers hold. Earlier releases did not note it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     database: Option<(u64, ObjectId)>,
+    /// The names of all that table's columns, until they have been compared with those of a table that took its place.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    columns: BTreeSet<String>,
 }
 
 impl MaskedColumn {
@@ -68,28 +72,31 @@ fn root(table: &Table) -> &TableName {
 
 pub(super) struct MaskReview<'a> {
     database: (u64, ObjectId),
-    existing: &'a BTreeSet<ObjectId>,
+    rules: &'a Rules,
+    publication: &'a Publication,
     by_oid: BTreeMap<ObjectId, &'a Table>,
     by_root: BTreeMap<&'a TableName, Vec<&'a Table>>,
-    /// The last descriptions of the tables that another has replaced, or that have left.
+    /// The last descriptions of the tables that have left, or may be numbered otherwise.
     departed: &'a [Table],
 }
 
 impl<'a> MaskReview<'a> {
-    pub fn new(tables: &'a Tables, departed: &'a [Table], now: &'a Publication, database: Database) -> Self {
+    pub fn new(review: &Review<'a>, tables: &'a Tables, departed: &'a [Table]) -> Self {
+        let Review { rules, publication, database, .. } = *review;
         let described = tables.values().flat_map(|it| &it.description);
         let mut by_root = BTreeMap::<_, Vec<_>>::new();
         described.clone().for_each(|table| by_root.entry(root(table)).or_default().push(table));
         let by_oid = described.map(|it| (it.oid, it)).collect();
-        Self { database: identify(database), existing: &now.existing, by_oid, by_root, departed }
+        Self { database: identify(database), rules, publication, by_oid, by_root, departed }
     }
 
     /// Follows the known columns through renames, and adds those that the rules mask.
-    pub fn apply(&self, known: &mut Vec<MaskedColumn>, rules: &Rules) {
+    pub fn apply(&self, known: &mut Vec<MaskedColumn>) {
         let followed = known.iter().flat_map(|mask| self.follow(mask)).collect_vec();
         let later_names: BTreeSet<_> = followed.iter().map(|it| (&*it.masked_as, &*it.name)).collect();
         let mut found = Vec::new();
-        for (pattern, name) in rules.definitions().flat_map(|(definition, _)| definition.masked_names()) {
+        for (pattern, name) in self.rules.definitions().flat_map(|(definition, _)| definition.masked_names())
+        {
             let tables = self.by_oid.values();
             for table in tables.filter(|it| it.names().any(|it| pattern.matches(&it.schema, &it.name))) {
                 // A table that was made in the likeness of another has the column under its later name.
@@ -114,8 +121,13 @@ impl<'a> MaskReview<'a> {
     fn follow(&self, mask: &MaskedColumn) -> Vec<MaskedColumn> {
         let Some(table) = self.table_of(mask) else {
             let mut all = self.successors(mask);
+            let is_replaced = self.by_root.contains_key(&mask.root);
+            let is_over = !self.may_exist(mask) && (is_replaced || self.is_rotated_out(mask));
             // A former name is worth keeping for a table that comes back.
-            all.extend((self.may_exist(mask) || mask.name != mask.masked_as).then(|| mask.clone()));
+            if !is_over || mask.name != mask.masked_as {
+                let columns = if is_replaced || is_over { BTreeSet::new() } else { mask.columns.clone() };
+                all.push(MaskedColumn { columns, ..mask.clone() });
+            }
             return all;
         };
         let column = table.name_of(mask.place.1).and_then(|name| self.mask(table, &mask.masked_as, name));
@@ -130,11 +142,18 @@ impl<'a> MaskReview<'a> {
             return vec![namesake];
         }
         // It may have been renamed on the way, to any name that is new.
-        let is_former = |it: &&Table| *root(it) == mask.root && it.number_of(&mask.name).is_some();
-        let Some(then) = self.departed.iter().find(is_former) else { return Vec::new() };
-        let table = relatives.iter().find(|it| it.name == then.name).unwrap_or(&relatives[0]);
-        let new = table.numbered_columns().filter(|(name, _)| then.number_of(name).is_none());
+        let table = relatives.iter().find(|it| it.name == mask.root).unwrap_or(&relatives[0]);
+        let is_new = |name: &str| !mask.columns.is_empty() && !mask.columns.contains(name);
+        let new = table.numbered_columns().filter(|(name, _)| is_new(name));
         new.filter_map(|(name, _)| self.mask(table, &mask.masked_as, name)).collect()
+    }
+
+    /// Whether its table was one of a wildcard's, which come and go without end.
+    fn is_rotated_out(&self, MaskedColumn { root, .. }: &MaskedColumn) -> bool {
+        let mut patterns = self.rules.definitions().flat_map(|(definition, _)| &definition.tables);
+        patterns.any(|it| it.is_wildcard() && it.matches(&root.schema, &root.name))
+            && !self.publication.partitioned.contains(root)
+            && self.publication.unpublished.iter().all(|it| it.name != *root)
     }
 
     fn is_here(&self, mask: &MaskedColumn) -> bool {
@@ -146,7 +165,7 @@ impl<'a> MaskReview<'a> {
     }
 
     fn may_exist(&self, mask: &MaskedColumn) -> bool {
-        self.is_here(mask) && self.existing.contains(&mask.place.0)
+        self.is_here(mask) && self.publication.existing.contains(&mask.place.0)
     }
 
     /// `None` if the table has no such column.
@@ -157,6 +176,7 @@ impl<'a> MaskReview<'a> {
             masked_as: masked_as.into(),
             name: name.into(),
             database: Some(self.database),
+            columns: table.numbered_columns().map(|(name, _)| name.to_owned()).collect(),
         })
     }
 }

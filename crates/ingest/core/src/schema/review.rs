@@ -111,8 +111,7 @@ impl Review<'_> {
             }
             outcome.changed.push(id);
         }
-        MaskReview::new(tables, &departed, self.publication, self.database)
-            .apply(&mut state.masked_columns, rules);
+        MaskReview::new(self, tables, &departed).apply(&mut state.masked_columns);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.end_changeovers(state, tables);

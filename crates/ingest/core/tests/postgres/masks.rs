@@ -95,6 +95,51 @@ async fn a_mask_outlasts_a_rename_that_goes_with_a_swap_or_a_detach() {
 }
 
 #[tokio::test]
+async fn a_mask_outlasts_the_loss_of_its_table_while_nothing_reads_it() {
+    let partitioned = "CREATE TABLE people (id int PRIMARY KEY, name text, ssn text, nick text) PARTITION BY RANGE (id);
+                       CREATE TABLE low PARTITION OF people FOR VALUES FROM (0) TO (10);
+                       CREATE TABLE high PARTITION OF people DEFAULT; INSERT INTO people VALUES (11, 'bob', 'secret');";
+    let swap =
+        "CREATE TABLE new (LIKE people INCLUDING ALL); INSERT INTO new TABLE people; DROP TABLE people;
+                ALTER TABLE new RENAME TO people";
+    for (schema, loss) in [(partitioned, "DROP TABLE low"), (PEOPLE, swap)] {
+        let rig =
+            start(&format!("{schema} CREATE TABLE other (id int PRIMARY KEY)"), &config(MASKED, "people"))
+                .await;
+        rig.deploy(&config("id", "other")).await;
+        rig.until("the standby to end", async || (!rig.disks.model.lock().dropped.is_empty()).then_some(()))
+            .await;
+        migrate(&rig, &[loss, RENAME]).await;
+        rig.deploy(&config(MASKED, "people")).await;
+        assert_serves(&rig, SERVED, "people").await;
+
+        // Only the columns that were new at that time are in doubt.
+        migrate(&rig, &["ALTER TABLE people ADD size int DEFAULT 7"]).await;
+        assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
+    }
+}
+
+#[tokio::test]
+async fn a_column_that_a_restore_has_lost_is_not_taken_for_the_next_that_gets_its_number() {
+    let mut rig =
+        start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config("id, nick", "people")).await;
+    let restored = rig.postgres.standby().unwrap();
+    restored.promote().unwrap();
+    migrate(&rig, &["ALTER TABLE people ADD size text"]).await;
+    rig.deploy(&config("id, nick, size", "people")).await;
+    // `nick` is as old as the table, so it is still followed.
+    restored
+        .sql("ALTER TABLE people ADD ssn text DEFAULT 'secret'; ALTER TABLE people RENAME nick TO alias")
+        .unwrap();
+
+    rig.stop().await;
+    rig.source.connection.port = restored.port();
+    let _old = std::mem::replace(&mut rig.postgres, restored.into());
+    rig.lead();
+    assert_serves(&rig, "id, alias AS nick", "people").await;
+}
+
+#[tokio::test]
 async fn a_column_is_followed_while_it_is_not_published() {
     let publish = "ALTER PUBLICATION powersync SET TABLE people";
     let schema = format!("{PEOPLE} CREATE PUBLICATION powersync FOR TABLE people");
