@@ -59,3 +59,23 @@ fn a_download_holds_nothing_back_from_an_erasure_and_still_finishes() {
     assert_eq!((report.ops_stripped, report.ops_folded), (2, 2));
     assert_eq!(slow.read(usize::MAX, &source).unwrap(), Some(source.published()));
 }
+
+#[test]
+fn a_download_that_began_after_a_row_had_left_keeps_what_it_has() {
+    for ids in [None, Some(&["0".to_owned()][..])] {
+        let (mut source, replica, _) = world();
+        source.delete(Key::Item(0));
+        source.publish();
+        replica.catch_up(&source);
+        let mut slow = Reader::new(0, Mode::Full);
+        slow.connect(&replica.hub).unwrap();
+        // Each erasure strips a row that the download was aiming at.
+        for id in [3 * ROWS - 3, 3 * ROWS - 6] {
+            assert_eq!(slow.read(4, &source).unwrap(), None);
+            source.put(Key::Item(id), 0);
+            erase(&mut source, &replica, ids);
+        }
+        assert_eq!(slow.read(usize::MAX, &source).unwrap(), Some(source.published()));
+        assert_eq!((slow.counters().puts, slow.counters().clears), (u64::from(ROWS) - 1, 0));
+    }
+}

@@ -293,7 +293,8 @@ impl Cursor {
         if !line.has_more && !line.resets {
             line.suits = alike;
         }
-        self.position = TabletPosition::sent(end, tag);
+        let first_aim = if self.began == OpId::ZERO { self.checkpoint } else { self.position.first_aim };
+        self.position = TabletPosition { first_aim, ..TabletPosition::sent(end, tag) };
         Ok(Step::Line(line))
     }
 

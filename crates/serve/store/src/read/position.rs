@@ -11,6 +11,9 @@ pub struct TabletPosition {
     /// The last id that it was sent. Short of the head, it is tagged with the era before which it needs no REMOVE.
     pub(super) id: WireId,
     pub(super) holds: Possession,
+    /// In a download from nothing, the checkpoint that it first aimed at. No row that it was sent had left by then. The tag
+    /// says the same in whole eras, for the next connection.
+    pub(super) first_aim: OpId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +28,8 @@ pub(super) enum Possession {
 
 impl TabletPosition {
     /// A tablet that holds nothing of the bucket.
-    pub const EMPTY: Self = Self { id: WireId(0), holds: Possession::Sum(Checksum(0)) };
+    pub const EMPTY: Self =
+        Self { id: WireId(0), holds: Possession::Sum(Checksum(0)), first_aim: OpId::ZERO };
 
     /// A tablet that holds all of the bucket at this head.
     pub fn at(head: &Head) -> Self {
@@ -36,8 +40,8 @@ impl TabletPosition {
     pub fn claimed(after: WireId, snapshot: &CheckpointGuard) -> Self {
         match after {
             WireId(0) => Self::EMPTY,
-            id if snapshot.0.timeline.can_resume(id) => Self { id, holds: Possession::Claim },
-            id => Self { id, holds: Possession::Foreign },
+            id if snapshot.0.timeline.can_resume(id) => Self { id, holds: Possession::Claim, ..Self::EMPTY },
+            id => Self { id, holds: Possession::Foreign, ..Self::EMPTY },
         }
     }
 
@@ -53,7 +57,7 @@ impl TabletPosition {
     }
 
     pub(super) fn sent(point: Point, tag: Era) -> Self {
-        Self { id: point.id.tagged(tag), holds: Possession::Sum(point.sum) }
+        Self { id: point.id.tagged(tag), holds: Possession::Sum(point.sum), ..Self::EMPTY }
     }
 
     /// Whether the tablet lacks nothing of a bucket with this head.
@@ -63,7 +67,11 @@ impl TabletPosition {
 
     /// The tablet needs no REMOVE at or before this id.
     pub fn floor(&self) -> OpId {
-        if *self == Self::EMPTY { OpId::MAX } else { self.id.op().max(self.id.tag().start()) }
+        if *self == Self::EMPTY {
+            OpId::MAX
+        } else {
+            self.id.op().max(self.id.tag().start()).max(self.first_aim)
+        }
     }
 
     /// For a tablet that is new or returning: a name for its way to `head`, and the id that it starts from.
