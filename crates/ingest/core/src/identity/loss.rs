@@ -12,7 +12,8 @@
 //! | Neither | Nothing that matters is lost: the same commits come again, and supersede the same rows |
 //!
 //! Markers cover what acknowledgements cannot. A slot goes back when Postgres crashes, and a repair's ops are in no
-//! commit. So a repair ends only once it has left a trace: a marker that names its ops.
+//! commit. So a repair ends only once it has left a trace: a marker that names its ops. A change that comes again and
+//! can no longer be applied still supersedes its row: see `pipeline::replay`.
 
 use bucketsync_model::{Era, OpId};
 use serde::{Deserialize, Serialize};

@@ -28,6 +28,7 @@ mod connect;
 mod event;
 mod markers;
 mod relations;
+mod replay;
 mod requests;
 mod row;
 mod stream;

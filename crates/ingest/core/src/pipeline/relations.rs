@@ -6,8 +6,9 @@ use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, 
 use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
+use super::replay::{may_be_replay, supersede};
 use crate::layout::Layout;
-use crate::prepare::Layouts;
+use crate::prepare::{Layouts, RowMessage};
 use crate::reconcile::Copies;
 use crate::rules::Rules;
 use crate::schema::{partition_names, shape};
@@ -20,6 +21,8 @@ pub enum Reading {
     /// No rule reads the table.
     Ignore,
     Follow(Arc<Layout>),
+    /// It has left the publication since, and is repaired if it comes back.
+    Parked(TableId),
     /// Its tuples are not those of the table as described.
     Mismatch(TableId),
 }
@@ -93,12 +96,20 @@ impl Relations {
         }
     }
 
+    /// A change is not applied, because a repair will cover it.
+    pub fn pass_over(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result {
+        match may_be_replay(writer) {
+            true => supersede(writer, &self.rules, id, &self.declared[&row.table].0, row),
+            false => Ok(()),
+        }
+    }
+
     /// Workers go on with the layouts that they have until then, and what they prepare by an old one is not used.
     pub fn take_new_layouts(&mut self) -> Option<Arc<Layouts>> {
         std::mem::take(&mut self.has_news).then(|| {
             let layouts = self.readings.iter().filter_map(|(&oid, reading)| match reading {
                 Reading::Follow(layout) => Some((oid, layout.clone())),
-                Reading::Ignore | Reading::Mismatch(_) => None,
+                Reading::Ignore | Reading::Parked(_) | Reading::Mismatch(_) => None,
             });
             Arc::new(layouts.collect())
         })
@@ -180,7 +191,11 @@ impl Relations {
                     Reading::Follow(Arc::new(Layout::new(id, table, &streamed, rules, state.seed)))
                 })
             }
-            None if state.tables.parked().any(|table| table.name == relation.name) => Reading::Ignore,
+            None if let Some((id, _)) =
+                state.tables.with_parked().find(|(_, it)| it.name == relation.name) =>
+            {
+                Reading::Parked(id)
+            }
             None => self.track_vanished(writer, &relation)?.map_or(Reading::Ignore, Reading::Mismatch),
         };
         self.has_news = true;

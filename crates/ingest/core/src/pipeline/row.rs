@@ -6,6 +6,7 @@ use bucketsync_postgres_api::{Field, Position, Tuple};
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 
+use super::replay::may_be_replay;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
 use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
@@ -34,8 +35,8 @@ impl RowWriter {
     }
 
     /// Removes a row whatever its count, as `TRUNCATE` does.
-    pub fn remove(&self, writer: &mut Writer, layout: &Layout, key: Key, stored: &RowRecord) {
-        writer.remove(&self.rules, &layout.name.name, key, stored);
+    pub fn remove(&self, writer: &mut Writer, table: &str, key: Key, stored: &RowRecord) {
+        writer.remove(&self.rules, table, key, stored);
     }
 
     /// `prepared` is what a worker made of the change, with the outputs that it points into.
@@ -145,7 +146,12 @@ impl RowWriter {
             let bytes = writer.get(probe)?;
             let stored = RowRecord::decode(&bytes)?;
             let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
-            writer.write(rules, table, key, &stored, evaluated.row(outputs, copies));
+            let mut new = evaluated.row(outputs, copies);
+            // A lost log may have superseded the row in those definitions too, so their repair has to put it again.
+            if !new.lapsed.is_empty() && may_be_replay(writer) {
+                new.lapsed = &[];
+            }
+            writer.write(rules, table, key, &stored, new);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use super::catalog::CatalogWatch;
 use super::event::Action;
 use super::markers::MARKER_PREFIX;
 use super::relations::{Reading, Relations};
+use super::replay::{assume_loss, may_be_replay, stored_table};
 use super::row::RowWriter;
 use crate::RowIndex;
 use crate::outputs::Outputs;
@@ -242,7 +243,11 @@ impl StreamReader {
             } else if let Some(row) = RowMessage::of(message) {
                 match self.relations.reading(writer, row.table)? {
                     Reading::Ignore => {}
-                    Reading::Mismatch(id) => self.relations.note_mismatch(writer, copies, id, row.table),
+                    Reading::Parked(id) => self.relations.pass_over(writer, id, row)?,
+                    Reading::Mismatch(id) => {
+                        self.relations.note_mismatch(writer, copies, id, row.table);
+                        self.relations.pass_over(writer, id, row)?;
+                    }
                     Reading::Follow(layout) if copies.defers_changes_to(layout.table) => {
                         return Ok(Outcome::Later);
                     }
@@ -275,29 +280,34 @@ impl StreamReader {
 
     /// If it is interrupted, it is done again, and finds only the rows that are left.
     fn truncate(&mut self, writer: &mut Writer, copies: &mut Copies, tables: &[ObjectId]) -> Result<Outcome> {
-        let mut followed = Vec::new();
+        let mut emptied = Vec::new();
         for &oid in tables {
             match self.relations.reading(writer, oid)? {
                 Reading::Ignore => {}
-                Reading::Mismatch(id) => self.relations.note_mismatch(writer, copies, id, oid),
-                Reading::Follow(layout) => followed.push(layout),
+                Reading::Parked(id) => emptied.extend(may_be_replay(writer).then_some(id)),
+                Reading::Mismatch(id) => {
+                    self.relations.note_mismatch(writer, copies, id, oid);
+                    emptied.extend(may_be_replay(writer).then_some(id));
+                }
+                Reading::Follow(layout) => emptied.push(layout.table),
             }
         }
-        if !followed.is_empty() && !writer.drain() {
+        if !emptied.is_empty() && !writer.drain() {
             return Ok(Outcome::Later);
         }
         let mut room = TRUNCATED_AT_ONCE;
-        for layout in followed {
-            copies.give_up_on_rows(writer, layout.table);
-            copies.outdate_snapshot_of(writer, layout.table);
-            for entry in self.index.records(layout.table) {
+        for id in emptied {
+            copies.give_up_on_rows(writer, id);
+            copies.outdate_snapshot_of(writer, id);
+            let name = stored_table(writer, id).name.name.clone();
+            for entry in self.index.records(id) {
                 let Some(left) = room.checked_sub(1) else {
-                    copies.lose_track(writer, layout.table, "it was truncated");
+                    copies.lose_track(writer, id, "it was truncated");
                     break;
                 };
                 room = left;
                 let (key, stored) = entry?;
-                self.rows.remove(writer, &layout, key, &RowRecord::decode(&stored)?);
+                self.rows.remove(writer, &name, key, &RowRecord::decode(&stored)?);
                 writer.pace();
             }
         }
@@ -323,6 +333,10 @@ impl StreamReader {
         };
         let tables: Vec<_> =
             writer.state().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
+        // The source may have been able to print it for a leader whose entries are lost.
+        if may_be_replay(writer) && !tables.is_empty() {
+            assume_loss(writer);
+        }
         for id in tables {
             copies.lose_track(
                 writer,

@@ -22,6 +22,7 @@ mod positions;
 mod random;
 mod random_copies;
 mod random_migrations;
+mod replays;
 mod restarts;
 mod rows;
 mod schema;

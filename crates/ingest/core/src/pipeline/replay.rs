@@ -1,0 +1,82 @@
+//! Changes that a cold start cannot apply, although a log that it has lost may have.
+//!
+//! A download leaves out the rows that are superseded at its checkpoint, and counts on a [replay](crate::identity::Loss) to
+//! supersede them again. A repair would not, if a row has since changed back. So such a row is taken out of its buckets,
+//! while their readers are held, and the repair puts it in again.
+
+use bucketsync_postgres_api::{Error, Field, Relation};
+use bucketsync_row_index::{Key, TableId};
+
+use crate::prepare::RowMessage;
+use crate::record::RowRecord;
+use crate::rules::Rules;
+use crate::stop::Result;
+use crate::table::Tracked;
+use crate::writer::Writer;
+
+/// Whether the stream's changes may have been published already, in entries that the log has lost.
+pub fn may_be_replay(writer: &Writer) -> bool {
+    writer.state().identity.recorded.loss.is_undecided()
+}
+
+/// Removes the row that `row` updates or deletes. The table must be due for a repair, or parked.
+pub fn supersede(
+    writer: &mut Writer,
+    rules: &Rules,
+    id: TableId,
+    relation: &Relation,
+    row: RowMessage,
+) -> Result {
+    let Some(tuple) = row.old.map(|old| old.tuple()).or(row.new).filter(|_| !row.is_insert) else {
+        return Ok(());
+    };
+    let table = stored_table(writer, id);
+    let text = |field| if let Field::Text(text) = field { Some(text) } else { None };
+    let values = tuple.fields().map(|field| field.map(text)).collect::<Result<Vec<_>, Error>>()?;
+    let (name, seed) = (table.name.name.clone(), writer.state().seed);
+    let Some(identities) = identities(table, relation, &values) else {
+        assume_loss(writer);
+        return Ok(());
+    };
+    for identity in identities {
+        let key = Key::record(id, seed, &identity);
+        let stored = writer.get(key)?;
+        writer.remove(rules, &name, key, &RowRecord::decode(&stored)?);
+    }
+    Ok(())
+}
+
+/// The table that a reading of the stream has named.
+pub fn stored_table(writer: &Writer, id: TableId) -> &Tracked {
+    let mut tables = writer.state().tables.with_parked();
+    tables.find(|(each, _)| *each == id).expect("readings are made again when a table goes").1
+}
+
+/// For changes whose rows cannot be told.
+pub fn assume_loss(writer: &mut Writer) {
+    let last_id = writer.progress.last_id;
+    writer.state_mut().identity.recorded.loss.assume(last_id);
+}
+
+/// All that the row may be filed under, if that can be told. One too many costs only a PUT.
+fn identities<'a>(
+    table: &Tracked,
+    relation: &Relation,
+    values: &[Option<&'a str>],
+) -> Option<Vec<Vec<Option<&'a str>>>> {
+    let columns = || relation.columns.iter().zip(values);
+    if !relation.full_identity {
+        return Some(vec![columns().filter(|(it, _)| it.in_identity).map(|(_, value)| *value).collect()]);
+    }
+    // With no key, a row is filed under all of its values, less the NULLs of columns that were added.
+    let set = values.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+    let mut identities: Vec<_> = (set..=values.len()).map(|end| values[..end].to_vec()).collect();
+    if let Some((described, key)) = table.description.as_ref().and_then(|it| Some((it, it.identity.key()?))) {
+        let value = |&index: &usize| {
+            let name = &described.columns[index].name;
+            columns().find(|(it, _)| table.evolution.present_name(&it.name) == name).map(|(_, value)| *value)
+        };
+        identities.push(key.iter().map(value).collect::<Option<_>>()?);
+    }
+    Some(identities)
+}
