@@ -1,5 +1,7 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
+mod forgetting;
+
 use bucketsync_cluster::{Error, Machine, Owner, Role};
 use tokio::task::JoinHandle;
 
@@ -369,17 +371,18 @@ fn one_wrong_clock_does_not_put_cold_starts_in_the_wrong_order() {
     forget_a_start(|nth| Some(nth % 3));
 }
 
+fn restart_without(world: &mut World, absent: usize) {
+    let incarnations = world.counted("incarnations");
+    for at in 0..3 {
+        world.stop(at);
+        world.nodes[at].idle_until = if at == absent { FOR_EVER } else { 0 };
+    }
+    let running = Vec::from_iter((0..3).filter(|&at| at != absent));
+    time_until(world, |world| world.counted("incarnations") > incarnations && are_ready(world, &running));
+    run_for(world, 1000);
+}
+
 fn forget_a_start(fast_clock: fn(usize) -> Option<usize>) {
-    let restart_without = |world: &mut World, absent: usize| {
-        let incarnations = world.counted("incarnations");
-        for at in 0..3 {
-            world.stop(at);
-            world.nodes[at].idle_until = if at == absent { FOR_EVER } else { 0 };
-        }
-        let running = Vec::from_iter((0..3).filter(|&at| at != absent));
-        time_until(world, |world| world.counted("incarnations") > incarnations && are_ready(world, &running));
-        run_for(world, 1000);
-    };
     // The forgotten start is made by nodes 0 and 2, and the later one by 1 and 2.
     for (nth, mut world) in clusters(3, 0).enumerate() {
         world.around.fast_clocks.extend(fast_clock(nth));

@@ -2,6 +2,7 @@
 
 mod access;
 mod both_restored;
+mod cold_starts;
 mod commands;
 mod damage;
 mod deploys;

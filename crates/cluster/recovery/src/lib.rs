@@ -28,6 +28,7 @@
 
 mod admission;
 mod allegiance;
+mod branches;
 mod candidacy;
 mod cold_start;
 mod leader;

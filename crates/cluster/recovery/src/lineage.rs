@@ -69,6 +69,26 @@ impl Lineage {
         self.incarnations.iter().rfind(|each| each.is_reached_by(last)).map_or(0, |each| each.generation)
     }
 
+    /// The incarnation in which the `last` entry of a log was written.
+    pub(crate) fn incarnation_of(&self, last: Option<LogId>) -> Option<u64> {
+        self.incarnations.iter().rfind(|each| each.is_reached_by(last)).map(|each| each.id)
+    }
+
+    /// Whether a log that ends with `last` has entries of `incarnation`.
+    pub(crate) fn reaches(&self, last: Option<LogId>, incarnation: u64) -> bool {
+        self.incarnations.iter().any(|each| each.id == incarnation && each.is_reached_by(last))
+    }
+
+    /// Whether `incarnation` was joined, or inherited from.
+    pub(crate) fn includes(&self, incarnation: u64) -> bool {
+        self.incarnations.iter().any(|each| each.id == incarnation)
+    }
+
+    /// Whether an incarnation of that generation would still be listed.
+    pub(crate) fn remembers(&self, generation: u64) -> bool {
+        self.incarnations.first().is_some_and(|oldest| oldest.generation <= generation)
+    }
+
     /// `last`, less any entries by which cold starts set their voters. Such an entry is written before anyone has accepted, in
     /// a term that has no leader. So it counts for nothing until a leader's entry follows it.
     pub(crate) fn before_openings(&self, last: Option<LogId>) -> Option<LogId> {

@@ -34,6 +34,8 @@ pub enum Obstacle<N = String> {
     /// The node is empty, and its settings do not show that this leader's cluster is the one that is meant.
     UnknownLeader(N),
     MixedClusters(N, N),
+    /// These two hold different branches of the log. Says why a voter that might settle it does not answer.
+    Branches(N, N, Option<String>),
     /// No voter could lead, and perhaps this one still holds data.
     NoUsableLog(Option<N>),
 }
@@ -82,6 +84,14 @@ impl<N: Name> fmt::Display for Obstacle<N> {
             Self::MixedClusters(a, b) => {
                 write!(f, "an operator: {a} and {b} hold data from different clusters")
             }
+            Self::Branches(a, b, silent) => write!(
+                f,
+                "{}: {a} and {b} hold different branches of the log, and nothing shows which is the later; run \
+                 `bucketsync voters recover` against the one that served last",
+                silent
+                    .as_ref()
+                    .map_or("an operator".into(), |why| format!("every voter ({why}), or an operator"))
+            ),
             Self::NoUsableLog(None) => write!(f, "an operator: no voter has a usable log"),
             Self::NoUsableLog(Some(holder)) => write!(
                 f,

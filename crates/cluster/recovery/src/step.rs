@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use crate::branches::Dispute;
 use crate::{Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, State, Survey};
 
 /// How long absent voters are waited for. They may hold entries that a rolled-back disk has lost.
@@ -105,6 +106,17 @@ fn step_without_leader<N: Name>(view: &View<N>) -> Step<N> {
         let start = view.cold_start_by(name, true).or_else(|_| view.cold_start_alone(name));
         return start.map_or_else(wait, Step::Coordinate);
     }
+    match view.dispute() {
+        Some(Dispute::Open(best, rival)) => wait(view.obstacle_of_dispute(best, rival)),
+        Some(Dispute::Settled(survey)) => {
+            unforced_step(&View { own: &survey.reports[name], survey: &survey, ..*view }, name)
+        }
+        None => unforced_step(view, name),
+    }
+}
+
+fn unforced_step<N: Name>(view: &View<N>, name: &N) -> Step<N> {
+    let wait = |obstacle| Step::Wait { obstacle, is_candidate: false };
     match view.cold_start_by(name, false) {
         Ok(start) => match view.reason_to_defer(&start) {
             Some(obstacle) => Step::Wait { obstacle, is_candidate: true },
@@ -258,14 +270,19 @@ pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
         return Err(Refusal::HasLeader(leader.clone()));
     }
     view.record.map_err(|why| Refusal::Witness(why.to_owned()))?;
-    if survey.reports.keys().any(|name| view.cold_start_by(name, false).is_ok()) {
+    let dispute = view.dispute();
+    let is_open = matches!(dispute, Some(Dispute::Open(..)));
+    if !is_open && survey.reports.keys().any(|name| view.cold_start_by(name, false).is_ok()) {
         return Err(Refusal::NotNeeded);
     }
     let name = view.name.ok_or(Refusal::NotAVoter)?;
     if !own.is_whole || own.is_blank() && view.cold_start_by(name, true).is_err() {
         return Err(Refusal::NotAVoter);
     }
-    match survey.most_advanced().filter(|(_, best)| best.rank() > own.rank()) {
+    // Between disputed branches, it is the operator who chooses.
+    let comparable = survey.possible_leaders().filter(|(_, it)| dispute.is_none() || !it.diverges_from(own));
+    let best = comparable.max_by_key(|(name, it)| (it.rank(), Reverse(*name)));
+    match best.filter(|(_, best)| best.rank() > own.rank()) {
         Some((better, _)) => Err(Refusal::BetterSurvivor(better.clone())),
         None => Ok(()),
     }

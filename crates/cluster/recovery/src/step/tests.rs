@@ -1,5 +1,7 @@
 //! Decisions from made-up reports of the voters a, b and c. `tests/model` checks that they are safe together.
 
+mod branches;
+
 use super::*;
 use crate::{Lineage, LogId};
 
