@@ -31,7 +31,7 @@ async fn restore(node: &Node, lost: Postgres, Backup(mut postgres, disk): Backup
     postgres
 }
 
-async fn next_checkpoint(device: &mut Device, node: &Node) -> u64 {
+pub async fn next_checkpoint(device: &mut Device, node: &Node) -> u64 {
     let mut connection = device.connect(&node.url()).await.unwrap();
     loop {
         let line = connection.next_line().await.unwrap().unwrap();

@@ -1,9 +1,10 @@
 //! What a cold start costs tablets, where it cannot know what came after its disks and Postgres's record.
 
-use bucketsync_client::{Event, Transport};
+use bucketsync_client::Transport;
 use bucketsync_testkit::{Node, Postgres, wait_for};
 use tempfile::TempDir;
 
+use crate::both_restored::next_checkpoint;
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -97,16 +98,6 @@ fn hide_restart(postgres: &Postgres) {
            SELECT lo_put(id, 0, bytes) FROM edited"#
     );
     postgres.sql(&edit).unwrap();
-}
-
-async fn next_checkpoint(device: &mut Device, node: &Node) -> u64 {
-    let mut connection = device.connect(&node.url()).await.unwrap();
-    loop {
-        let line = connection.next_line().await.unwrap().unwrap();
-        if let Event::Complete(it) = device.tablet.receive(Transport::default().format(), line).unwrap() {
-            return it.checkpoint;
-        }
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

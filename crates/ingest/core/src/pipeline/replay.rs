@@ -9,6 +9,7 @@ use bucketsync_row_index::{Key, TableId};
 
 use crate::prepare::RowMessage;
 use crate::record::RowRecord;
+use crate::recorder::assume_loss;
 use crate::rules::Rules;
 use crate::stop::Result;
 use crate::table::Tracked;
@@ -50,12 +51,6 @@ pub fn supersede(
 pub fn stored_table(writer: &Writer, id: TableId) -> &Tracked {
     let mut tables = writer.state().tables.with_parked();
     tables.find(|(each, _)| *each == id).expect("readings are made again when a table goes").1
-}
-
-/// For changes whose rows cannot be told.
-pub fn assume_loss(writer: &mut Writer) {
-    let last_id = writer.progress.last_id;
-    writer.state_mut().identity.recorded.loss.assume(last_id);
 }
 
 /// All that the row may be filed under, if that can be told. One too many costs only a PUT.

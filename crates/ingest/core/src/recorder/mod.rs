@@ -495,7 +495,7 @@ fn await_operator(writer: &mut Writer, problem: String) -> Stop {
     Stop::Blocked(problem)
 }
 
-fn assume_loss(writer: &mut Writer) {
+pub fn assume_loss(writer: &mut Writer) {
     let last_id = writer.progress.last_id;
     writer.state_mut().identity.recorded.loss.assume(last_id);
 }
