@@ -16,7 +16,8 @@ only those that had changed, in the order of their definitions' numbers.
 
 `overlaps.rs` keeps one rule: of two copies with different data that one config gives, the later query's has the higher op id. The
 row's record has those ids, so a write puts an unchanged copy again only if it has been overtaken. That also mends old rows
-whenever they are evaluated, and the first upgraded leader has each such table checked.
+whenever they are evaluated, and the first upgraded leader has each such table checked. `verify` reports an overtaken copy
+as stale.
 
 The active, pending and standby configs share buckets, so their orders are merged into one. A deploy's copy then leaves the rows
 in the new order before the switch. If the new order contradicts the active one, no order serves both, and the table is repaired

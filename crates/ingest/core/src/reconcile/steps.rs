@@ -230,7 +230,8 @@ impl Copies {
         let bytes = writer.get(probe)?;
         let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
-            verification.compare(key.table(), &table.name, &stored, outputs.get(evaluated.outputs));
+            let outputs = outputs.get(evaluated.outputs);
+            verification.compare(key.table(), &table.name, &stored, outputs, rules.overlaps());
             if evaluated.omission.is_some() || stored.is_left_out {
                 writer.note_omission(key, &stored, evaluated.omission.as_deref());
             }

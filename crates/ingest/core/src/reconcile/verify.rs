@@ -10,6 +10,7 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 
 use crate::outputs::{Comparison, Output, compare};
+use crate::overlaps::Overlaps;
 use crate::record::{DefinitionId, Live, OutputKey, RowRecord};
 use crate::request::Responder;
 use crate::rules::Rules;
@@ -126,20 +127,31 @@ impl Verification {
         table: &TableName,
         stored: &RowRecord<'a>,
         outputs: impl Iterator<Item = Output<'a>>,
+        overlaps: &Overlaps,
     ) {
-        let differences = compare(stored, outputs).filter_map(|comparison| match comparison {
-            Comparison::Same(..) => None,
-            Comparison::Changed(live, _) => Some((DifferenceKind::Stale, live.place)),
-            Comparison::Added(output) => Some((DifferenceKind::Missing, output.place)),
-            Comparison::Gone(live) => Some((DifferenceKind::Extra, live.place)),
-        });
-        self.report(id, table, differences, None);
+        let (mut differences, mut contested) = (Vec::new(), Vec::new());
+        for comparison in compare(stored, outputs) {
+            contested.extend(comparison.contested());
+            differences.extend(match comparison {
+                Comparison::Same(..) => None,
+                Comparison::Changed(live, _) => Some((DifferenceKind::Stale, live.place)),
+                Comparison::Added(output) => Some((DifferenceKind::Missing, output.place)),
+                Comparison::Gone(live) => Some((DifferenceKind::Extra, live.place)),
+            });
+        }
+        // Every copy may be right, and a client still show the wrong one.
+        if differences.is_empty() {
+            overlaps.arrange(&mut contested);
+            let overtaken = contested.iter().filter(|copy| copy.is_overtaken);
+            differences.extend(overtaken.map(|copy| (DifferenceKind::Stale, copy.output.place)));
+        }
+        self.report(id, table, differences.into_iter(), None);
     }
 
     /// A row whose count is wrong leaves its buckets at another delete than its last.
     pub(super) fn compare_count(&mut self, id: TableId, table: &TableName, stored: &RowRecord, copies: u32) {
         if copies == 0 {
-            self.compare(id, table, stored, std::iter::empty());
+            self.compare(id, table, stored, std::iter::empty(), &Overlaps::default());
         } else if copies != stored.copies {
             let places = stored.outputs.iter().map(|live| (DifferenceKind::Stale, live.place));
             self.report(id, table, places, Some((stored.copies, copies)));

@@ -148,19 +148,8 @@ async fn a_table_that_an_earlier_release_may_have_filed_otherwise_is_checked_onc
     );
     let others =
         "  t: {auto_subscribe: true, queries: [SELECT * FROM plain, SELECT * FROM timed WHERE at IS NULL]}";
-    let mut first = Rig::start(&schema, &(config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])]) + others)).await;
-    first.catch_up().await;
-    first.stop().await;
-    let mut entries = first.disks.entries.lock().clone();
-    for (_, changes) in &mut entries {
-        let mut bytes = changes.to_vec();
-        while let Some(at) = bytes.windows(13).position(|it| it == b"is_filed_anew") {
-            bytes[at] = b'_';
-        }
-        *changes = bytes.into();
-    }
-    let mut rig = first.beside(Disks::holding(&entries));
-    rig.incarnation = first.incarnation;
+    let first = Rig::start(&schema, &(config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])]) + others)).await;
+    let mut rig = with_stored_text_swapped(first, ["is_filed_anew", "is_not_stored"]).await;
     for rows in [12 + 100, 0] {
         rig.lead();
         // It waits for every copy, and then reads all 1,112 rows itself.
@@ -169,4 +158,33 @@ async fn a_table_that_an_earlier_release_may_have_filed_otherwise_is_checked_onc
         assert_eq!(rig.handle().status().counters.rows_copied, rows + 1112);
         rig.stop().await;
     }
+}
+
+#[tokio::test]
+async fn verify_finds_and_repairs_copies_that_are_out_of_order() {
+    let first = Rig::start(USERS, &config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])])).await;
+    let mut rig = with_stored_text_swapped(first, ["0 AS form, a", "1 AS form, b"]).await;
+    rig.lead();
+    let report = rig.verify(true).await;
+    assert_eq!((report.rows_differing, report.repaired), (12, true));
+    assert_last_query_shows(&rig, &[(0, vec![(1, 1)]), (1, vec![(0, 1)])]).await;
+}
+
+/// The same cluster with no leader, where each of two texts of one length has taken the other's place in the state.
+async fn with_stored_text_swapped(mut first: Rig, [a, b]: [&str; 2]) -> Rig {
+    first.catch_up().await;
+    first.stop().await;
+    let mut entries = first.disks.entries.lock().clone();
+    for (_, changes) in &mut entries {
+        let mut bytes = changes.to_vec();
+        for (from, to) in [(a, b), (b, a)] {
+            for at in changes.windows(from.len()).positions(|it| it == from.as_bytes()) {
+                bytes[at..at + to.len()].copy_from_slice(to.as_bytes());
+            }
+        }
+        *changes = bytes.into();
+    }
+    let mut rig = first.beside(Disks::holding(&entries));
+    rig.incarnation = first.incarnation;
+    rig
 }
