@@ -41,9 +41,10 @@ impl Feeder {
         self.downstream.names()
     }
 
-    /// The nodes above this one, if it is being fed itself.
+    /// The nodes above this one, if it is being fed itself and keeps moving.
     pub fn path(&self) -> Option<Vec<String>> {
         match self.lifecycle.phase() {
+            _ if self.lifecycle.is_stalled() => None,
             Phase::Voting(voter) if voter.is_connected() => Some(Vec::new()),
             Phase::Following { path, .. } => Some(path),
             _ => None,

@@ -37,13 +37,14 @@ pub struct Leader {
     term: u64,
     incarnation: u64,
     proposals: mpsc::UnboundedSender<Proposal>,
+    successors: mpsc::UnboundedSender<Vec<String>>,
     applied: watch::Receiver<u64>,
     workers: Arc<dyn Workers>,
     ended: CancellationToken,
 }
 
 impl Leader {
-    /// For the leadership that committed `first`. The future passes its entries to Raft, and ends with it.
+    /// For the leadership that committed `first`. The future passes its entries and its wishes to Raft, and ends with it.
     pub(crate) fn begin(
         voter: &Voter,
         first: LogId,
@@ -52,8 +53,15 @@ impl Leader {
     ) -> (Self, impl Future<Output = ()>) {
         let ((proposals, queue), ended) = (mpsc::unbounded_channel(), CancellationToken::new());
         let (term, incarnation) = (term_of(&first), voter.admission_point().incarnation);
-        let proposing = ended.clone().run_until_cancelled_owned(propose_in_order(voter.raft(), first, queue));
-        (Self { term, incarnation, proposals, applied, workers, ended }, proposing.map(drop))
+        let (successors, wishes) = mpsc::unbounded_channel();
+        let proposing = ended.clone().run_until_cancelled_owned(async move {
+            tokio::select! {
+                biased;
+                _ = propose_in_order(voter.raft(), first, queue) => {}
+                () = hand_over_on_request(voter, wishes) => {}
+            }
+        });
+        (Self { term, incarnation, proposals, successors, applied, workers, ended }, proposing.map(drop))
     }
 
     pub(crate) fn end(&self) {
@@ -100,6 +108,11 @@ impl Leader {
         })
     }
 
+    /// Tries, in the background, to pass the lead to the most advanced of these voters.
+    pub fn hand_over_to(&self, voters: Vec<String>) {
+        let _ = self.successors.send(voters);
+    }
+
     /// Whether this leadership is over.
     pub fn is_ended(&self) -> bool {
         self.ended.is_cancelled()
@@ -108,6 +121,14 @@ impl Leader {
     /// Resolves when this leadership is over.
     pub async fn ended(&self) {
         self.ended.cancelled().await;
+    }
+}
+
+async fn hand_over_on_request(voter: &Voter, mut wishes: mpsc::UnboundedReceiver<Vec<String>>) {
+    while let Some(successors) = wishes.recv().await {
+        if let Err(error) = voter.hand_over_among(|name| successors.contains(name)).await {
+            tracing::warn!(%error, "the lead could not be handed over");
+        }
     }
 }
 

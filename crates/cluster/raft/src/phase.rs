@@ -1,6 +1,7 @@
 //! Where a node is in its life, and what holds it up.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bucketsync_recovery::AdmissionPoint;
 use parking_lot::Mutex;
@@ -23,11 +24,16 @@ pub enum Phase {
 pub struct Lifecycle {
     phase: Mutex<Phase>,
     waiting_for: Mutex<Option<String>>,
+    is_stalled: AtomicBool,
 }
 
 impl Default for Lifecycle {
     fn default() -> Self {
-        Self { phase: Mutex::new(Phase::Preparing(None)), waiting_for: Mutex::default() }
+        Self {
+            phase: Mutex::new(Phase::Preparing(None)),
+            waiting_for: Mutex::default(),
+            is_stalled: false.into(),
+        }
     }
 }
 
@@ -78,6 +84,15 @@ impl Lifecycle {
             Phase::Following { path, .. } => path.into_iter().next(),
             _ => None,
         }
+    }
+
+    /// Whether the node is behind the cluster, and has long applied nothing.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Relaxed)
+    }
+
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.is_stalled.store(is_stalled, Relaxed);
     }
 
     pub fn waiting_for(&self) -> Option<String> {

@@ -245,12 +245,18 @@ impl Voter {
 
     /// If this node leads, passes the lead to the most advanced other voter, and waits until it has lost it.
     pub async fn hand_over(&self) -> Result<(), Error> {
+        self.hand_over_among(|_| true).await
+    }
+
+    /// As [`Self::hand_over`], to one of the voters that are `chosen` by name.
+    pub async fn hand_over_among(&self, chosen: impl Fn(&String) -> bool) -> Result<(), Error> {
         let (own, term) = (*self.raft.node_id(), self.term());
         let others: Vec<u64> = self.raft.voter_ids().filter(|&id| id != own).collect();
         if !self.is_leader() || others.is_empty() {
             return Ok(());
         }
-        let answering = self.answering().into_iter().map(|(name, matched)| (matched, id_of(&name)));
+        let answering = self.answering().into_iter().filter(|(name, _)| chosen(name));
+        let answering = answering.map(|(name, matched)| (matched, id_of(&name)));
         let successor = answering.filter(|(_, id)| others.contains(id)).max();
         let (_, successor) = successor.ok_or_else(|| Error::unavailable("no other voter is answering"))?;
         self.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;

@@ -1,5 +1,7 @@
 //! Read replicas.
 
+use std::sync::atomic::Ordering;
+
 use bucketsync_cluster::Role;
 
 use crate::harness::{Nodes, eventually};
@@ -57,5 +59,21 @@ async fn replicas_spread_away_from_the_leader_and_outlive_their_feeder() {
     nodes.kill(follower).await;
     eventually("the replicas to move", || (fed_by(&nodes, follower) == 0).then_some(())).await;
     nodes.write(20).await;
+    nodes.agree().await;
+}
+
+#[tokio::test]
+async fn a_replica_leaves_a_feeder_that_hangs_even_if_only_the_leader_is_left() {
+    let mut nodes = Nodes::started(2, 1).await;
+    let (leader, _) = nodes.leader().await;
+    let is_fed_by = |nodes: &Nodes, feeder: usize| {
+        (nodes.at(2).status().upstream.as_ref() == Some(&nodes.nodes[feeder].name)).then_some(())
+    };
+    eventually("the follower to feed the replica", || is_fed_by(&nodes, 1 - leader)).await;
+    nodes.nodes[1 - leader].list.hangs.store(true, Ordering::SeqCst);
+    nodes.write(5).await;
+    eventually("the leader to feed the replica", || is_fed_by(&nodes, leader)).await;
+    nodes.nodes[1 - leader].list.hangs.store(false, Ordering::SeqCst);
+    nodes.write(5).await;
     nodes.agree().await;
 }
