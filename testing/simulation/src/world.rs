@@ -87,6 +87,7 @@ impl World {
             cache_bytes: kilobytes(&[0, 32], &mut rng),
             batch_bytes: kilobytes(&[4, 64], &mut rng) as usize,
             copy_depth: Tuning::default().copy_depth,
+            name_wait: Duration::from_secs(2),
         };
         let around = Surroundings {
             peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),

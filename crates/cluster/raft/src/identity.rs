@@ -188,6 +188,11 @@ impl NodeIdentity {
         }
     }
 
+    /// Whether it was given no name and remembers no role, so that it could be any voter with a new disk.
+    pub fn is_nameless(&self) -> bool {
+        self.given.advertised.is_none() && self.names.lock().stored.is_none()
+    }
+
     /// The node is about to vote as `name`.
     pub async fn assume(&self, name: &str) -> io::Result<()> {
         {

@@ -71,6 +71,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// Pieces of a copy that are on their way at once.
     pub copy_depth: usize,
+    /// How long an empty node waits for a silent voter's name to lead to it, before it becomes a read replica.
+    pub name_wait: Duration,
 }
 
 impl Tuning {
@@ -90,6 +92,8 @@ impl Default for Tuning {
             cache_bytes: 32 << 20,
             batch_bytes: 2 << 20,
             copy_depth: 8,
+            // Kubernetes caches DNS records for 30 s.
+            name_wait: Duration::from_secs(40),
         }
     }
 }

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketsync_log::format::EntryRecord;
@@ -48,6 +48,7 @@ pub struct Replica {
     pub peers: Arc<Peers>,
     /// Entries are written once they weigh this much.
     pub write_bytes: u64,
+    pub name_wait: Duration,
     pub history: FeederAttempts,
 }
 
@@ -59,6 +60,8 @@ pub struct FeederAttempts {
     /// Surveys in a row whose good feeders all refused.
     refusals: AtomicU32,
     late_feeders: Leases<()>,
+    /// When the node first doubted that it is meant to be a replica.
+    doubted_at: OnceLock<Instant>,
 }
 
 impl Replica {
@@ -71,6 +74,15 @@ impl Replica {
     ) -> io::Result<()> {
         let leader = &answers.survey.reports[leader];
         let has_answered = |member: &String| answers.survey.reports.contains_key(member);
+        if let Some(silent) = leader.membership.voters().into_iter().find(|voter| !has_answered(voter))
+            && self.may_be_a_voter()
+        {
+            self.lifecycle.wait_for(format!(
+                "voter {silent} to answer, or its name to lead to this empty node; --advertise says which node this is"
+            ));
+            sleep(4 * RETRY).await;
+            return Ok(());
+        }
         self.identity
             .follow(&leader.membership, leader.membership.members().iter().all(has_answered))
             .await?;
@@ -111,6 +123,13 @@ impl Replica {
         self.lifecycle.wait_for("a peer to feed this read replica".to_owned());
         sleep(RETRY).await;
         Ok(())
+    }
+
+    /// An emptied voter whose name is late would otherwise be ready, and a rolling restart would go on to the next voter.
+    fn may_be_a_voter(&self) -> bool {
+        self.identity.is_nameless()
+            && self.storage.applier().machine_end() == 0
+            && self.history.doubted_at.get_or_init(Instant::now).elapsed() < self.name_wait
     }
 
     /// Goes straight from one feeder to a better one, since a survey in between would be slowest when it matters most.

@@ -190,6 +190,7 @@ pub fn start(
         surveyor: surveyor.clone(),
         peers: peers.clone(),
         write_bytes: tuning.batch_bytes as u64,
+        name_wait: tuning.name_wait,
         history: Default::default(),
     };
     let investigator = Arc::new(Investigator::new(identity.clone(), witness.clone(), surveyor.clone()));

@@ -135,6 +135,7 @@ pub const SMALL: Tuning = Tuning {
     cache_bytes: 4 << 10,
     batch_bytes: 4 << 10,
     copy_depth: 2,
+    name_wait: Duration::from_secs(1),
 };
 
 pub fn entry(number: usize) -> Entry {

@@ -1,6 +1,7 @@
 //! Names that lead to the wrong node, or to none, as when DNS is late and addresses are reused.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bucketsync_cluster::Role;
 
@@ -54,6 +55,47 @@ async fn a_voter_whose_name_is_late_waits_for_it_and_keeps_its_data() {
     publish(&mut nodes, "c:1", 2);
     each_voter_has_its_name(&mut nodes).await;
     assert_eq!(nodes.at(2).status().snapshots_received, 0);
+}
+
+/// The third voter comes back with an empty disk, at an address to which its name does not lead yet.
+async fn with_an_emptied_voter_whose_name_is_late(name_wait: Duration) -> Nodes {
+    let mut nodes = named(false).await;
+    nodes.kill(2).await;
+    nodes.wipe(2);
+    relocate(&mut nodes, 2, free_address());
+    nodes.tuning.name_wait = name_wait;
+    nodes.start(2);
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_voter_whose_name_is_late_waits_for_it() {
+    let mut nodes = with_an_emptied_voter_whose_name_is_late(Duration::MAX).await;
+    nodes.waiting_for(2, "voter c:1 to answer").await;
+    nodes.write(10).await;
+    assert!(!nodes.at(2).status().in_touch);
+    publish(&mut nodes, "c:1", 2);
+    each_voter_has_its_name(&mut nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_replica_waits_for_a_silent_voter_only_until_that_answers() {
+    let mut nodes = named(false).await;
+    nodes.kill(2).await;
+    nodes.tuning.name_wait = Duration::MAX;
+    nodes.start(3);
+    nodes.waiting_for(3, "voter c:1 to answer").await;
+    nodes.start(2);
+    nodes.becomes(3, Role::Replica).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an emptied voter serves as a read replica")]
+async fn known_issue_emptied_voter_whose_name_outlasts_the_wait() {
+    let nodes = with_an_emptied_voter_whose_name_is_late(Duration::from_secs(1)).await;
+    let status =
+        eventually("the node to serve", || Some(nodes.at(2).status()).filter(|it| it.in_touch)).await;
+    assert_ne!(status.role, Role::Replica, "known issue: an emptied voter serves as a read replica");
 }
 
 #[tokio::test(flavor = "multi_thread")]
