@@ -12,6 +12,7 @@ mod postgres;
 mod processes;
 mod together;
 mod voters;
+mod wide_rows;
 
 use std::time::Duration;
 
