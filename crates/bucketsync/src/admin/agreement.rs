@@ -8,7 +8,7 @@ use bucketsync_ingest::{Phase, Request};
 use serde::{Deserialize, Serialize};
 
 use super::Report;
-use crate::node::{Node, Question};
+use crate::node::{Node, Question, nobody_reaches_source};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -98,7 +98,8 @@ pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
             && let Some(ingest) = node.ingest.local()
         {
             _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings)).await;
-        } else if !theirs.is_empty() && !theirs.contains(&own) {
+        } else if !theirs.is_empty() && !theirs.contains(&own) && !nobody_reaches_source(node, &others).await
+        {
             tracing::warn!(
                 "no other voter has this node's source settings, and they fail, so it hands over the lead"
             );

@@ -1,5 +1,7 @@
 //! Runs ingest for each term in which this node leads, and reaches it from any node.
 
+mod fitness;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
+pub use self::fitness::{Trial, nobody_reaches_source};
 use super::peer::{self, Question};
 use super::{Node, repair, settings};
 
@@ -99,7 +102,14 @@ impl Log for LeaderLog {
 
 /// Returns only if the row index fails, or once `stop` is cancelled. One term's ingest has ended before the
 /// next begins.
-pub async fn lead(node: &Node, stop: &CancellationToken) -> Result<()> {
+pub async fn lead(node: &Arc<Node>, stop: &CancellationToken) -> Result<()> {
+    tokio::select! {
+        outcome = ingest_each_term(node, stop) => outcome,
+        never = fitness::hand_over_while_unfit(node) => match never {},
+    }
+}
+
+async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
     let mut leadership = node.cluster.leadership();
     loop {
         let next = leadership.wait_for(|leader| leader.as_ref().is_some_and(|leader| !leader.is_ended()));

@@ -38,7 +38,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::freshness::Freshness;
-pub use self::leader::Ingest;
+pub use self::leader::{Ingest, nobody_reaches_source};
 pub use self::machine::Machine;
 pub use self::peer::Question;
 pub use self::reload::{Reloaded, reload};

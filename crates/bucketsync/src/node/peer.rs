@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::leader::Trial;
 use super::{Node, erasure};
 use crate::admin::{self, Report, Sample};
 
@@ -55,6 +56,8 @@ pub enum Question {
     /// Answered, once the node's files hold no deleted data, with how many buckets lost a REMOVE.
     EraseFiles(Box<erasure::Order>),
     ConfirmErasure(erasure::Provenance),
+    /// Answered with how the node did.
+    Trial(Trial),
 }
 
 impl Question {
@@ -104,6 +107,7 @@ impl Node {
             }),
             Question::Report => encode(Ok(Report::of(self))),
             Question::Sample { name, sample } => encode(Ok(self.history.exchange(name, sample))),
+            Question::Trial(trial) => encode(Ok(trial.take(self).await)),
             Question::Tablets => encode(Ok(admin::sample_tablets(self.clone()).await)),
             Question::Connections { user } => encode(Ok(admin::explain::connections(self, &user))),
             Question::KeepTotals => {

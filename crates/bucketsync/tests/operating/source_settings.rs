@@ -1,4 +1,10 @@
-//! Changes of the slot prefix.
+//! Changes of the slot prefix, and voters that read the source less well than the others.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, Node, Proxy, wait_for};
 
 use crate::support::*;
 
@@ -22,4 +28,95 @@ async fn a_slot_prefix_that_every_voter_is_given_is_taken_up_unasked() {
     device.sync(cluster.node(0), &postgres).await;
     let active = postgres.sql("SELECT slot_name FROM pg_replication_slots WHERE active AND NOT temporary");
     assert_has(&active.unwrap(), "second_");
+}
+
+/// Starts the node again with an edited config, which the others do not see.
+async fn restart_with(cluster: &Cluster, node: &Node, edit: impl FnOnce(&str) -> String) {
+    let config = std::fs::read_to_string(cluster.config_path()).unwrap();
+    let edited = edit(&config);
+    assert_ne!(edited, config);
+    node.stop().await.unwrap();
+    std::fs::write(cluster.config_path(), edited).unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    std::fs::write(cluster.config_path(), config).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lead_goes_to_the_only_voter_that_can_log_in_to_postgres() {
+    let (cluster, postgres) = start(3).await;
+    postgres.sql("CREATE ROLE revoked LOGIN SUPERUSER").unwrap();
+    for node in &cluster.nodes()[1..] {
+        restart_with(&cluster, node, |config| config.replace("://postgres", "://revoked")).await;
+    }
+    let sound = cluster.node(0);
+    while sound.is_leader().await {
+        sound.stop().await.unwrap();
+        sound.start().unwrap();
+        sound.wait_ready().await.unwrap();
+    }
+    postgres.sql("ALTER ROLE revoked NOLOGIN").unwrap();
+    postgres.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'revoked'").unwrap();
+    wait_for("the sound voter to lead", async || sound.is_leader().await.then_some(())).await.unwrap();
+    postgres.sql("UPDATE jobs SET title = 'later'").unwrap();
+    Device::new(&cluster).sync(cluster.node(1), &postgres).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lead_stays_while_postgres_is_down_for_every_voter() {
+    let (cluster, mut postgres) = start(3).await;
+    // Each reaches it at an address of its own.
+    let mut proxies = Vec::new();
+    for node in &cluster.nodes()[1..] {
+        let proxy = Proxy::start(([127, 0, 0, 1], postgres.port()).into()).await.unwrap();
+        let [old, new] = [postgres.port(), proxy.address().port()].map(|port| format!(":{port}/"));
+        restart_with(&cluster, node, |config| config.replace(&old, &new)).await;
+        proxies.push(proxy);
+    }
+    postgres.sql("UPDATE jobs SET title = 'later'").unwrap();
+    Device::new(&cluster).sync(cluster.node(0), &postgres).await;
+    let handovers = || cluster.nodes().iter().map(|it| it.log().matches("hands over").count()).sum::<usize>();
+    let before = handovers();
+    postgres.stop().unwrap();
+    let is_stale =
+        async || cluster.node(0).metric("bucketsync_staleness_seconds").await.is_ok_and(|it| it > 10.0);
+    wait_for("a long outage", async || is_stale().await.then_some(())).await.unwrap();
+    assert_eq!(handovers(), before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_starved_of_processor_time_hands_over() {
+    let (cluster, postgres) = start(3).await;
+    let slow = cluster.leader().await.unwrap();
+    let is_done = AtomicBool::new(false);
+    let throttle = || {
+        while !is_done.load(Relaxed) {
+            slow.pause().unwrap();
+            std::thread::sleep(Duration::from_millis(95));
+            slow.resume().unwrap();
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    let write = || {
+        while !is_done.load(Relaxed) {
+            postgres.sql(&"BEGIN; UPDATE jobs SET title = random(); COMMIT;".repeat(20)).unwrap();
+        }
+    };
+    let other = cluster.node((slow.index() + 1) % 3);
+    let is_replaced = async || {
+        let leader = other.status().await.ok()?["cluster"]["leader"].as_str()?.to_owned();
+        (leader != slow.peer_address().to_string()).then_some(())
+    };
+    let replaced = tokio::task::block_in_place(|| {
+        std::thread::scope(|scope| {
+            scope.spawn(throttle);
+            scope.spawn(write);
+            let replaced =
+                tokio::runtime::Handle::current().block_on(wait_for("another leader", is_replaced));
+            is_done.store(true, Relaxed);
+            replaced
+        })
+    });
+    replaced.unwrap();
+    Device::new(&cluster).sync(other, &postgres).await;
 }

@@ -1,0 +1,168 @@
+//! Passes the lead on while this node keeps tablets waiting, and another voter has shown that it would not.
+//!
+//! The leader and its followers take the same trial. So a fault that they share, such as an outage of Postgres, moves
+//! nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_cluster::Role;
+use bucketsync_ingest::{Phase, Refusal, Status, is_torn_down};
+use bucketsync_postgres::{Replication, Source};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+
+use crate::node::{Node, Question, blocking};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How many times in a row the leader must fail a trial that another voter passes. Once may be Postgres coming back.
+const ROUNDS: u32 = 2;
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const TRIAL_LIMIT: Duration = Duration::from_secs(4);
+/// Commits that take longer than this to be published are late.
+const LATE_MS: u64 = 2000;
+/// A node is short of processor time if it takes over twice as long as it should to wake from this many naps.
+const NAPS: u32 = 30;
+const NAP: Duration = Duration::from_millis(10);
+/// A node waits this long before it hands over again for the same fault, and twice as long each time. Voters with equal
+/// quotas of processor time would otherwise pass the lead round for as long as they are overloaded.
+const FIRST_REST: Duration = Duration::from_secs(10);
+const LAST_REST: Duration = Duration::from_secs(600);
+
+/// What a leader needs to be able to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trial {
+    ReachSource,
+    KeepTime,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    passed: bool,
+    /// The address of the node's source.
+    source: String,
+    is_ready_to_lead: bool,
+}
+
+impl Trial {
+    pub async fn take(self, node: &Node) -> Outcome {
+        let options = &node.config.source.connection;
+        let passed = match self {
+            Self::ReachSource => {
+                let connect =
+                    async { tokio::try_join!(Source::connect(options), Replication::connect(options, 0)) };
+                timeout(CONNECT_LIMIT, connect).await.is_ok_and(|connected| connected.is_ok())
+            }
+            Self::KeepTime => blocking(keeps_time).await,
+        };
+        let status = node.cluster.status();
+        let is_ready_to_lead =
+            status.role == Role::Follower && status.in_touch && !node.draining.is_cancelled();
+        Outcome { passed, source: options.label(), is_ready_to_lead }
+    }
+
+    /// The trial that could explain what is wrong with ingest, given its status at the last check.
+    fn suggested_by(status: &Status, earlier: &Status) -> Option<Self> {
+        // A new leader would begin a copy, or a transaction that is partly read, all over again.
+        let is_moving = status.checkpoint > earlier.checkpoint && status.copy.is_none();
+        match status.phase {
+            Phase::Connecting | Phase::Stopped => Some(Self::ReachSource),
+            Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
+            _ => None,
+        }
+    }
+
+    fn failure(self) -> &'static str {
+        match self {
+            Self::ReachSource => "this node cannot connect to the source and another voter can",
+            Self::KeepTime => {
+                "commits are late, and this node is short of processor time while another voter is not"
+            }
+        }
+    }
+}
+
+fn keeps_time() -> bool {
+    let deadline = std::time::Instant::now() + 2 * NAPS * NAP;
+    (0..NAPS).all(|_| {
+        std::thread::sleep(NAP);
+        std::time::Instant::now() < deadline
+    })
+}
+
+/// The other voters that pass a trial which this node fails.
+async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
+    let own = trial.take(node).await;
+    if own.passed {
+        return Vec::new();
+    }
+    let cluster = node.cluster.status();
+    let others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
+    let outcomes = node.ask_each::<Outcome>(&others, Question::Trial(trial), TRIAL_LIMIT).await;
+    let is_better = |it: &Outcome| it.passed && it.is_ready_to_lead && it.source == own.source;
+    others
+        .into_iter()
+        .zip(outcomes)
+        .filter(|(_, it)| it.as_ref().is_ok_and(is_better))
+        .map(|(name, _)| name)
+        .collect()
+}
+
+/// Whether this node and those of the `others` that answer all fail to connect to their source.
+pub async fn nobody_reaches_source(node: &Arc<Node>, others: &[String]) -> bool {
+    let trial = Trial::ReachSource;
+    let (own, theirs) =
+        tokio::join!(trial.take(node), node.ask_each::<Outcome>(others, Question::Trial(trial), TRIAL_LIMIT));
+    // A voter of an earlier release does not know the question.
+    !own.passed
+        && theirs
+            .iter()
+            .all(|it| it.as_ref().map_or_else(|why| !matches!(why, Refusal::Invalid(_)), |it| !it.passed))
+}
+
+/// Keeps handovers apart.
+#[derive(Default)]
+struct Rest(Option<(Instant, Duration)>);
+
+impl Rest {
+    fn is_over(&self) -> bool {
+        self.0.is_none_or(|(began, length)| began.elapsed() >= length)
+    }
+
+    fn begin(&mut self) {
+        let recent = self.0.filter(|(began, _)| began.elapsed() < 2 * LAST_REST);
+        self.0 = Some((Instant::now(), recent.map_or(FIRST_REST, |(_, length)| LAST_REST.min(2 * length))));
+    }
+}
+
+pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
+    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 2]>::default());
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let leader = node.cluster.leadership().borrow().clone();
+        let (failed, rounds) = std::mem::take(&mut failures);
+        let Some((leader, ingest)) = leader.zip(node.ingest.local()) else { continue };
+        let status = ingest.status();
+        let trial = Trial::suggested_by(&status, &earlier).filter(|&trial| rests[trial as usize].is_over());
+        earlier = status;
+        let Some(trial) = trial.filter(|_| node.cluster.status().voters.len() > 1) else { continue };
+        let (index, incarnation) = (node.machine.index.clone(), leader.incarnation());
+        if blocking(move || is_torn_down(&index, incarnation)).await.unwrap_or(true) {
+            continue;
+        }
+        let successors = better_voters(node, trial).await;
+        if successors.is_empty() {
+            continue;
+        }
+        let rounds = if failed == Some(trial) { rounds + 1 } else { 1 };
+        if rounds < ROUNDS {
+            failures = (Some(trial), rounds);
+        } else {
+            warn!("{}, so it hands over the lead", trial.failure());
+            leader.hand_over_to(successors);
+            rests[trial as usize].begin();
+        }
+    }
+}
