@@ -2,13 +2,15 @@
 //!
 //! It is an advisory lock, so it needs no table and ends with its connection. The holder's `application_name` says
 //! whose it is. A holder must send a query twice a second: that is how others tell it from the connection of a
-//! machine that has lost power, which Postgres can keep for hours.
+//! machine that has lost power, which Postgres can keep for hours. Postgres also ends a holder that stays silent, since a
+//! successor with another role may not.
 
 use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, sleep};
 
+use crate::net::ABANDONED_AFTER;
 use crate::{Claim, Result, Source};
 
 /// The first half of the lock's key: "bsyn".
@@ -67,7 +69,9 @@ impl Source {
     ) -> Result<Claim> {
         let label = format!("{LABEL}{incarnation:016x} term ");
         let take = format!(
-            "SET application_name = '{label}{rank}'; SELECT WHERE pg_try_advisory_lock({LOCK_CLASS}, {})",
+            "SET application_name = '{label}{rank}'; SET idle_session_timeout = {};
+             SELECT WHERE pg_try_advisory_lock({LOCK_CLASS}, {})",
+            ABANDONED_AFTER.as_millis(),
             key(slot_prefix)
         );
         // One statement judges and signals, so the holder cannot change in between.

@@ -16,8 +16,12 @@ pub(crate) use wire::{Connection, Frame, Row, server_error};
 
 use crate::{Error, Result};
 
-/// Logical messages in pgoutput, and scans of a range of pages, both came with Postgres 14.
-const OLDEST_VERSION: u32 = 14_00_00;
+/// Logical messages in pgoutput, and scans of a range of pages, both came with Postgres 14. Before 14.2, a replication
+/// connection rejects some valid SQL.
+const OLDEST_VERSION: u32 = 14_00_02;
+
+/// Postgres ends a session that holds a lock or a snapshot when its node has been lost or frozen for this long.
+pub(crate) const ABANDONED_AFTER: Duration = Duration::from_secs(25);
 
 /// Sent at startup, where they override the defaults of the role and the database.
 const SESSION_OPTIONS: &str = concat!(
@@ -33,9 +37,9 @@ const SESSION_OPTIONS: &str = concat!(
     // A policy that would hide rows from a copy is an error instead.
     "-c row_security=off ",
     // Copies and slot creation take as long as they take.
-    "-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 ",
+    "-c statement_timeout=0 -c lock_timeout=0 ",
     "-c default_transaction_read_only=off -c jit=off -c max_parallel_workers_per_gather=0 ",
-    // Postgres releases the locks and snapshots of a node that has vanished.
+    // Postgres ends the idle sessions of a node that has vanished.
     "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3",
 );
 
@@ -48,9 +52,14 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    fn session_options(self) -> &'static str {
+    fn session_options(self) -> String {
+        let limit = ABANDONED_AFTER.as_millis();
         // A marker must be flushed to be streamed, but must not wait for a standby, which might be us.
-        if self == Self::Barrier { "" } else { "-c synchronous_commit=local" }
+        let commit = if self == Self::Barrier { "" } else { "-c synchronous_commit=local" };
+        // Keepalives do not run while Postgres has rows to send, and a frozen process's kernel answers them. The stream
+        // may be left unread for any time, and has a timeout of its own.
+        let unread = if self == Self::Replication { 0 } else { limit };
+        format!("{commit} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread}")
     }
 }
 
@@ -83,7 +92,8 @@ fn check_session(rows: &[Row]) -> Result<ServerInfo> {
     let row = Row::first(rows)?;
     let version = row.get(0)?;
     if version < OLDEST_VERSION {
-        return Err(Error::Config(format!("Postgres {} is too old; use 14 or later", version / 10_000)));
+        let (major, minor) = (version / 10_000, version % 10_000);
+        return Err(Error::Config(format!("Postgres {major}.{minor} is too old; use 14.2 or later")));
     }
     if [row.get::<String>(1)?, row.get(2)?, row.get(3)?] != ["pg_catalog,pg_temp", "off", "UTC"] {
         return Err(Error::pooler("it ignored the session settings"));
@@ -95,4 +105,20 @@ pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = Result
     tokio::time::timeout(limit, work)
         .await
         .map_err(|_| Error::Connection(format!("no answer in {limit:?}")))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Field, Tuple};
+
+    #[test]
+    fn a_release_that_cannot_run_our_sql_is_refused_by_name() {
+        let check = |version| {
+            let fields = [version, "pg_catalog,pg_temp", "off", "UTC", "f"].map(Field::Text);
+            check_session(&[Row(Tuple::from_fields(fields))]).map(drop).map_err(|error| error.to_string())
+        };
+        assert_eq!(check("140001"), Err("Postgres 14.1 is too old; use 14.2 or later".into()));
+        assert_eq!(check("140002"), Ok(()));
+    }
 }

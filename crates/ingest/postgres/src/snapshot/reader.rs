@@ -10,6 +10,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use postgres_protocol::escape::escape_literal;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use super::plan::{Piece, Pieces};
 use crate::net::{self, Connection, Frame, Row};
@@ -159,6 +160,7 @@ impl Reader {
                 if std::mem::replace(&mut self.snapshot, snapshot) != self.snapshot {
                     delivered = 0;
                 }
+                let (began, earlier) = (Instant::now(), delivered);
                 let outcome = tokio::select! {
                     outcome = self.read_piece(&pieces, piece, &mut delivered, &out) => Some(outcome),
                     _ = signals.changed() => None,
@@ -168,6 +170,12 @@ impl Reader {
                 match outcome {
                     Some(Ok(())) => break,
                     Some(Err(error)) if is_locked(&error) || is_overtaken => {}
+                    // Postgres cannot tell a reader that our caller holds back from that of a frozen node.
+                    Some(Err(Error::Connection(_)))
+                        if delivered > earlier && began.elapsed() >= net::ABANDONED_AFTER =>
+                    {
+                        self.hang_up()
+                    }
                     Some(Err(error)) if error.is_unknown_name() => {
                         return Err(Error::TableChanged(pieces.table.clone()));
                     }
