@@ -147,6 +147,13 @@ pub enum Exclusion {
     View,
     /// Its changes arrive as those of this table, which it is a partition of.
     PartOf(TableName),
+    /// This release of Postgres would drop some of its deletes, in applying its row filter.
+    Misfiltered,
+}
+
+impl Exclusion {
+    /// Follows the table's name.
+    pub const MISFILTERED: &str = "has a row filter on a column that was added with a default, under which this version of Postgres drops deletes";
 }
 
 /// One version of a row of the catalog.

@@ -4,6 +4,9 @@
 //! compares as `text` and reads the whole table. So the operator is taken from the key's index, as Postgres does for
 //! a foreign key. Only a superuser can put an operator there. Both operands are cast to exactly its type, so that no
 //! overload in its schema is a better match.
+//!
+//! Naming a type or an operator takes `USAGE` on its schema, which reading a column does not. So the column's own type
+//! is never named, and an operator that cannot be named gives way to a comparison of printed text, with no index.
 
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -20,8 +23,9 @@ pub(crate) struct Equalities(Mutex<HashMap<(Oid, i16, Oid), Equality>>);
 #[derive(Clone, Deserialize)]
 struct Equality {
     operator: String,
-    /// The operator's type or, if it takes any array, enum, range or row, the column's own.
-    operand_type: String,
+    /// To the operator's type. Empty if it takes any array, enum, range or row.
+    cast: String,
+    may_be_named: bool,
 }
 
 impl Source {
@@ -34,9 +38,18 @@ impl Source {
     ) -> Result<String> {
         let mut terms = Vec::new();
         for (&column, value) in columns.iter().zip(values) {
-            let Equality { operator, operand_type } = self.equality(table, column).await?;
-            let (name, value) = (escape_identifier(&table.columns[column].name), escape_literal(value));
-            terms.push(format!("{name}::{operand_type} {operator} {value}::{operand_type}"));
+            let Equality { operator, cast, may_be_named } = self.equality(table, column).await?;
+            let column = &table.columns[column];
+            let (name, value) = (escape_identifier(&column.name), escape_literal(value));
+            // An object's name may not be read back either: it can be ambiguous, or in such a schema.
+            terms.push(if may_be_named && column.named_objects.is_empty() {
+                // Each `CASE` has the column's type, or a domain's base type. The planner takes both away.
+                format!(
+                    "(CASE WHEN true THEN {name} END){cast} {operator} (CASE WHEN false THEN {name} ELSE {value} END){cast}"
+                )
+            } else {
+                format!("format('%s', {name}) = {value}")
+            });
         }
         Ok(terms.join(" AND "))
     }
@@ -50,12 +63,10 @@ impl Source {
         }
         // Equality is strategy 3 of a B-tree, and 18 of the GiST index of a key WITHOUT OVERLAPS.
         let sql = format!(
-            "WITH RECURSIVE bases (oid, base) AS (
-                 SELECT oid, typbasetype FROM pg_type WHERE oid = {}
-                 UNION ALL SELECT t.oid, t.typbasetype FROM bases JOIN pg_type t ON t.oid = base)
-             SELECT coalesce('OPERATOR(' || o.oprnamespace::regnamespace || '.' || o.oprname || ')', '=') AS operator,
-                    format_type(CASE WHEN t.typtype <> 'p' THEN t.oid
-                                     ELSE (SELECT oid FROM bases WHERE base = 0) END, -1) AS operand_type
+            "SELECT coalesce('OPERATOR(' || o.oprnamespace::regnamespace || '.' || o.oprname || ')', '=') AS operator,
+                    CASE WHEN t.typtype = 'p' THEN '' ELSE '::' || format_type(t.oid, -1) END AS cast,
+                    has_schema_privilege(t.typnamespace, 'USAGE')
+                        AND has_schema_privilege(o.oprnamespace, 'USAGE') IS NOT FALSE AS may_be_named
              FROM pg_index i CROSS JOIN unnest(i.indkey::int2[], i.indclass::oid[]) k (number, class)
              JOIN pg_opclass c ON c.oid = k.class JOIN pg_am m ON m.oid = c.opcmethod
              JOIN pg_type t ON t.oid = c.opcintype
@@ -63,8 +74,7 @@ impl Source {
                                 AND a.amopstrategy = CASE m.amname WHEN 'btree' THEN 3 ELSE 18 END
              LEFT JOIN pg_operator o ON o.oid = a.amopopr
              WHERE i.indrelid = {oid} AND (i.indisprimary OR i.indisreplident) AND k.number = {number}
-             ORDER BY i.indisreplident",
-            column.type_oid
+             ORDER BY i.indisreplident"
         );
         let found = self.query_as::<Equality>(&sql).await?.pop();
         let equality = found.ok_or_else(|| Error::TableChanged(table.name.clone()))?;

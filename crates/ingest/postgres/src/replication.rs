@@ -9,7 +9,7 @@ use crate::net::{self, Connection, Row};
 use crate::sql::{as_json, from_json};
 use crate::{
     ConnectOptions, Continuity, Error, Lsn, Result, Server, SlotName, SlotStatus, Source, Stream,
-    StreamOptions, Visibility, WalId,
+    StreamOptions, WalId,
 };
 
 /// A replication connection that is not streaming yet. It is of no further use after an error.
@@ -95,20 +95,18 @@ impl Replication {
     /// It waits for all open write transactions, however long they take (see
     /// [`Source::blockers`](crate::Source::blockers)); dropping the future gives up. Create the publication first.
     pub async fn create_slot(&mut self, slot: &SlotName) -> Result<Lsn> {
-        let command = format!("CREATE_REPLICATION_SLOT \"{slot}\" LOGICAL pgoutput USE_SNAPSHOT");
-        self.query("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").await?;
+        // Postgres cannot build the slot's snapshot beside a transaction with many savepoints.
+        let command = format!("CREATE_REPLICATION_SLOT \"{slot}\" LOGICAL pgoutput NOEXPORT_SNAPSHOT");
         let position =
             Row::first(&self.connection.query_or_cancel(&command, &self.options).await?)?.get(1)?;
-        let skipped: Visibility = Row::first(&self.query("SELECT pg_current_snapshot()").await?)?.get(0)?;
-        self.query("COMMIT").await?;
-        // A commit that is waiting for a synchronous standby would be in neither the stream nor a copy.
-        loop {
-            let now: Visibility = Row::first(&self.query("SELECT pg_current_snapshot()").await?)?.get(0)?;
-            if now.includes(&skipped) {
-                return Ok(position);
-            }
+        // A commit that is waiting for a synchronous standby would be in neither the stream nor a copy. It looks like
+        // any open transaction, and its id is below a new one.
+        let newer: u64 = Row::first(&self.query("SELECT pg_current_xact_id()").await?)?.get(0)?;
+        let have_ended = format!("SELECT WHERE pg_snapshot_xmin(pg_current_snapshot()) >= '{newer}'");
+        while self.query(&have_ended).await?.is_empty() {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
+        Ok(position)
     }
 
     /// On Postgres 17 and later, lets standbys keep a copy of the slot, so that a failover needs no comparison of the

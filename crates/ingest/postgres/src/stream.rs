@@ -346,6 +346,8 @@ impl Reader {
     /// Picks out the errors that would come again on every attempt with this slot.
     fn explain(&self, error: Error) -> Error {
         match error {
+            // It waits for a standby, or has stopped waiting in order to shut down. A setting's name is never translated.
+            Error::Server { message, .. } if message.contains("synchronized_standby_slots") => Error::Connection(message),
             Error::Server { code, message }
                 // The slot or publication did not exist at that point, the WAL is gone, or the slot is invalid.
                 if matches!(&*code, "42704" | "58P01") || (code == "55000" && !message.contains("wal_level")) =>

@@ -127,6 +127,10 @@ fn unpublished(relation: &Unpublished, pattern: &TablePattern, publication: &Pub
         }
         Exclusion::Foreign => ("is a foreign table".into(), "keep the rows in an ordinary table".into()),
         Exclusion::View => ("is a view".into(), "query the tables that it reads".into()),
+        Exclusion::Misfiltered => (
+            Exclusion::MISFILTERED.into(),
+            format!("upgrade Postgres to its latest minor release, or run VACUUM FULL {name}"),
+        ),
         Exclusion::PartOf(whole) => {
             (format!("is published only as a part of {whole}"), format!("query {whole}"))
         }

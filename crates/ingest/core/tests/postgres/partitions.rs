@@ -237,3 +237,28 @@ async fn a_partition_that_is_renamed_keeps_its_rows_unless_a_query_knows_either_
         assert_eq!(rig.verify(false).await.differences, []);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an update in a partition with its own key copies the table")]
+async fn known_issue_a_partition_gains_a_key_of_its_own() {
+    let schema = format!(
+        "CREATE TABLE items (id int NOT NULL, list text, body text) PARTITION BY RANGE (id);
+         CREATE TABLE low PARTITION OF items FOR VALUES FROM (0) TO (100); ALTER TABLE low REPLICA IDENTITY FULL;
+         {} CREATE PUBLICATION powersync FOR TABLE items WITH (publish_via_partition_root)",
+        insert_items(1, 20)
+    );
+    let rig = Rig::start(&schema, BY_LIST).await;
+    let copied_after = async |script| {
+        rig.sql(script);
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        rig.catch_up().await;
+        rig.handle().status().counters.rows_copied
+    };
+    let before = copied_after(
+        "CREATE TABLE high PARTITION OF items (PRIMARY KEY (id)) FOR VALUES FROM (100) TO (200);
+         INSERT INTO items VALUES (150, 'a')",
+    )
+    .await;
+    let after = copied_after("UPDATE high SET list = 'b'").await;
+    assert!(after < before + 20, "known issue: an update in a partition with its own key copies the table");
+}

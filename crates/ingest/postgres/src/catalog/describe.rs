@@ -99,7 +99,8 @@ impl CatalogReader {
                 return Ok(None);
             };
             self.attributes.extend(row.attributes.drain(..).map(|rows| (rows.relation, rows)));
-            let selection = PgCatalog::new(&row, &self.attributes).select(wanted);
+            let misfiltered = super::lost_defaults::misfiltered(&self.source, row.oid).await?;
+            let selection = PgCatalog::new(&row, &self.attributes).select(wanted, &misfiltered);
             if selection.relations.is_subset(&detailed) {
                 break (row, selection);
             }

@@ -3,6 +3,7 @@
 mod dead_rows;
 mod describe;
 mod hierarchy;
+mod lost_defaults;
 mod named_objects;
 mod passing_entries;
 mod passing_tables;

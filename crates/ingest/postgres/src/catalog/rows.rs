@@ -211,7 +211,7 @@ impl<'c> PgCatalog<'c> {
         }
     }
 
-    pub fn select(&self, wanted: Wanted) -> Selection {
+    pub fn select(&self, wanted: Wanted, misfiltered: &BTreeSet<Oid>) -> Selection {
         let mut selection = Selection::default();
         for &relation in self.relations.values() {
             let ancestors = self.ancestors(relation);
@@ -230,6 +230,13 @@ impl<'c> PgCatalog<'c> {
                 (_, Kind::Foreign) => Exclusion::Foreign,
                 (_, Kind::View) => Exclusion::View,
                 (_, Kind::Plain) if !relation.is_permanent => Exclusion::Unlogged,
+                (Some(table), _)
+                    if table.oid == relation.oid
+                        && table.filtered_by().is_some()
+                        && misfiltered.contains(&table.oid) =>
+                {
+                    Exclusion::Misfiltered
+                }
                 (Some(table), _) if table.oid == relation.oid => {
                     selection.tables.push(relation.oid);
                     selection.relations.extend(self.tree(relation).iter().map(|(below, _)| below.oid));
@@ -338,7 +345,7 @@ impl<'c> PgCatalog<'c> {
         let describe = |table| Table {
             passing_entries: self.passing_entries(table, &passed, &passing_version),
             has_left_a_parent: self.routing_root(table).is_some_and(|root| detached.contains(&root)),
-            loses_old_defaults: matches!(server_version, 15_00_00..15_00_06 | 16_00_00..16_00_02),
+            loses_old_defaults: super::lost_defaults::affects(server_version),
             ..self.table(table, &types)
         };
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);

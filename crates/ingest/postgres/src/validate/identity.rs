@@ -30,6 +30,29 @@ impl Report {
                 format!("ALTER TABLE {} REPLICA IDENTITY FULL;", heap.name.quoted()),
             );
         }
+        let generated = table.unstreamed.iter().find(|(column, why)| {
+            let is_in_key = |heap: &&&RelationFacts| {
+                !heap.identity_must_be_streamed && heap.identity_columns.contains(column)
+            };
+            *why == Unstreamed::Generated && with.iter().any(is_in_key)
+        });
+        if let Some((column, _)) = generated.filter(|_| table.identity == ReplicaIdentity::None) {
+            if is_synced {
+                self.error(
+                    Some(name),
+                    format!(
+                        "the key of {name} has the generated column {column}, which Postgres does not stream, so its \
+                         updates and deletes do not say which row they mean"
+                    ),
+                    format!(
+                        "ALTER TABLE {} REPLICA IDENTITY FULL;{and_partitions} or REPLICA IDENTITY USING INDEX, with a \
+                         unique index of ordinary columns",
+                        name.quoted()
+                    ),
+                );
+            }
+            return;
+        }
         match table.identity {
             ReplicaIdentity::None if table.is_partitioned() && !with.is_empty() && is_synced => self.error(
                 Some(name),

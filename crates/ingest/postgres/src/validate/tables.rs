@@ -6,7 +6,7 @@ use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
 
 use super::Report;
-use crate::{Oid, Publication, Result, Source, Table, TableName, Type, Unstreamed};
+use crate::{Exclusion, Oid, Publication, Result, Source, Table, TableName, Type, Unstreamed};
 
 #[derive(Deserialize)]
 pub(super) struct RelationFacts {
@@ -18,6 +18,8 @@ pub(super) struct RelationFacts {
     role: String,
     schema_usable: bool,
     readable_columns: HashSet<String>,
+    /// Quoted. The schemas of its key's operators that the role may not use.
+    closed_operator_schemas: Vec<String>,
     row_security: bool,
     pub is_identity_full: bool,
     pub identity_columns: Vec<String>,
@@ -36,6 +38,10 @@ fn relations_sql(publication: Oid) -> String {
                 quote_ident(current_user) AS role, has_schema_privilege(n.oid, 'USAGE') AS schema_usable,
                 ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
                          AND has_column_privilege(c.oid, attnum, 'SELECT')) AS readable_columns,
+                ARRAY(SELECT DISTINCT opcnamespace::regnamespace::text
+                      FROM pg_index JOIN pg_opclass class ON class.oid = ANY (indclass::oid[])
+                      WHERE indrelid = c.oid AND (indisprimary OR indisreplident)
+                        AND NOT has_schema_privilege(opcnamespace, 'USAGE')) AS closed_operator_schemas,
                 row_security_active(c.oid) AS row_security,
                 relreplident = 'f' AS is_identity_full,
                 ARRAY(SELECT attname FROM pg_index i JOIN pg_attribute ON attrelid = indrelid
@@ -153,6 +159,13 @@ impl Report {
             let fix = format!("GRANT USAGE ON SCHEMA {} TO {role};", escape_identifier(&name.schema));
             self.error(about, format!("role {role} may not use the schema of {name}"), fix);
         }
+        for schema in &heap.closed_operator_schemas {
+            self.warn(
+                about,
+                format!("role {role} may not use the operators of the key of {name}, so fetching a row reads the table"),
+                format!("GRANT USAGE ON SCHEMA {schema} TO {role};"),
+            );
+        }
         // A copy reads ranges of `ctid`, and applies the row filter itself.
         let needed = table.columns.iter().map(|column| &column.name).chain(&published.filter_columns);
         let needed: BTreeSet<_> = needed.map(String::as_str).chain(["ctid"]).collect();
@@ -178,7 +191,14 @@ impl Report {
         let add = format!("ALTER PUBLICATION {quoted} ADD TABLE {};", name.quoted());
         let root =
             publication.tables.iter().find(|table| table.heaps.iter().any(|heap| heap.oid == relation.oid));
+        let is_misfiltered = publication
+            .unpublished
+            .iter()
+            .any(|it| it.name == *name && it.exclusion == Exclusion::Misfiltered);
         let (problem, fix) = match root {
+            _ if is_misfiltered => {
+                (Exclusion::MISFILTERED.into(), format!("VACUUM FULL {}; or upgrade Postgres", name.quoted()))
+            }
             Some(root) => {
                 (format!("is published as part of {}", root.name), format!("sync {} instead", root.name))
             }
