@@ -50,8 +50,14 @@ impl Tables {
     }
 
     /// Adds the tables that were stored one by one.
-    pub fn restore(&mut self, stored: BTreeMap<TableId, Tracked>) {
-        self.followed.extend(stored);
+    pub fn restore(&mut self, followed: BTreeMap<TableId, Tracked>, parked: BTreeMap<TableId, Tracked>) {
+        self.followed.extend(followed);
+        self.parked.extend(parked);
+    }
+
+    /// For a copy that is stored beside its parked tables.
+    pub fn clear_parked(&mut self) {
+        self.parked.clear();
     }
 
     /// # Panics

@@ -16,11 +16,7 @@ impl State {
     pub fn load(index: &RowIndex) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
         let [followed, parked] = StoredTables::load(index)?.into_tables();
-        if !parked.is_empty() {
-            state.tables.restore(parked);
-            state.tables.park(|_| true);
-        }
-        state.tables.restore(followed);
+        state.tables.restore(followed, parked);
         // Earlier releases did not note the texts that a command had deployed.
         state.configs.files.note_earlier(&config_history::hashes(index)?);
         Ok(Some(state))
@@ -74,7 +70,7 @@ impl StateWriter {
         let parks_apart = object.len() > self.table_bytes_per_entry / 2;
         if parks_apart {
             let mut rest = state.clone();
-            rest.tables.unpark(|_| true);
+            rest.tables.clear_parked();
             object = encode(&rest);
         }
         changes.put(Key::STATE, &object);
