@@ -21,6 +21,9 @@ held. Both give the fix: upgrade, or rewrite the table, which
 stores the default in each row. Refusing the releases outright would have stopped databases that work. A connection to 14.0
 or 14.1 is refused by name.
 
+The same fault lost deletes from a `FULL` table whose primary key includes such a column. A NULL there now causes a copy, as
+it does with no key. That was checked on 16.1, where it failed before, and has no test in CI.
+
 ## Cost
 
 One more query in each description, on those releases only.

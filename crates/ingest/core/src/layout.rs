@@ -166,17 +166,32 @@ impl Layout {
         }
         let is_older = |labels: &&NewLabels| commit < labels.before || self.older_writers.contains(&xid);
         let labels = self.new_labels.as_ref().filter(is_older);
-        let confirms = |column: &Column, text| {
+        let confirms = |column: &Column, text: &str| {
             labels.is_none_or(|it| it.confirms(column, text))
                 && column.named_objects.values().all(|it| it.confirms(text, ObjectId::MAX))
         };
-        let fields = self.fields(tuple)?;
+        Ok(self.any_label(&self.fields(tuple)?, |column, text| !confirms(column, text)))
+    }
+
+    /// Whether a streamed tuple names a transient object, while those are not watched.
+    pub fn names_unwatched(&self, tuple: &Tuple) -> Result<bool, Error> {
+        let names =
+            |column: &Column, text: &str| column.named_objects.values().any(|it| it.names_unwatched(text));
+        Ok(self.any_label(&self.fields(tuple)?, names))
+    }
+
+    /// The same for a copied row, where an object that is newer than the description may be one too.
+    pub fn may_name_unwatched(&self, fields: &Fields) -> bool {
+        self.any_label(fields, |column, text| {
+            column.named_objects.values().any(|it| !it.has_transient && !it.confirms(text, ObjectId::MAX))
+        })
+    }
+
+    fn any_label(&self, fields: &Fields, is_met: impl Fn(&Column, &str) -> bool) -> bool {
         let identifies = |index| self.key.as_ref().is_none_or(|key| key.contains(index));
         let mut columns =
             self.labelled.iter().filter(|(index, _)| self.columns[*index].is_read || identifies(index));
-        Ok(columns.any(
-            |(index, column)| matches!(fields.all[*index], Field::Text(text) if !confirms(column, text)),
-        ))
+        columns.any(|(index, column)| matches!(fields.all[*index], Field::Text(text) if is_met(column, text)))
     }
 
     pub fn has_key(&self) -> bool {

@@ -76,6 +76,8 @@ pub struct Rows {
     /// Each row's key, and what a worker made of it.
     pub rows: Vec<(Key, Result<PreparedRow, Tuple>)>,
     pub outputs: Outputs,
+    /// See [`Layout::may_name_unwatched`].
+    pub may_name_unwatched: bool,
 }
 
 impl Rows {
@@ -136,8 +138,10 @@ impl Preparer {
     ) -> bucketsync_postgres_api::Result<Rows> {
         let (mut outputs, mut scratch) = (room_for(tuples.iter()), Scratch::default());
         let mut rows = Vec::with_capacity(tuples.len());
+        let mut may_name_unwatched = false;
         for tuple in &tuples {
             let fields = layout.fields(tuple)?;
+            may_name_unwatched |= layout.may_name_unwatched(&fields);
             let key = layout.key(&fields);
             if outputs.bytes() >= MAX_OUTPUT_BYTES {
                 rows.push((key, Err(tuple.clone())));
@@ -148,7 +152,7 @@ impl Preparer {
             rows.push((key, Ok(PreparedRow { probe, evaluated })));
         }
         self.look_up(rows.iter_mut().filter_map(|(_, row)| Some(&mut row.as_mut().ok()?.probe)));
-        Ok(Rows { rows, outputs })
+        Ok(Rows { rows, outputs, may_name_unwatched })
     }
 
     /// Reads a whole chunk's records at once. A read that fails is left for the ordered stage to repeat, and to report.

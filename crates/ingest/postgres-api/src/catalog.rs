@@ -25,6 +25,8 @@ pub struct CatalogScope {
     pub relations: Vec<ObjectId>,
     /// Whether a new table could be wanted by its name: a query has a wildcard, or names a table that is missing.
     pub has_open_names: bool,
+    /// Whether a column's [named objects](crate::NamedObjects) include the transient ones.
+    pub has_transient_objects: bool,
 }
 
 /// The catalog, and the transactions that had ended, at one moment.

@@ -1,6 +1,9 @@
 //! The objects that a value of `regclass` or its like may name.
 //!
 //! Such a value is stored as an OID and printed as a name, so DDL on the object changes it with nothing streamed.
+//!
+//! Indexes, TOAST tables and temporary objects are *transient*: routine work replaces them, and few rows name one. So they
+//! are watched only for a table that has been seen to name one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,6 +16,9 @@ use crate::{ObjectId, Type};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamedObjects {
     pub digest: ObjectsDigest,
+    /// Whether the digest covers the transient ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_transient: bool,
     /// The column's type with [`Type::ObjectName`] wherever it has this kind, and the objects themselves.
     #[serde(skip)]
     listed: Option<(Type, Arc<ObjectList>)>,
@@ -35,13 +41,14 @@ pub struct NamedObject {
     pub name: String,
     pub name_hash: i64,
     pub version: i64,
+    pub is_transient: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct ObjectList {
     objects: Vec<NamedObject>,
-    /// The highest OID that is printed so. Overloads share a name.
-    by_name: HashMap<String, ObjectId>,
+    /// The place of the last object that is printed so. Overloads share a name.
+    by_name: HashMap<String, usize>,
     /// Whether a value is an `aclitem`, which names two roles.
     is_for_grants: bool,
 }
@@ -49,16 +56,17 @@ pub struct ObjectList {
 impl ObjectList {
     pub fn new(mut objects: Vec<NamedObject>, is_for_grants: bool) -> Self {
         objects.sort_by_key(|it| it.oid);
-        let by_name = objects.iter().map(|it| (it.name.clone(), it.oid)).collect();
+        let by_name = objects.iter().enumerate().map(|(place, it)| (it.name.clone(), place)).collect();
         Self { objects, by_name, is_for_grants }
     }
 
-    pub fn digest(&self) -> ObjectsDigest {
-        self.digest_up_to(ObjectId::MAX)
+    pub fn digest(&self, with_transient: bool) -> ObjectsDigest {
+        self.digest_up_to(ObjectId::MAX, with_transient)
     }
 
-    fn digest_up_to(&self, highest: ObjectId) -> ObjectsDigest {
+    fn digest_up_to(&self, highest: ObjectId, with_transient: bool) -> ObjectsDigest {
         let objects = self.objects.iter().take_while(|it| it.oid <= highest);
+        let objects = objects.filter(|it| with_transient || !it.is_transient);
         objects.fold(ObjectsDigest::default(), |sum, it| ObjectsDigest {
             highest: it.oid,
             names: sum.names.wrapping_add_signed(it.name_hash),
@@ -66,31 +74,52 @@ impl ObjectList {
         })
     }
 
-    fn confirms(&self, value: &str, highest: ObjectId) -> bool {
+    /// Whether `accepts` holds for each object that a value names. It is given `None` for one that is not listed.
+    fn all_named(&self, value: &str, accepts: &impl Fn(Option<&NamedObject>) -> bool) -> bool {
         // No object is printed as `-`, and one that is gone as its number.
-        let confirms = |name: &str| match self.by_name.get(name) {
-            Some(&oid) => oid <= highest,
-            None => name == "-" || name.bytes().all(|it| it.is_ascii_digit()),
+        let passes = |name: &str| match self.by_name.get(name) {
+            Some(&place) => accepts(Some(&self.objects[place])),
+            None => name == "-" || name.bytes().all(|it| it.is_ascii_digit()) || accepts(None),
         };
-        if self.is_for_grants { roles_of(value).iter().all(|it| confirms(it)) } else { confirms(value) }
+        if self.is_for_grants { roles_of(value).iter().all(|it| passes(it)) } else { passes(value) }
     }
 }
 
 impl NamedObjects {
     pub fn new(shape: Type, list: Arc<ObjectList>) -> Self {
-        Self { digest: list.digest(), listed: Some((shape, list)) }
+        Self { digest: list.digest(false), has_transient: false, listed: Some((shape, list)) }
     }
 
-    /// The present digest of only those objects that `earlier` covered. `None` for a description that was stored.
+    pub fn include_transient(&mut self) {
+        if let Some((_, list)) = &self.listed {
+            (self.digest, self.has_transient) = (list.digest(true), true);
+        }
+    }
+
+    /// The present digest of only those objects that `earlier` covered. `None` for a description that was stored,
+    /// or if only one of the two has the transient objects.
     pub fn digest_like(&self, earlier: &Self) -> Option<ObjectsDigest> {
-        self.listed.as_ref().map(|(_, list)| list.digest_up_to(earlier.digest.highest))
+        let (_, list) = self.listed.as_ref().filter(|_| self.has_transient == earlier.has_transient)?;
+        Some(list.digest_up_to(earlier.digest.highest, self.has_transient))
     }
 
-    /// Whether each name in a value of the column is that of an object whose OID is at most `highest`.
+    /// Whether each name in a value of the column is that of a watched object whose OID is at most `highest`.
     pub fn confirms(&self, text: &str, highest: ObjectId) -> bool {
-        self.listed.as_ref().is_some_and(|(shape, list)| {
-            shape.all_scalars(text, &|ty, value| *ty != Type::ObjectName || list.confirms(value, highest))
-        })
+        self.all_named(text, |it| it.is_some_and(|it| it.oid <= highest && self.watches(it))) == Some(true)
+    }
+
+    /// Whether a value of the column names an object that is listed, and not watched.
+    pub fn names_unwatched(&self, text: &str) -> bool {
+        self.all_named(text, |it| it.is_none_or(|it| self.watches(it))) == Some(false)
+    }
+
+    fn watches(&self, object: &NamedObject) -> bool {
+        self.has_transient || !object.is_transient
+    }
+
+    fn all_named(&self, text: &str, accepts: impl Fn(Option<&NamedObject>) -> bool) -> Option<bool> {
+        let (shape, list) = self.listed.as_ref()?;
+        Some(shape.all_scalars(text, &|ty, value| *ty != Type::ObjectName || list.all_named(value, &accepts)))
     }
 }
 

@@ -204,10 +204,15 @@ impl CatalogWatch {
         // One read that was slow by chance must not delay the next.
         let cost = self.last.as_ref().map_or(Duration::ZERO, |last| last.cost.min(version.cost));
         self.earliest = began + SPACING.max(cost * COSTS_APART);
-        if let Some(publication) = described {
+        if let Some(mut publication) = described {
             self.reviewed = Some(version.fingerprint);
             let has_open_names = has_open_names(&rules, &publication);
-            let scope = CatalogScope { relations: publication.relations.clone(), has_open_names };
+            let has_transient_objects = include_transient_objects(writer, &mut publication);
+            let scope = CatalogScope {
+                relations: publication.relations.clone(),
+                has_open_names,
+                has_transient_objects,
+            };
             if *self.scope != scope {
                 (self.scope, self.reviewed) = (scope.into(), None);
             }
@@ -276,4 +281,16 @@ impl CatalogWatch {
         (self.publication, writer.is_reviewed, self.is_continuous) = (Some(publication.into()), true, true);
         Ok(())
     }
+}
+
+/// Has the description cover them for the tables that may name one. Returns whether there is such a table.
+fn include_transient_objects(writer: &Writer, publication: &mut Publication) -> bool {
+    let naming = writer.state().tables.values().filter(|it| it.evolution.names_transient_objects);
+    let naming: BTreeSet<_> = naming.map(|it| (it.description.as_ref().map(|it| it.oid), &it.name)).collect();
+    let tables = publication.tables.iter_mut();
+    // A table's record follows its OID through a rename, and passes to another table that takes its name.
+    let tables =
+        tables.filter(|it| naming.iter().any(|&(oid, name)| oid == Some(it.oid) || *name == it.name));
+    let objects = tables.flat_map(|it| &mut it.columns).flat_map(|it| it.named_objects.values_mut());
+    objects.map(|it| it.include_transient()).count() > 0
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Field, Position, Tuple};
+use bucketsync_postgres_api::{Field, OldTuple, Position, Tuple};
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 
@@ -10,18 +10,18 @@ use super::replay::may_be_replay;
 use crate::layout::{Fields, Layout};
 use crate::outputs::Outputs;
 use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
-use crate::reconcile::{Copies, Write};
+use crate::reconcile::{Copies, Write, watch_transient_objects};
 use crate::record::RowRecord;
 use crate::rules::Rules;
 use crate::stop::Result;
 use crate::table::Urgency;
 use crate::writer::Writer;
 
-const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key, or give each \
-                            of its partitions REPLICA IDENTITY FULL";
+const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key with no \
+                            generated column, or give it and each of its partitions REPLICA IDENTITY FULL";
 
 const LOST_DEFAULT: &str = "this release of Postgres streams an old row without the default of a column that was added \
-                            later; upgrade it, or give the table a primary key";
+                            later; upgrade it, or run VACUUM FULL on the table";
 
 #[derive(Default)]
 pub struct RowWriter {
@@ -51,6 +51,9 @@ impl RowWriter {
     ) -> Result {
         for tuple in row.new.into_iter().chain(row.old.map(|old| old.tuple())) {
             if layout.has_stale_label(tuple, commit, copies.xid())? {
+                if layout.names_unwatched(tuple)? {
+                    watch_transient_objects(writer, layout.table);
+                }
                 copies.lose_track(
                     writer,
                     layout.table,
@@ -62,7 +65,7 @@ impl RowWriter {
             copies.lose_track(writer, layout.table, UNIDENTIFIED);
             return Ok(());
         }
-        if let Some(old) = row.old.filter(|_| !layout.has_key())
+        if let Some(old) = row.old.filter(|it| !layout.has_key() || matches!(it, OldTuple::Full(_)))
             && may_lack_default(writer, layout, old.tuple())?
         {
             copies.lose_track(writer, layout.table, LOST_DEFAULT);
@@ -160,8 +163,10 @@ impl RowWriter {
 fn may_lack_default(writer: &Writer, layout: &Layout, old: &Tuple) -> Result<bool> {
     let table = writer.state().tables.get(&layout.table).and_then(|it| it.description.as_ref());
     let Some(table) = table.filter(|it| it.loses_old_defaults) else { return Ok(false) };
-    let mut fields = table.columns.iter().zip(layout.fields(old)?.all);
-    Ok(fields.any(|(column, field)| column.is_backfilled && field == Field::Null))
+    let identifies = |index| table.identity.key().is_none_or(|key| key.contains(&index));
+    let mut fields = table.columns.iter().zip(layout.fields(old)?.all).enumerate();
+    Ok(fields
+        .any(|(index, (column, field))| identifies(index) && column.is_backfilled && field == Field::Null))
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.

@@ -36,6 +36,7 @@ mod touched;
 mod trace;
 mod verify;
 
+pub use self::schedule::watch_transient_objects;
 pub use copies::Copies;
 pub use step::{Job, Readable, ReconciliationId, Start, Step, TableStep};
 pub use touched::Write;

@@ -341,6 +341,14 @@ impl Copies {
 }
 
 /// Records that a table has to be copied whole. A call that changes nothing puts nothing in the log.
+/// The next description then covers them, and the table is copied for that difference.
+pub fn watch_transient_objects(writer: &mut Writer, id: TableId) {
+    if writer.state().tables.get(&id).is_some_and(|it| !it.evolution.names_transient_objects) {
+        writer.state_mut().tables.edit(id).evolution.names_transient_objects = true;
+        writer.is_reviewed = false;
+    }
+}
+
 pub(super) fn require(writer: &mut Writer, id: TableId, urgency: Urgency, reason: &str) {
     let is_news = |table: &Tracked| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
     if writer.state().tables.get(&id).is_some_and(is_news) {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::Copies;
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
-use super::schedule::require;
+use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Touched;
 use crate::outputs::Outputs;
@@ -184,8 +184,11 @@ impl Copies {
         writer: &mut Writer,
         id: ReconciliationId,
         table: TableId,
-        Rows { rows, outputs }: Rows,
+        Rows { rows, outputs, may_name_unwatched }: Rows,
     ) -> Result {
+        if may_name_unwatched {
+            watch_transient_objects(writer, table);
+        }
         let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {
             return Ok(());
         };
@@ -202,7 +205,11 @@ impl Copies {
         })?;
         self.reconciliation(id).rows_copied += (count - rows.len()) as u64;
         writer.counters.rows_copied += (count - rows.len()) as u64;
-        self.unfinished = (!rows.is_empty()).then_some((id, table, TableStep::Rows(Rows { rows, outputs })));
+        self.unfinished = (!rows.is_empty()).then_some((
+            id,
+            table,
+            TableStep::Rows(Rows { rows, outputs, may_name_unwatched }),
+        ));
         Ok(())
     }
 

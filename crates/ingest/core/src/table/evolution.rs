@@ -34,6 +34,9 @@ pub struct Evolution {
     /// Below this, a column that is read may have gone by another name.
     pub column_altered: Option<Position>,
     pub new_labels: Option<NewLabels>,
+    /// Whether a row may have named a [transient object](bucketsync_postgres_api::NamedObjects).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub names_transient_objects: bool,
     /// Set from a break in the source's history until the table is next described.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Lineage>,

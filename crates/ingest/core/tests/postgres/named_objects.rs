@@ -42,6 +42,15 @@ async fn assert_free(rig: &Rig, ty: &str, script: &str) {
     assert_eq!(rig.handle().status().counters.rows_copied, copied, "{ty}: {script}");
 }
 
+/// A change to a role is noticed once more when the statistics have it.
+async fn run_and_report(rig: &Rig, script: &str) {
+    let updates = || rig.sql("SELECT pg_stat_get_tuples_updated('pg_authid'::regclass)");
+    let before = updates();
+    rig.sql(script);
+    let is_reported = async || (!script.contains("ALTER ROLE") || updates() != before).then_some(());
+    rig.until("the statistics", is_reported).await;
+}
+
 /// A plain write must cost no copy, before or after.
 async fn assert_followed(ty: &str, value: &str, scripts: &[&str], is_down: bool) {
     let mut rig = start(ty, value).await;
@@ -51,7 +60,7 @@ async fn assert_followed(ty: &str, value: &str, scripts: &[&str], is_down: bool)
         if is_down {
             rig.stop().await;
         }
-        rig.sql(script);
+        run_and_report(&rig, script).await;
         if is_down {
             rig.lead();
         }
@@ -169,5 +178,46 @@ async fn what_an_open_writer_named_ends_up_with_its_own_name() {
         }
         writer.batch_execute("COMMIT").await.unwrap();
         rig.assert_serves("by_list", &expected("regclass")).await;
+    }
+}
+
+#[tokio::test]
+async fn replacing_an_index_costs_no_copy_unless_a_row_has_named_one() {
+    let rig = start("regclass", "s.a").await;
+    for script in ["REINDEX INDEX CONCURRENTLY s.i", "ALTER TABLE s.b ADD t text", "VACUUM FULL s.b"] {
+        assert_free(&rig, "regclass", script).await;
+    }
+    for script in ["UPDATE items SET v = 's.i' WHERE id = 3", "ALTER INDEX s.i RENAME TO z", "DROP INDEX s.z"]
+    {
+        rig.sql(script);
+        rig.assert_serves("by_list", &expected("regclass")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_temporary_object_is_followed_until_it_goes() {
+    for (ty, is_down) in [("regclass", false), ("regclass", true), ("regtype", false)] {
+        let mut rig = start(ty, "s.a").await;
+        let session = rig.postgres.client().await.unwrap();
+        let name = "CREATE TEMP TABLE scratch (); UPDATE items SET v = 'scratch' WHERE id = 3";
+        for script in [name, "ALTER TABLE scratch RENAME TO other", "DROP TABLE other"] {
+            if is_down {
+                rig.stop().await;
+            }
+            session.batch_execute(script).await.unwrap();
+            if is_down {
+                rig.lead();
+            }
+            rig.assert_serves("by_list", &expected(ty)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn roles_that_swap_names_and_swap_back_leave_no_wrong_name() {
+    let swap = "ALTER ROLE r RENAME TO z; ALTER ROLE q RENAME TO r; ALTER ROLE z RENAME TO q";
+    let script = format!("BEGIN; {swap}; {WRITE}; {swap}; COMMIT");
+    for is_down in [false, true] {
+        assert_followed("regrole", "r", &["CREATE ROLE q", &script], is_down).await;
     }
 }

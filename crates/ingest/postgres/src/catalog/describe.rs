@@ -29,8 +29,9 @@ pub struct CatalogReader {
     passing_entries: PassingEntries,
     /// Whether a passing entry could change how a table of the last description is streamed.
     has_targets: bool,
-    /// The objects that the last description listed, by the type whose values name them.
-    objects: BTreeMap<Oid, ObjectsDigest>,
+    /// The objects that the last description listed, by the type whose values name them: without the transient ones,
+    /// and with them.
+    objects: BTreeMap<Oid, [ObjectsDigest; 2]>,
     /// The transactions whose [edits](unsettled) it saw.
     editors: BTreeSet<u32>,
 }
@@ -54,8 +55,8 @@ impl CatalogReader {
         &self.hierarchies
     }
 
-    pub(super) fn objects(&self) -> &BTreeMap<Oid, ObjectsDigest> {
-        &self.objects
+    pub(super) fn objects(&self, with_transient: bool) -> BTreeMap<Oid, ObjectsDigest> {
+        self.objects.iter().map(|(&kind, digests)| (kind, digests[usize::from(with_transient)])).collect()
     }
 
     /// Whether a probe counts dead rows for the last description.
@@ -120,8 +121,12 @@ impl CatalogReader {
         let roots = catalog.routing_roots(&selection);
         let detached = dead_rows::keys_among(&self.source, "pg_inherits", "inhrelid", &roots).await?;
         let passing_version = self.passing_entries.version();
-        self.objects = types.objects().iter().map(|(&kind, list)| (kind, list.digest())).collect();
-        let objects = self.objects.values().map(|it| format!("/{}.{}", it.names, it.versions));
+        self.objects = types
+            .objects()
+            .iter()
+            .map(|(&kind, list)| (kind, [false, true].map(|it| list.digest(it))))
+            .collect();
+        let objects = self.objects.values().map(|[_, it]| format!("/{}.{}", it.names, it.versions));
         let salt = (!passed.is_empty()).then(|| passing_version.clone()).into_iter().chain(objects).join("");
         let writers = Writers::load(&self.source, &types.composites(), &salt).await?;
         let position = "SELECT CASE WHEN pg_is_in_recovery() THEN '0/0' ELSE pg_current_wal_insert_lsn() END";

@@ -21,16 +21,33 @@ struct Kind {
     version: &'static str,
     /// The OIDs of the types whose names are part of the object's.
     arguments: Option<&'static str>,
+    /// Whether it is [transient](bucketsync_postgres_api::NamedObjects), though not temporary.
+    is_transient: &'static str,
+    /// Text whose change counts as a rename of every object.
+    epoch: &'static str,
 }
 
+/// Only a superuser may read the rows behind `pg_roles`, and so their versions. Anyone may read how often they have been
+/// updated, which is reported some seconds late, and starts again after a crash.
+const ROLE_UPDATES: &str = "(SELECT concat_ws(' ', pg_stat_get_tuples_updated('pg_authid'::regclass),
+                                              pg_stat_get_bgwriter_stat_reset_time()))";
+
 fn kind_of(ty: Oid) -> Option<Kind> {
-    let kind = |catalog, schema| Kind { catalog, schema, version: "o.xmin::text", arguments: None };
+    let kind = |catalog, schema| Kind {
+        catalog,
+        schema,
+        version: "o.xmin::text",
+        arguments: None,
+        is_transient: "false",
+        epoch: "''",
+    };
     let (functions, operators) =
         (kind("pg_proc", Some("pronamespace")), kind("pg_operator", Some("oprnamespace")));
     Some(match BuiltIn::from_oid(ty)? {
         // Most DDL writes a table's own row, but only a new name writes that of its row type.
         BuiltIn::REGCLASS => Kind {
             version: "coalesce((SELECT xmin FROM pg_type WHERE oid = o.reltype), o.xmin)::text",
+            is_transient: "o.relkind IN ('i', 'I', 't')",
             ..kind("pg_class", Some("relnamespace"))
         },
         BuiltIn::REGTYPE => kind("pg_type", Some("typnamespace")),
@@ -42,23 +59,25 @@ fn kind_of(ty: Oid) -> Option<Kind> {
         BuiltIn::REGCONFIG => kind("pg_ts_config", Some("cfgnamespace")),
         BuiltIn::REGDICTIONARY => kind("pg_ts_dict", Some("dictnamespace")),
         BuiltIn::REGCOLLATION => kind("pg_collation", Some("collnamespace")),
-        // Only a superuser may read the rows behind this view, and so their versions.
-        BuiltIn::REGROLE | BuiltIn::ACLITEM => Kind { version: "o.rolname::text", ..kind("pg_roles", None) },
+        BuiltIn::REGROLE | BuiltIn::ACLITEM => {
+            Kind { version: "o.rolname::text", epoch: ROLE_UPDATES, ..kind("pg_roles", None) }
+        }
         _ => return None,
     })
 }
 
 impl Kind {
-    /// Leaves out temporary objects.
     fn rows(&self) -> String {
         let catalog = self.catalog;
         match self.schema {
-            Some(schema) => format!(
-                "{catalog} o JOIN pg_namespace n ON n.oid = o.{schema}
-                 AND NOT starts_with(n.nspname, 'pg_temp_') AND NOT starts_with(n.nspname, 'pg_toast_temp_')"
-            ),
+            Some(schema) => format!("{catalog} o JOIN pg_namespace n ON n.oid = o.{schema}"),
             None => format!("{catalog} o"),
         }
+    }
+
+    fn is_transient(&self) -> String {
+        let is_temporary = self.schema.map(|_| "n.nspname ^@ 'pg_temp_' OR n.nspname ^@ 'pg_toast_temp_'");
+        std::iter::once(self.is_transient).chain(is_temporary).join(" OR ")
     }
 
     fn version(&self) -> String {
@@ -87,9 +106,11 @@ pub(super) async fn list(source: &Source, types: &BTreeSet<Oid>) -> Result<Objec
         let name =
             if is_for_grants { "o.rolname::text".into() } else { format!("o.oid::{}::text", ty.name()) };
         let sql = format!(
-            "SELECT *, hashtextextended(name, oid) AS name_hash
-             FROM (SELECT o.oid::int8, {name} AS name, {} AS version FROM {} OFFSET 0) objects",
+            "SELECT *, hashtextextended(name || {}, oid) AS name_hash
+             FROM (SELECT o.oid::int8, {name} AS name, {} AS version, {} AS is_transient FROM {} OFFSET 0) objects",
+            kind.epoch,
             kind.version(),
+            kind.is_transient(),
             kind.rows()
         );
         let objects: Vec<NamedObject> = source.query_as(&sql).await?;
@@ -99,8 +120,18 @@ pub(super) async fn list(source: &Source, types: &BTreeSet<Oid>) -> Result<Objec
 }
 
 /// Opaque, and changes with any of the lists. It takes no query if there are none.
-pub(super) async fn version(source: &Source, types: impl Iterator<Item = Oid>) -> Result<Vec<String>> {
-    let hash = |kind: Kind| format!("SELECT bit_xor({}) FROM {}", kind.version(), kind.rows());
+pub(super) async fn version(
+    source: &Source,
+    types: impl Iterator<Item = Oid>,
+    with_transient: bool,
+) -> Result<Vec<String>> {
+    let hash = |kind: Kind| {
+        let (version, rows, is_transient) = (kind.version(), kind.rows(), kind.is_transient());
+        format!(
+            "SELECT bit_xor({version}) || {}::text FROM {rows} WHERE {with_transient} OR NOT ({is_transient})",
+            kind.epoch
+        )
+    };
     let sql = types.filter_map(kind_of).map(hash).join(";");
     if sql.is_empty() {
         return Ok(Vec::new());

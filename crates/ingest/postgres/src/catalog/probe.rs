@@ -64,6 +64,7 @@ impl CatalogProbe {
         catalog: &mut CatalogReader,
     ) -> Result<CatalogVersion> {
         let Self { source, statement, hierarchies, passing_tables, standby_names } = self;
+        let listed = catalog.objects(scope.has_transient_objects);
         let queries = async {
             hierarchies.watch(source, catalog.hierarchies()).await?;
             let probe = async {
@@ -77,7 +78,7 @@ impl CatalogProbe {
                 hierarchies.version(source),
                 dead_tables,
                 catalog.count_dead_entries(),
-                named_objects::version(source, catalog.objects().keys().copied()),
+                named_objects::version(source, listed.keys().copied(), scope.has_transient_objects),
             )
             .await
         };
@@ -92,7 +93,7 @@ impl CatalogProbe {
         let passing_tables = hierarchy + passing_tables.version(source, dead_tables, &visibility).await?;
         let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
         // The last description may have listed an object or an edit that came after one probe and went before the next.
-        let objects = (objects, catalog.objects(), catalog.editors());
+        let objects = (objects, listed, catalog.editors());
         let parts =
             (row.try_get::<_, i64>(0)?, row.try_get::<_, &str>(5)?, passing_tables, passing_entries, objects);
         Ok(CatalogVersion {

@@ -227,7 +227,7 @@ async fn versions_around_a_vacuum(is_running: bool) -> [u64; 3] {
         Db::build(Postgres::builder().setting("autovacuum", "off"), "CREATE PUBLICATION powersync").await;
     let (mut probe, mut catalog) =
         (db.source.catalog_probe().await.unwrap(), CatalogReader::new(db.source.clone(), PUBLICATION));
-    let scope = CatalogScope { relations: Vec::new(), has_open_names: true };
+    let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
     let mut version = async || probe.version(&scope, &mut catalog).await.unwrap().passing_tables;
     // A vacuum that has not come to its end has left no trace in the counters.
     let vacuum = || {
@@ -271,7 +271,7 @@ async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
     db.create_slot().await;
     let database = Database { slot_prefix: "test_".into(), ..Database::new(db.options.clone()) };
     let connection = database.connect(7).await.unwrap();
-    let scope = CatalogScope { relations: Vec::new(), has_open_names: true };
+    let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
     connection.catalog_version(&scope).await.unwrap();
     assert!(connection.describe(&|_| true).await.unwrap().needs_dead_rows);
     connection.drop_slot(7).await.unwrap();
