@@ -32,7 +32,7 @@ that was not a member became a read replica, whatever it held.
   followed the wrong seeds as if Postgres were down. Now a node that has once read the record does not go without it.
 - With strangers counted as silent, 3 of 3,000 simulation seeds never recovered. Voters that could not start without one
   waited for it, and did not ask for an operator. And a voter whose cluster had been founded anew stayed in Raft for ever.
-  Both now say what is wrong.
+  Both now say what is wrong. In seed 11003388 the strangers were only read replicas by their own logs, which blocks a start just as much.
 - A further seed restored two voters and the record to before a rebuild. They started beside the third, which held the later
   cluster. So a stranger still stops a cold start if it is a fellow voter by its own log, and of a later generation.
 

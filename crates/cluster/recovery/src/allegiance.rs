@@ -62,8 +62,7 @@ impl<'a, N: Name> View<'a, N> {
         let (name, best) = survey.most_advanced().or(self.name.map(|name| (name, self.own)))?;
         let voters =
             Some(best.membership.voters()).filter(|it| !it.is_empty()).unwrap_or_else(|| self.seeds.clone());
-        let is_voter = |(name, it): &(&N, &Report<N>)| voters.contains(name) && it.membership.has_voter(name);
-        let (stranger, _) = survey.strangers.iter().find(is_voter)?;
+        let stranger = survey.strangers.keys().find(|name| voters.contains(name))?;
         let is_blocked = match self.cold_start_by(name, false) {
             Err(Obstacle::NoMajority(_)) => !best.membership.is_quorum(|it| survey.reports.contains_key(it)),
             Err(Obstacle::NotEveryVoter(_) | Obstacle::SilentOwner(..)) => true,

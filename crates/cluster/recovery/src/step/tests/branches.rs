@@ -53,3 +53,11 @@ fn known_issue_a_voter_cannot_lead_just_after_a_copy() {
     let starts = matches!(next_step(&scene.view("a")), Step::Coordinate(_));
     assert!(!starts, "known issue: the cluster goes on from an older log");
 }
+
+/// The record and the disk of `a` are from before the cluster was founded anew, with `a` as its only voter.
+#[test]
+fn a_voter_asks_for_an_operator_if_its_peers_are_the_replicas_of_another_cluster() {
+    let mut scene = estranged(Scene::new(&[9, 9, 9]), "bc");
+    scene.survey.strangers.values_mut().for_each(|it| it.membership = Membership::of(names("a")));
+    scene.expect("a", "an operator: a and b hold data from different");
+}
