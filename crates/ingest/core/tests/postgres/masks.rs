@@ -198,3 +198,13 @@ async fn a_definition_is_held_until_the_record_has_the_column_that_it_masks() {
     drop(lock);
     assert_serves(&rig, SERVED, "people").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a mask of a former name is taken for a constant")]
+async fn known_issue_a_mask_of_a_name_that_was_never_seen_hides_nothing() {
+    let rig = Rig::start(&format!("{PEOPLE} {RENAME};"), &config(MASKED, "people")).await;
+    rig.catch_up().await;
+    let rows = rig.disks.model.lock().published.rows.values().cloned().collect::<String>();
+    assert!(rows.contains("ann"));
+    assert!(!rows.contains("secret"), "known issue: a mask of a former name is taken for a constant");
+}

@@ -258,3 +258,12 @@ fn a_request_that_multiplies_out_is_stopped() {
         assert_eq!(world.resolve_within(&request, Limits::default()).unwrap_err().what, what);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a claim that is text counts as higher than any number")]
+fn known_issue_a_claim_that_is_text_passes_a_numeric_threshold() {
+    let world = World::of(&stream("SELECT * FROM items WHERE auth.parameter('level') >= 3"), tables());
+    let ids = |level: Json| world.ids(&json!({"claims": {"sub": "ada", "level": level}}));
+    assert_eq!([ids(json!(1)), ids(json!(3))], ["", "a b c d"]);
+    assert!(ids(json!("1")).is_empty(), "known issue: a claim that is text counts as higher than any number");
+}
