@@ -35,7 +35,8 @@ can give, and we must first be sure that it did complete that checkpoint. Readin
   the tablet already has everything that it is granted.
 
 Most holds last under a second. Acting at once would show a move from one crew to another as a loss and, a moment later, a gain. So
-the pump waits 2 s first. A round is also no longer given up for a revocation when the next could not begin.
+the first version waited 2 s. On a busy machine the repair after a failover took longer, and a fault test then saw a tablet with a bucket
+too few. We kept its judge, and changed the system: only a hold that `status` lists as a problem lets revocations pass. A round is also no longer given up for a revocation when the next could not begin.
 
 ## What is left
 
@@ -55,3 +56,4 @@ write early. A held tablet's grants are worked out once more, 2 s after they cha
 ## Tests
 
 `operating/revocation.rs`: a held table and a held lookup, each for a connected and a returning tablet.
+`a_revocation_waits_for_the_rest_of_its_commit_unless_the_hold_is_a_lasting_one`.

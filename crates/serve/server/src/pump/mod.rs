@@ -34,7 +34,8 @@ use crate::{Backend, Timeouts, goodbye};
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;
-/// Most holds end sooner, and their tablets then get a revocation together with the rest of its commit.
+/// How often a held tablet asks whether its hold is a lasting one. Most are not, and it then gets a revocation together with
+/// the rest of its commit.
 const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 
 /// All of the node that a stream with a session uses.
@@ -155,6 +156,10 @@ impl Pump {
             may_have_lost.then(|| revoke_at.unwrap_or_else(|| Instant::now() + REVOCATION_DELAY));
         while self.pass.is_none() {
             if self.revoke_at.take_if(|at| *at <= Instant::now()).is_some() {
+                if !node.backend.has_lasting_hold() {
+                    self.revoke_at = Some(Instant::now() + REVOCATION_DELAY);
+                    continue;
+                }
                 self.output().charged.session.allow_revocation();
                 self.update_bytes = None;
                 break;

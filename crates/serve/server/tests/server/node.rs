@@ -52,6 +52,7 @@ pub struct Cluster {
     pub peer_is_ready: watch::Sender<bool>,
     /// While this is false, write checkpoints wait.
     pub source_is_current: watch::Sender<bool>,
+    pub has_lasting_hold: watch::Sender<bool>,
     pub peer_loads: Mutex<Vec<Load>>,
     /// The delays that the next readings give, in turn and over again.
     pub link_delays: Mutex<VecDeque<Duration>>,
@@ -94,6 +95,7 @@ impl Node {
             barrier_open,
             peer_is_ready: watch::Sender::new(false),
             source_is_current: watch::Sender::new(true),
+            has_lasting_hold: watch::Sender::new(false),
             peer_loads: Mutex::default(),
             link_delays: Mutex::new([Duration::ZERO].into()),
             store: store.clone(),
@@ -194,6 +196,12 @@ impl Cluster {
         self.publish(batch);
     }
 
+    pub fn hold(&self, prefix: &str) {
+        let mut batch = BatchBuilder::new(self.store.published());
+        batch.event(Event::Hold(bucketsync_model::Holds([prefix.into()].into())));
+        self.publish(batch);
+    }
+
     fn raise_write_floor(&self, floor: WriteFloor) {
         let mut batch = BatchBuilder::new(self.store.published());
         batch.event(Event::RaiseWriteFloor(floor));
@@ -220,6 +228,10 @@ impl Backend for Cluster {
 
     fn staleness(&self) -> std::time::Duration {
         std::time::Duration::ZERO
+    }
+
+    fn has_lasting_hold(&self) -> bool {
+        *self.has_lasting_hold.borrow()
     }
 
     fn report_load(&self, _: Option<Load>) {}

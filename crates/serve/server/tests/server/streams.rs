@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_client::{Event, Transport};
+use bucketsync_client::{Event, Mode, Tablet, Transport};
 use bucketsync_server::TlsOptions;
 use bucketsync_testkit::Certificates;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use serde_json::Value;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::node::*;
@@ -263,4 +262,30 @@ async fn a_tablet_with_as_many_buckets_as_it_may_have_can_name_them_all() {
         (0..10_000).map(|n| json!({"name": name(n), "after": i64::MAX.to_string()})).collect();
     let request = json!({"buckets": buckets}).to_string();
     node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revocation_waits_for_the_rest_of_its_commit_unless_the_hold_is_a_lasting_one() {
+    let mut options = options();
+    options.timeouts.keepalive = Duration::from_millis(300);
+    let (node, transport) = (Node::start(options).await, Transport::default());
+    node.write("ann", 0..2, 50);
+    node.cluster.put("asked#t[7]", [("other".into(), "{}".into())]);
+    let mut tablet = Tablet::new("a", Mode::Full);
+    let request = tablet.connect_with(json!({"parameters": {"lists": [7]}}).as_object().unwrap());
+    let mut device = Device {
+        connection: node.open(&token("ann"), &request, transport).await.unwrap(),
+        tablet,
+        transport,
+    };
+    device.next_completion().await;
+
+    node.cluster.hold("mine#t");
+    device.connection = node.open(&token("ann"), &device.tablet.connect(), transport).await.unwrap();
+    for _ in 0..15 {
+        assert!(device.connection.next_line().await.unwrap().unwrap().starts_with(br#"{"token_expires_in""#));
+    }
+    node.cluster.has_lasting_hold.send_replace(true);
+    device.next_completion().await;
+    assert_eq!(device.tablet.rows().count(), 2);
 }
