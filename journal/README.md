@@ -191,26 +191,49 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
+- [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
+- [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
+- [A stopping node waited for a whole merge](bug-a-drain-waited-for-a-merge.md)
 - [A stale dump was taken for a `pg_upgrade`](bug-a-dump-passes-for-an-upgrade.md)
+- [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
+- [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
+- [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
+- [A reboot of both sides makes every tablet download everything](bug-a-reboot-renames-every-bucket.md)
+- [A cut download lacked a row for good, when DDL turned a replay into a copy](bug-a-replay-that-became-a-copy.md)
 - [A restart deployed an old file](bug-a-restart-deploys-an-old-file.md)
+- [A restart put off the purge, the scrub and the log's expiry](bug-a-restart-put-off-purge-and-scrub.md)
+- [A restore of both sides: checkpoints went back, and a deploy is undone](bug-a-restore-of-both-sides.md)
 - [The record of an earlier cluster stopped the present one](bug-a-restored-record-of-an-earlier-cluster.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
+- [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
+- [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
+- [Tablets download again after a loss that did not touch them](bug-downloads-after-a-loss-that-touched-nothing.md)
+- [The dry run says that nobody gains anything, and someone does](bug-dry-run-misses-access.md)
+- [A change of edition reaches tablets in two steps](bug-edition-switch-in-two-steps.md)
+- [An emptied voter whose name was late served as a ready read replica](bug-emptied-voter-stays-replica.md)
+- [`erase` said Done while a replica held the row](bug-erase-forgot-a-replica.md)
 - [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
+- [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
 - [Explain answered another question than the one asked](bug-explain-form.md)
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
+- [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)
 - [A shared lookup was bounded by its number of results, and not their size](bug-lookup-outgrows-budget.md)
+- [A lost leader's sessions froze the application, and could keep its successor out](bug-lost-nodes-sessions.md)
+- [A lost slot took the trace of a passing filter with it](bug-lost-slot-loses-dead-entries.md)
 - [A tablet within the limit on buckets could never reconnect](bug-many-buckets-cannot-reconnect.md)
 - [A mask comes off when its column's table moves](bug-mask-comes-off.md)
+- [One migration over many tables stopped every tablet for good](bug-migration-of-many-tables-stops-the-cluster.md)
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
+- [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)
 - [One voter's wrong slot prefix stopped the cluster](bug-one-voter-with-another-prefix.md)
 - [A row that two streams give flipped between their columns](bug-overlapping-streams.md)
@@ -218,20 +241,33 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A priority's completion was skipped when its round was given up](bug-priority-never-completed.md)
 - [Queries that gave out more than they say](bug-queries-that-give-out-more.md)
 - [A node that could verify no token said that it was ready](bug-ready-without-keys.md)
+- [A row could never be fetched by a key whose type was in a closed schema](bug-refetch-by-key.md)
+- [Read replicas stayed with a feeder whose disk hung](bug-replicas-stay-with-a-hung-feeder.md)
 - [A copy that read what it had not described](bug-rows-copied-twice.md)
 - [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
 - [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
+- [No slot could be made beside jobs with many savepoints](bug-slot-snapshot-too-large.md)
+- [A leader that was starved of processor time kept the lead](bug-slow-leader-keeps-the-lead.md)
 - [One snapshot of large rows held all of them in memory](bug-snapshot-holds-whole-bucket.md)
 - [`downloadSnapshot` deleted the app's own files](bug-snapshot-package-deletes-apps-files.md)
 - [After a snapshot, a priority counted as synced while its raw table was empty](bug-snapshot-raw-table-empty-at-priority.md)
 - [A snapshot resumed for the wrong user, and not after an unrelated deploy](bug-snapshot-resume.md)
 - [A sole voter with a damaged log never started](bug-sole-voter-with-a-damaged-log.md)
 - [A node with an older `--peers` never found the cluster](bug-stale-peers.md)
+- [Restarting a standby made the leader drop its slot](bug-standby-restart-drops-slot.md)
+- [Damage that `verify --repair` could not mend](bug-stray-rows.md)
+- [Rows that were streamed otherwise than they were copied](bug-streamed-otherwise-than-copied.md)
+- [A vacuum hid a short-lived table](bug-table-passes-during-vacuum.md)
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
 - [A truncated partition passed for one that had been empty](bug-truncate-taken-for-empty.md)
+- [One table's name stopped every checkpoint](bug-unconvertible-name.md)
 - [`status` and `explain` showed an unknown lag as none](bug-unknown-lag-shown-as-fine.md)
+- [Updates that name no row starved a table's copy](bug-updates-that-name-no-row.md)
 - [Disks from before a rebuild undid its deploys](bug-versions-of-another-history.md)
 - [A stream that waited for its user's turn went silent, and outlived its token](bug-waiting-stream-outlives-token.md)
+- [Four things that a cold start cannot know](bug-what-a-cold-start-cannot-know.md)
+- [A transaction of wide rows takes a node past its memory budget](bug-wide-rows-pass-the-budget.md)
 - [Write checkpoints were taken back, and a missed deploy needed Postgres](bug-write-checkpoints-taken-back.md)
+- [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)
