@@ -243,6 +243,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A node that could verify no token said that it was ready](bug-ready-without-keys.md)
 - [A row could never be fetched by a key whose type was in a closed schema](bug-refetch-by-key.md)
 - [Read replicas stayed with a feeder whose disk hung](bug-replicas-stay-with-a-hung-feeder.md)
+- [Roles that swapped names and swapped back left a wrong name for good](bug-roles-swap-names.md)
 - [A copy that read what it had not described](bug-rows-copied-twice.md)
 - [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
 - [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
@@ -261,6 +262,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
+- [`REINDEX CONCURRENTLY` starved a `regclass` column's table, and temporary names stayed](bug-transient-objects.md)
 - [A truncated partition passed for one that had been empty](bug-truncate-taken-for-empty.md)
 - [One table's name stopped every checkpoint](bug-unconvertible-name.md)
 - [`status` and `explain` showed an unknown lag as none](bug-unknown-lag-shown-as-fine.md)
