@@ -44,6 +44,10 @@ too few. We kept its judge, and changed the system: only a hold that `status` li
   tables for a renamed column.
 - A tablet that was cut off between two checkpoints. Some of its buckets are ahead, and the ops to level the others may be compacted
   away. Dropping those buckets as well would show tables as empty that are not. We chose the delay, which the brief allows.
+- An app that has written during the hold, as an independent test of this fix by a model found. The SDK applies no checkpoint until one
+  carries the write's number. Sending that number would make the user's own change vanish for as long as the hold lasts.
+- The same test saw a returning tablet's write checkpoint fall. The record keeps only its newest number. Sending such a tablet nothing would
+  keep that promise and the leak, for every client that repeats its request as it connects. The SDK ignores the lower number.
 
 Each has a `known_issue_` test beside the others.
 

@@ -126,3 +126,17 @@ async fn known_issue_a_revocation_waits_for_a_held_tablet_that_was_cut_off() {
     assert_eq!(others(&device), before, "it shows half of a commit");
     assert!(is_revoked, "known issue: a tablet between two checkpoints keeps a lost bucket during a hold");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an app that awaits its write shows no revocation during a hold")]
+async fn known_issue_a_revocation_waits_for_the_apps_own_write() {
+    let (cluster, postgres, mut device, mut connection) = synced().await;
+    hold(&cluster, &postgres, "ALTER TABLE notices RENAME draft TO renamed").await;
+    device.tablet.await_write(crate::write_checkpoints::choose(&cluster, 1 << 62).await);
+    postgres.sql(REVOKE).unwrap();
+    assert!(reaches(&mut device, &mut connection, |it| it.tablet.buckets().count() == 2).await);
+    assert!(
+        device.titles("jobs").is_empty(),
+        "known issue: an app that awaits its write shows no revocation during a hold"
+    );
+}

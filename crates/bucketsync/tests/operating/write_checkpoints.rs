@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::support::*;
 use crate::upgrade::copy;
 
-async fn choose(cluster: &Cluster, number: u64) -> u64 {
+pub async fn choose(cluster: &Cluster, number: u64) -> u64 {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let request = reqwest::Client::new().post(format!("{}/sync/checkpoint-request", cluster.node(0).url()));
     let body = json!({"client_id": "tablet-1", "checkpoint_request_id": number}).to_string();
