@@ -159,7 +159,8 @@ impl Task {
     }
 
     /// Walks the table's records beside the keys seen. A record that the copy has only just written may not be in the
-    /// index yet, and says that there is one row. If the table `has_key`, a row that was seen twice is still one.
+    /// index yet, and says that there is one row. The index may then still show one that has been tidied away, so no
+    /// higher count is trusted. If the table `has_key`, a row that was seen twice is still one.
     async fn recount(&self, table: TableId, seen: &Sorted, removes_unseen: bool, has_key: bool) -> Result {
         let records = self.preparer.index.records(table).map(|entry| -> Result<_> {
             let (key, bytes) = entry?;
@@ -173,7 +174,7 @@ impl Task {
                 EitherOrBoth::Right(seen) => Some(seen?).filter(|&(_, count)| count != 1),
                 EitherOrBoth::Both(record, seen) => {
                     let (record, seen) = (record?, seen?);
-                    (record != seen).then_some(seen)
+                    (record != seen || seen.1 != 1).then_some(seen)
                 }
             })
         });

@@ -228,3 +228,34 @@ async fn a_row_that_is_written_between_the_census_and_the_switch_is_not_missed()
         never = write => never,
     }
 }
+
+/// The heir's outputs are tidied away while the table is repaired, and the row index learns of neither in time.
+#[tokio::test]
+async fn identical_rows_stay_counted_through_a_takeover_on_a_slow_log() {
+    let mut rig = start(0, &[ALL_ITEMS]).await;
+    rig.options.in_flight_bytes = 1 << 30;
+    rig.change_leader().await;
+    rig.sql(
+        "CREATE TABLE tags (id int, list text); ALTER TABLE tags REPLICA IDENTITY FULL;
+         INSERT INTO tags SELECT n / 2, 'list1' FROM generate_series(0, 79999) n",
+    );
+    rig.catch_up().await;
+    let name = prefix(&rig);
+    let earlier = ops(&rig, &name);
+    let repaired = name.clone();
+    rig.stall_when(move |model| model.ops_by_prefix[&repaired] > earlier);
+    let queries = [ALL_ITEMS, "SELECT * FROM tags WHERE list = bucket.list"];
+    let version = rig.begin_deploy(&config(&queries)).await.version;
+    rig.until("the repair to begin", async || rig.disks.is_stalled().then_some(())).await;
+    // If tidying happens to wait for the log, so does the copy, which is then safe.
+    let snapshots = "SELECT count(*) FROM pg_stat_activity WHERE xact_start IS NOT NULL
+                     AND backend_type = 'client backend' AND pid != pg_backend_pid()";
+    let read = rig.until("the table to be read", async || (rig.sql(snapshots) == "0").then_some(()));
+    _ = tokio::time::timeout(std::time::Duration::from_secs(10), read).await;
+    rig.unstall();
+    rig.active(version).await;
+    assert_eq!(prefix(&rig), name);
+
+    rig.sql("DELETE FROM tags WHERE ctid IN (SELECT min(ctid) FROM tags GROUP BY id)");
+    assert_serves(&rig, &queries).await;
+}
