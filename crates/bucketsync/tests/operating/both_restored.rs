@@ -69,6 +69,21 @@ async fn a_tablets_checkpoint_does_not_go_back_whether_or_not_the_lost_changes_w
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_a_reboot_a_tablet_that_missed_a_deploy_is_served_while_the_source_is_away() {
+    let (cluster, mut postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::with_token(cluster.token("ada")));
+    back_up(&cluster, &mut postgres).await;
+    device.sync(node, &postgres).await;
+    let file = cluster.config_path().with_file_name("notices.yaml");
+    std::fs::write(&file, "bucket_definitions: {everyone: {data: [SELECT * FROM notices]}}").unwrap();
+    node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
+
+    postgres.stop().unwrap();
+    next_checkpoint(&mut device, node).await;
+    assert_eq!((device.titles("jobs").len(), device.titles("notices").len()), (0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a checkpoint went back")]
 async fn known_issue_the_checkpoint_of_a_tablet_with_no_position_goes_back() {
     let (before, after) = checkpoints_around_restore("in no crew", "north").await;

@@ -15,16 +15,13 @@ const MAX_ERAS_PAST_LOSS: u32 = 256;
 pub async fn pass(shared: &Shared, request: &StreamRequest) -> Result<(), Refusal> {
     let store = shared.hub.store();
     let Some(lost_before) = store.lost_before() else { return Ok(()) };
-    let catalog = store.catalog();
-    let is_ours =
-        |name| catalog.iter().flat_map(|it| it.prefixes.values()).any(|it| it == bucket_prefix(name));
     // A bucket's position is that of its last op. The checkpoint may have been anywhere later in that era.
     let (checkpoint, latest_era) = (store.snapshot().checkpoint(), lost_before.era().0 + MAX_ERAS_PAST_LOSS);
     let late = request
         .buckets
         .iter()
         .filter(|it| (checkpoint.era().0..=latest_era).contains(&it.after.op().era().0));
-    let lost = late.filter(|it| it.after.op() > checkpoint || !is_ours(&it.name));
+    let lost = late.filter(|it| !store.may_have_served(bucket_prefix(&it.name), it.after.op()));
     let Some(newest) = lost.map(|it| it.after.op()).max() else { return Ok(()) };
     loop {
         let era = store.snapshot().checkpoint().era();

@@ -171,6 +171,11 @@ impl Store {
         self.snapshot().0.timeline.lost_before
     }
 
+    /// Whether this history can have sent an id of the current era in a bucket with this prefix.
+    pub fn may_have_served(&self, prefix: &str, id: OpId) -> bool {
+        self.snapshot().0.timeline.may_have_served(prefix, id)
+    }
+
     /// The last cold start after which the leader has caught up with the source.
     pub fn confirmed_incarnation(&self) -> Option<u64> {
         self.snapshot().0.timeline.confirmed_incarnation

@@ -1,5 +1,6 @@
 //! Everything that the log has said which is not about one bucket.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 const MAX_GAPS: usize = 1024;
 /// Whether checkpoints were lost in the latest gaps may not be known yet.
 const UNDECIDED_GAPS: usize = 64;
+const MAX_FORMER_PREFIXES: usize = 4096;
 
 /// A run of ids that were used, all in one era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,9 @@ pub(crate) struct Timeline {
     pub format_2_through: Option<Era>,
     /// Prefixes whose buckets the next flush forgets.
     pub dropped: Vec<String>,
+    /// Prefixes that stopped being served in the era of the last change of catalog, each with its last checkpoint.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_prefixes: Arc<Vec<(String, OpId)>>,
     unpublished_events: Vec<Event>,
     eras: Vec<Span>,
 }
@@ -90,11 +95,15 @@ impl Timeline {
         if !batch.publishes {
             return false;
         }
+        let previous = self.published;
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
         let mut concerns_all = false;
-        for event in self.unpublished_events.drain(..) {
+        for event in std::mem::take(&mut self.unpublished_events) {
             match event {
-                Event::Activate(catalog) => (self.catalog, concerns_all) = (Some(Arc::new(catalog)), true),
+                Event::Activate(catalog) => {
+                    self.activate(catalog, previous);
+                    concerns_all = true;
+                }
                 Event::Hold(holds) => {
                     concerns_all |= self.holds.as_ref().is_some_and(|earlier| !earlier.0.is_subset(&holds.0));
                     self.holds = (!holds.is_empty()).then(|| Arc::new(holds));
@@ -108,6 +117,24 @@ impl Timeline {
             }
         }
         concerns_all
+    }
+
+    /// `previous` is the last checkpoint of the catalog that it replaces.
+    fn activate(&mut self, catalog: Catalog, previous: OpId) {
+        let kept: BTreeSet<_> = catalog.prefixes.values().collect();
+        let gone = self.catalog.iter().flat_map(|it| it.prefixes.values()).filter(|it| !kept.contains(it));
+        let former = Arc::make_mut(&mut self.former_prefixes);
+        former.extend(gone.map(|prefix| (prefix.clone(), previous)));
+        former.retain(|(_, last)| last.era() == self.published.era());
+        former.drain(..former.len().saturating_sub(MAX_FORMER_PREFIXES));
+        self.catalog = Some(Arc::new(catalog));
+    }
+
+    /// Whether this history can have sent an id of the current era in a bucket with this prefix.
+    pub fn may_have_served(&self, prefix: &str, id: OpId) -> bool {
+        let is_active = self.catalog.iter().flat_map(|it| it.prefixes.values()).any(|it| it == prefix);
+        is_active && id <= self.published
+            || self.former_prefixes.iter().any(|(it, last)| it == prefix && id <= *last)
     }
 
     fn limit_gaps(&mut self) {
