@@ -199,6 +199,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
 - [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
 - [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
+- [After a reboot, a tablet that had missed a deploy needed Postgres](bug-a-missed-deploy-passes-for-lost-history.md)
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
 - [A reboot of both sides makes every tablet download everything](bug-a-reboot-renames-every-bucket.md)
 - [A cut download lacked a row for good, when DDL turned a replay into a copy](bug-a-replay-that-became-a-copy.md)
@@ -208,6 +209,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The record of an earlier cluster stopped the present one](bug-a-restored-record-of-an-earlier-cluster.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
+- [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
+- [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)

@@ -13,7 +13,7 @@ use crate::schema::names::{Subject, unresolved};
 use crate::validate::check_plan;
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
-const MAX_CONFIG_BYTES: usize = 1 << 20;
+pub const MAX_CONFIG_BYTES: usize = 1 << 20;
 
 /// What a deploy does about a table or column that the source lacks.
 #[derive(Clone, Copy, PartialEq)]

@@ -29,6 +29,9 @@ pub struct ConfigFiles {
     /// The hash and the version of the last deploy, if a node's file made it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     file_deploy: Option<(u64, u64)>,
+    /// False if a leader of an earlier release wrote this, since it keeps no `file_deploy`.
+    #[serde(default)]
+    keeps_file_deploy: bool,
 }
 
 impl ConfigFiles {
@@ -37,10 +40,30 @@ impl ConfigFiles {
     }
 
     pub fn is_edit(&self, Offer { file, previous, previous_version }: Offer) -> bool {
-        // A node that was away may go from the same text to one that has since been undone.
-        let undoes = |(hash, version)| previous == Some(hash) && previous_version >= Some(version);
-        previous.is_some_and(|previous| previous != file)
-            && (!self.known.contains(&file) || self.file_deploy.is_some_and(undoes))
+        let Some(previous) = previous else { return false };
+        // A node remembers a file that was refused only after it had been answered.
+        let was_refused = |hash| self.refused_files.contains(&hash);
+        // A node that was away may go from the same text to one that has since been undone. One that last started under an
+        // earlier release has kept no version.
+        let undoes = |(hash, version)| {
+            (previous == hash || was_refused(previous)) && previous_version.is_none_or(|it| it >= version)
+        };
+        was_refused(file)
+            || previous != file && (!self.known.contains(&file) || self.file_deploy.is_some_and(undoes))
+    }
+
+    /// Earlier releases noted only files, so the latest of them made the last deploy if it has the `newest` config's hash.
+    pub fn upgrade(&mut self, newest: Option<u64>) {
+        if !std::mem::replace(&mut self.keeps_file_deploy, true) {
+            self.file_deploy = newest.filter(|hash| self.known.last() == Some(hash)).map(|hash| (hash, 0));
+        }
+    }
+
+    /// Forgets the deploys since `earlier`, but no refusal.
+    pub fn go_back_to(&mut self, earlier: Self) {
+        for file in std::mem::replace(self, earlier).refused_files {
+            self.note_refusal(file);
+        }
     }
 
     /// Whether the last deploy was of this text, and by a node's file.
@@ -55,6 +78,7 @@ impl ConfigFiles {
         }
         self.note(hash);
         self.file_deploy = file_version.map(|version| (hash, version));
+        self.keeps_file_deploy = true;
     }
 
     pub fn note_refusal(&mut self, file: u64) {
@@ -67,6 +91,7 @@ impl ConfigFiles {
     }
 
     pub fn note(&mut self, hash: u64) {
+        self.refused_files.retain(|file| *file != hash);
         remember(&mut self.known, hash);
     }
 
@@ -118,6 +143,26 @@ mod tests {
         }
         assert!(!files.is_edit(offer(20, 10, 1)));
         assert!(files.is_edit(offer(20, 10, 3)));
+    }
+
+    #[test]
+    fn a_file_may_go_back_from_one_that_an_earlier_release_deployed() {
+        let upgraded = |stored: &str, newest| {
+            let mut files: ConfigFiles = serde_json::from_str(stored).unwrap();
+            files.upgrade(Some(newest));
+            files
+        };
+        for back in [offer(10, 20, 2), Offer { file: 10, previous: Some(20), previous_version: None }] {
+            assert!(upgraded(r#"{"files": [10, 20]}"#, 20).is_edit(back));
+            assert!(!upgraded(r#"{"files": [10, 20]}"#, 30).is_edit(back), "a command came later");
+            let mut files = ConfigFiles::default();
+            files.note_deploy(10, Some(1));
+            files.note_deploy(20, None);
+            assert!(
+                !upgraded(&serde_json::to_string(&files).unwrap(), 20).is_edit(back),
+                "this release's command"
+            );
+        }
     }
 
     #[test]

@@ -121,6 +121,11 @@ impl HistoryWriter {
                 changes.put(Key::config(catalog.version), &encode(&version));
             }
         }
+        for &version in &configs.undone_versions {
+            if self.stored.remove(&version).is_some() {
+                changes.put(Key::config(version), &[]);
+            }
+        }
         // However many deploys are called off, a rollback needs the config that served before the active one.
         let finished = self.stored.iter().filter(|(_, is_unfinished)| !**is_unfinished);
         let needed = finished.map(|(&version, _)| version).rev().take(2).collect_vec();

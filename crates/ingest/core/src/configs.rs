@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config_files::ConfigFiles;
+use crate::deploy::Unchecked;
 use crate::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
@@ -51,8 +52,12 @@ pub struct Configs {
     pub definitions: BTreeMap<DefinitionId, String>,
     /// Prefixes whose buckets have yet to be dropped.
     pub retired: Vec<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unchecked: Option<Unchecked>,
+    /// Oldest first. Each replaced the one before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchecked_deploys: Vec<Unchecked>,
+    /// The latest versions that were undone once they had been checked. The history leaves them out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undone_versions: Vec<u64>,
     /// While no config is active: the one by which tablets have rows all the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     predecessor: Option<Predecessor>,
@@ -60,15 +65,6 @@ pub struct Configs {
     last_version: u64,
     #[serde(flatten)]
     pub files: ConfigFiles,
-}
-
-/// A deploy that came while the source's catalog was out of reach. It is undone if that would have refused it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Unchecked {
-    pub version: u64,
-    pub may_wait: bool,
-    /// The text of the pending config that it replaced.
-    pub displaced: Option<String>,
 }
 
 /// A config whose buckets are lost.

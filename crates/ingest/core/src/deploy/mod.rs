@@ -8,11 +8,13 @@
 //! | `takeover` | Which edited definitions keep the buckets of those that they replace |
 //! | `rebuild` | When a definition that is built again switches to its new buckets |
 //! | `standby` | How long a replaced config is kept up for a rollback |
+//! | `unchecked` | Whether a deploy that came while the source was away is undone |
 //! | `upgrade` | What to do about a stored config whose meaning has changed |
 
 mod rebuild;
 mod standby;
 mod takeover;
+mod unchecked;
 mod upgrade;
 
 use std::collections::BTreeSet;
@@ -26,10 +28,11 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::takeover::Takeovers;
+pub use self::unchecked::Unchecked;
 use crate::admission::{self, IfMissing, admit, compile};
 use crate::census::{Census, Count};
 use crate::config_files::Offer;
-use crate::configs::Unchecked;
+use crate::configs::Configs;
 use crate::recorder::Recorder;
 use crate::request::Responder;
 use crate::rules::{ReaderIndex, Rules};
@@ -191,7 +194,7 @@ impl Deploys {
     ) -> stop::Result {
         assert!(Arc::ptr_eq(&self.reviewed.0, &self.rules), "the tables were reviewed under other rules");
         self.finish_switch(writer);
-        if writer.state().configs.unchecked.is_some() && self.undo_if_refused(writer) {
+        if !writer.state().configs.unchecked_deploys.is_empty() && self.undo_if_refused(writer) {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -295,7 +298,10 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, IfMissing::Wait);
-        let files = &mut writer.state_mut().configs.files;
+        let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
+        if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {
+            unchecked.file = Some(file);
+        }
         match &outcome {
             Ok(reply) if reply.started => files.note_deploy(file, Some(reply.version)),
             Ok(_) => files.note(file),
@@ -318,7 +324,7 @@ impl Deploys {
             && self.broken_config.is_none()
         {
             let version = newest.version;
-            if let Some(unchecked) = &mut writer.state_mut().configs.unchecked {
+            if let Some(unchecked) = writer.state_mut().configs.unchecked_deploys.last_mut() {
                 unchecked.may_wait |= if_missing == IfMissing::Wait;
             }
             return Ok(DeployReply { version, started: false, warnings });
@@ -330,16 +336,13 @@ impl Deploys {
         if self.broken_config.take().is_some() {
             state.abandon_configs();
         }
-        let pending = state.configs.pending.as_ref();
-        let displaced = match state.configs.unchecked.take() {
-            Some(earlier) => earlier.displaced,
-            None => pending.map(|pending| pending.config.clone()),
-        };
+        let displaced = state.configs.pending.as_ref().map(|pending| pending.config.clone());
         let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
         if self.publication.is_none() && state.configs.active.is_some() {
-            let may_wait = if_missing == IfMissing::Wait;
-            state.configs.unchecked = Some(Unchecked { version, may_wait, displaced });
+            unchecked::note(&mut state.configs, version, if_missing, displaced);
             warnings.push(UNCHECKED.into());
+        } else {
+            state.configs.unchecked_deploys.clear();
         }
         let readers = ReaderIndex::new(&plan);
         let is_read =
@@ -349,33 +352,6 @@ impl Deploys {
         self.recompile(writer);
         self.show(writer.state(), None);
         Ok(DeployReply { version, started: true, warnings })
-    }
-
-    /// Checks a deploy that came with no catalog to check it by. Returns whether the configs have changed.
-    fn undo_if_refused(&mut self, writer: &mut Writer) -> bool {
-        let unchecked = writer.state_mut().configs.unchecked.take();
-        let (state, Unchecked { version, may_wait, displaced }) =
-            (writer.state(), unchecked.expect("there is one"));
-        let is_pending = state.configs.pending.as_ref().is_some_and(|pending| pending.version == version);
-        // There is no going back to a config that a lost deploy had replaced.
-        let active =
-            state.configs.active.as_ref().filter(|_| is_pending && !state.identity.recorded.awaits_config());
-        let Some((active, plan)) = active.zip(self.rules.pending_plan()) else { return false };
-        let if_missing = if may_wait { IfMissing::Wait } else { IfMissing::Refuse };
-        let Err(why) = admit(&state.configs, self.publication.as_deref(), plan, if_missing) else {
-            return false;
-        };
-        tracing::warn!(version, "a sync config was not deployed: {why}");
-
-        let config = displaced.unwrap_or_else(|| active.config.clone());
-        // The description does not cover its tables, and it was admitted before.
-        let publication = self.publication.take();
-        let outcome = self.start_deploy(writer, &config, IfMissing::Wait);
-        self.publication = publication;
-        let configs = &mut writer.state_mut().configs;
-        configs.unchecked = None;
-        configs.files.note_deploy(config_hash(&config), None);
-        outcome.is_ok_and(|reply| reply.started)
     }
 
     /// Has `status` show this version as active, from the next checkpoint.

@@ -8,6 +8,7 @@ use bucketsync_row_index::{Changes, Key};
 use super::State;
 use super::table_storage::{ExtraEntries, StoredTables};
 use crate::config_history::{self, HistoryWriter};
+use crate::configs::config_hash;
 use crate::json::{decode, encode};
 use crate::{IndexError, RowIndex};
 
@@ -18,6 +19,7 @@ impl State {
         let [followed, parked] = StoredTables::load(index)?.into_tables();
         state.tables.restore(followed, parked);
         // Earlier releases did not note the texts that a command had deployed.
+        state.configs.files.upgrade(state.configs.newest().map(|it| config_hash(&it.config)));
         state.configs.files.note_earlier(&config_history::hashes(index)?);
         Ok(Some(state))
     }

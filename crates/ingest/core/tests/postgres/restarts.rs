@@ -203,3 +203,52 @@ async fn a_deploy_that_comes_while_the_source_is_away_is_undone_if_it_would_have
         }
     }
 }
+
+const TYPO: &str = "bucket_definitions: {typo: {data: [SELECT * FROM things]}}";
+
+async fn stop_source(rig: &mut Rig) {
+    rig.postgres_mut().stop().unwrap();
+    rig.status_until("the outage", |status| status.stopped_because.is_some()).await;
+}
+
+/// Brings the source back, and gives the history once a later version than `refused` is active.
+async fn undo(rig: &mut Rig, refused: u64) -> ConfigHistory {
+    rig.postgres_mut().restart().unwrap();
+    rig.status_until("the undoing", |status| status.config_version > refused).await;
+    history(rig).await
+}
+
+#[tokio::test]
+async fn a_deploy_that_was_undone_is_not_what_a_rollback_goes_to() {
+    let mut rig = Rig::start(ITEMS, BY_LIST).await;
+    rig.deploy(WIDE).await;
+    stop_source(&mut rig).await;
+    rig.begin_deploy(AFTER_RENAME).await;
+    let refused = rig.begin_deploy(TYPO).await.version;
+    assert_eq!(undo(&mut rig, refused).await.previous().unwrap().config, BY_LIST);
+}
+
+#[tokio::test]
+async fn a_deploy_that_was_undone_does_not_cancel_an_unchecked_one_before_it() {
+    let mut rig = start_from_file().await;
+    stop_source(&mut rig).await;
+    rig.begin_deploy(NARROW).await;
+    let refused = rig.begin_deploy(TYPO).await.version;
+    undo(&mut rig, refused).await;
+    rig.comes_to_serve("narrow", "SELECT '[]'::jsonb, '{\"id\": 1}'::jsonb").await;
+}
+
+#[tokio::test]
+async fn a_file_that_was_undone_is_tried_again_and_may_be_edited_back() {
+    const NO_ID: &str = "bucket_definitions: {notes: {data: [SELECT * FROM notes]}}";
+    for next in [NO_ID, BY_LIST] {
+        let mut rig = start_from_file().await;
+        rig.sql("CREATE TABLE notes (n int PRIMARY KEY)");
+        rig.active(rig.offer(WIDE, Some(BY_LIST)).await.version).await;
+        stop_source(&mut rig).await;
+        let refused = rig.offer(NO_ID, Some(WIDE)).await.version;
+        undo(&mut rig, refused).await;
+        rig.sql("ALTER TABLE notes ADD id int");
+        assert!(rig.offer(next, Some(NO_ID)).await.started);
+    }
+}

@@ -1,0 +1,77 @@
+//! Deploys that came while the source's catalog was out of reach. They are checked later, newest first, and one that would
+//! have been refused is undone.
+
+use serde::{Deserialize, Serialize};
+
+use super::Deploys;
+use crate::admission::{IfMissing, MAX_CONFIG_BYTES, admit};
+use crate::config_files::{ConfigFiles, remember};
+use crate::configs::Configs;
+use crate::writer::Writer;
+
+const DEPLOYS_KEPT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unchecked {
+    version: u64,
+    pub(super) may_wait: bool,
+    /// Its hash, if it is a node's file.
+    pub(super) file: Option<u64>,
+    /// The text of the pending config that it replaced.
+    displaced: Option<String>,
+    files_before: ConfigFiles,
+}
+
+/// Forgets the oldest unchecked deploys if the state has no room for them.
+pub fn note(configs: &mut Configs, version: u64, if_missing: IfMissing, displaced: Option<String>) {
+    let (may_wait, files_before) = (if_missing == IfMissing::Wait, configs.files.clone());
+    let deploys = &mut configs.unchecked_deploys;
+    deploys.push(Unchecked { version, may_wait, file: None, displaced, files_before });
+    let bytes =
+        |deploys: &[Unchecked]| deploys.iter().flat_map(|it| &it.displaced).map(String::len).sum::<usize>();
+    while deploys.len() > DEPLOYS_KEPT || deploys.len() > 1 && bytes(deploys) > MAX_CONFIG_BYTES {
+        let oldest = deploys.remove(0);
+        (deploys[0].displaced, deploys[0].files_before) = (oldest.displaced, oldest.files_before);
+    }
+}
+
+impl Deploys {
+    /// Checks the newest of them. Returns whether the configs have changed.
+    pub(super) fn undo_if_refused(&mut self, writer: &mut Writer) -> bool {
+        let mut earlier = std::mem::take(&mut writer.state_mut().configs.unchecked_deploys);
+        let Some(Unchecked { version, may_wait, file, displaced, files_before }) = earlier.pop() else {
+            return false;
+        };
+        let state = writer.state();
+        let is_pending = state.configs.pending.as_ref().is_some_and(|pending| pending.version == version);
+        // There is no going back to a config that a lost deploy had replaced.
+        let active =
+            state.configs.active.as_ref().filter(|_| is_pending && !state.identity.recorded.awaits_config());
+        let Some((active, plan)) = active.zip(self.rules.pending_plan()) else { return false };
+        let if_missing = if may_wait { IfMissing::Wait } else { IfMissing::Refuse };
+        let Err(why) = admit(&state.configs, self.publication.as_deref(), plan, if_missing) else {
+            return false;
+        };
+        tracing::warn!(version, "a sync config was not deployed: {why}");
+
+        let config = displaced.unwrap_or_else(|| active.config.clone());
+        // The description does not cover its tables. It was admitted before, or is checked next.
+        let publication = self.publication.take();
+        let outcome = self.start_deploy(writer, &config, IfMissing::Wait);
+        self.publication = publication;
+        let configs = &mut writer.state_mut().configs;
+        configs.unchecked_deploys.clear();
+        let Some(reply) = outcome.ok().filter(|reply| reply.started) else { return false };
+
+        remember(&mut configs.undone_versions, version);
+        if let Some(next) = earlier.last_mut() {
+            remember(&mut configs.undone_versions, std::mem::replace(&mut next.version, reply.version));
+        }
+        configs.unchecked_deploys = earlier;
+        configs.files.go_back_to(files_before);
+        if let Some(file) = file {
+            configs.files.note_refusal(file);
+        }
+        true
+    }
+}
