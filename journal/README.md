@@ -227,6 +227,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Explain answered another question than the one asked](bug-explain-form.md)
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)
+- [The upgrade held streams whose queries were exact](bug-harmless-configs-held.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
 - [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)
 - [A shared lookup was bounded by its number of results, and not their size](bug-lookup-outgrows-budget.md)
@@ -245,7 +246,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Queries that gave out more than they say](bug-queries-that-give-out-more.md)
 - [A node that could verify no token said that it was ready](bug-ready-without-keys.md)
 - [A row could never be fetched by a key whose type was in a closed schema](bug-refetch-by-key.md)
+- [A stream that a user did not have decided which copy of a row she saw](bug-repeated-query-takes-last-place.md)
 - [Read replicas stayed with a feeder whose disk hung](bug-replicas-stay-with-a-hung-feeder.md)
+- [A row with a JSON map of its members' roles was left out](bug-role-map-over-the-limit.md)
 - [Roles that swapped names and swapped back left a wrong name for good](bug-roles-swap-names.md)
 - [A copy that read what it had not described](bug-rows-copied-twice.md)
 - [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
@@ -274,5 +277,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A stream that waited for its user's turn went silent, and outlived its token](bug-waiting-stream-outlives-token.md)
 - [Four things that a cold start cannot know](bug-what-a-cold-start-cannot-know.md)
 - [A transaction of wide rows takes a node past its memory budget](bug-wide-rows-pass-the-budget.md)
+- [Comparisons still differed from Postgres's just after midnight, or inside `coalesce`](bug-wrapped-comparisons.md)
 - [Write checkpoints were taken back, and a missed deploy needed Postgres](bug-write-checkpoints-taken-back.md)
 - [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)

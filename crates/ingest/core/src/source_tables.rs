@@ -47,7 +47,7 @@ fn class_of(ty: &Type, name: &str, collation: Option<Collation>) -> ColumnType {
         (Type::TimestampTz, _) => ColumnType::Timestamp,
         (Type::Timestamp, _) => ColumnType::LocalTimestamp,
         (Type::Enum(labels), _) => ColumnType::Enum(labels.iter().map(|(_, label)| label.clone()).collect()),
-        (Type::Text, _) if collation == Some(Collation::Nondeterministic) => ColumnType::CaselessText,
+        (Type::Text, _) if collation == Some(Collation::Nondeterministic) => ColumnType::LooseText,
         (Type::Text, "text" | "character varying" | "name" | "\"char\"") => match collation {
             Some(_) => ColumnType::CollatedText,
             None => ColumnType::Text,

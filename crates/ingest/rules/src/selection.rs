@@ -67,7 +67,7 @@ pub struct Selection {
     pub shape: Shape,
     /// Where the config first names each column of the table.
     pub mentions: Vec<(String, Place)>,
-    /// Greater for one that the config gives later. It counts where it is given last.
+    /// Greater for one that the config gives later. One that it repeats has a single place.
     pub order: usize,
 }
 

@@ -10,7 +10,8 @@ async fn nan_far_times_and_midnight_pass_the_conditions_that_they_pass_in_postgr
         "CREATE TABLE t (id serial PRIMARY KEY, f float8, at timestamptz, day date, price numeric);
          INSERT INTO t (f, at, day) VALUES ('NaN', '10000-01-01', '10000-01-01'), (1, '2020-01-01', '2020-01-01'),
            (NULL, NULL, NULL), (3, '2030-01-01 BC', '2030-01-01 BC');
-         UPDATE t SET price = (ARRAY['NaN', 5, NULL, 'Infinity']::numeric[])[id]",
+         UPDATE t SET price = (ARRAY['NaN', 5, NULL, 'Infinity']::numeric[])[id];
+         INSERT INTO t (at) VALUES ('2020-01-01 00:00:00.25')",
     );
     for query in [
         "SELECT id FROM t WHERE f IS NULL",
@@ -20,6 +21,9 @@ async fn nan_far_times_and_midnight_pass_the_conditions_that_they_pass_in_postgr
         "SELECT id FROM t WHERE at > '2020-01-01'",
         "SELECT id FROM t WHERE '2020-01-01' >= at",
         "SELECT id FROM t WHERE CAST(price AS real) < 100",
+        "SELECT id FROM t WHERE CAST(coalesce(price, '0') AS real) < 1",
+        "SELECT id FROM t WHERE coalesce(at, '2019-01-01') > '2020-01-01'",
+        "SELECT id FROM t WHERE CASE WHEN id > 0 THEN at END <= '2020-01-01'",
         "SELECT id FROM t WHERE day >= '2024-01-01'",
         "SELECT id, CASE WHEN at IS NULL THEN 'shown' END AS body FROM t",
     ] {

@@ -3,7 +3,7 @@
 //! A definition is identified by its contents alone. Equal ones are stored once, whichever streams they come
 //! from. Unequal ones are merged only within one stream, so editing a stream never touches another's buckets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use indexmap::{IndexMap, IndexSet};
 
@@ -15,6 +15,7 @@ use super::lower::{Context, Language, lower};
 use super::order::bridge;
 use super::output::Output;
 use super::query::{Query, Scalar, Sources, Term};
+use super::repeats::{Repeats, Use};
 use super::report::{Checked, Problem, Report};
 use super::review::{Queries, Split};
 use super::route::{self, Registry};
@@ -52,12 +53,14 @@ pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Pla
         }
     }
     queries.review_offline(report);
+    let definitions = Vec::from_iter(shared.definitions.into_values());
+    shared.repeats.check(&definitions, report);
     Plan {
         queries,
         dialect: config.dialect,
         options: config.options,
         warnings: Vec::new(),
-        definitions: shared.definitions.into_values().collect(),
+        definitions,
         streams,
         inputs: shared.inputs.into_iter().collect(),
     }
@@ -101,6 +104,7 @@ struct Shared {
     inputs: IndexSet<Input>,
     /// How many selections of synced rows there have been.
     selected: usize,
+    repeats: Repeats,
 }
 
 impl Shared {
@@ -149,8 +153,7 @@ impl Builder<'_> {
     fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
         let entry = self.shared.definitions.entry(selections.keys().map(String::as_str).collect());
         let index = entry.index();
-        let orders: Vec<_> = selections.values().map(|selection| selection.order).collect();
-        let definition = entry.or_insert_with_key(|canonical| {
+        entry.or_insert_with_key(|canonical| {
             let allowed = |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
             let mut name = name.replace(|character| !allowed(character), "_");
             name.truncate(MAX_NAME_BYTES);
@@ -161,8 +164,20 @@ impl Builder<'_> {
             let fingerprint = fingerprint(self.config.options, canonical);
             Definition { name, kind, fingerprint, tables, selections: selections.into_values().collect() }
         });
-        definition.selections.iter_mut().zip(orders).for_each(|(selection, order)| selection.order = order);
         index
+    }
+
+    fn define_data(&mut self, selections: Selections, routes: HashSet<Route>) -> usize {
+        let orders = selections.values().map(|selection| selection.order).collect();
+        let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
+        let is_automatic = self.is_default() && self.subscription_inputs.is_empty();
+        let used = Use { definition, orders, routes, is_automatic, span: &self.entry.span };
+        self.shared.repeats.add(&mut self.shared.definitions[definition], used);
+        definition
+    }
+
+    fn is_default(&self) -> bool {
+        !matches!(self.entry.body, Body::Stream { auto_subscribe: false, .. })
     }
 
     fn check_trust(&self, query: &Query, branch: &Branch, parameters: &[Scalar], report: &mut Report) {
@@ -190,6 +205,8 @@ impl Builder<'_> {
         check_named_queries(self.config, &with, report);
         let mut routes: IndexMap<Route, Origin> = IndexMap::new();
         let mut reached: IndexMap<String, (Selection, BTreeSet<usize>)> = IndexMap::new();
+        // Where each selection is given last.
+        let mut last = BTreeMap::new();
         let mut split = Vec::new();
         for sql in queries {
             split.extend(each_branch(
@@ -215,8 +232,11 @@ impl Builder<'_> {
                     let order = selection.order;
                     let (selection, reached_by) =
                         reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
-                    selection.order = order;
                     reached_by.insert(route.index());
+                    if reached_by.len() == 1 {
+                        selection.order = order;
+                    }
+                    last.insert(selection.order, order);
                     route.or_insert_with(|| origin(sql, report));
                     Ok(())
                 },
@@ -227,8 +247,14 @@ impl Builder<'_> {
             groups.entry(reached_by).or_default().insert(canonical, selection);
         }
         for (reached_by, selections) in groups {
-            let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
-            for (route, origin) in reached_by.into_iter().filter_map(|index| routes.get_index(index)) {
+            let reached_by =
+                Vec::from_iter(reached_by.into_iter().filter_map(|index| routes.get_index(index)));
+            let last = Vec::from_iter(selections.values().map(|selection| last[&selection.order]));
+            let definition = self.define_data(selections, reached_by.iter().map(|it| it.0.clone()).collect());
+            for (query, order) in last.into_iter().enumerate() {
+                self.shared.repeats.displace(definition, query, order, &self.entry.span);
+            }
+            for (route, origin) in reached_by {
                 let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
                 self.grants.push(Grant { definition, priority, route, origin });
             }
@@ -285,7 +311,7 @@ impl Builder<'_> {
             ));
         }
         if !selections.is_empty() {
-            let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
+            let definition = self.define_data(selections, routes.iter().map(|it| it.0.clone()).collect());
             self.grants.extend(routes.into_iter().map(|(route, priority, origin)| Grant {
                 definition,
                 priority: priority.unwrap_or(self.entry.priority),
@@ -297,10 +323,11 @@ impl Builder<'_> {
     }
 
     fn finish(self, report: &Report) -> Stream {
+        let is_default = self.is_default();
         let subscription_inputs: Vec<_> = self.subscription_inputs.into_iter().collect();
         Stream {
             line: report.place(&self.entry.span).line,
-            is_default: !matches!(self.entry.body, Body::Stream { auto_subscribe: false, .. }),
+            is_default,
             grants: self.grants,
             connection_inputs: self.connection_inputs.into_iter().collect(),
             default_values: subscription_inputs.iter().map(|input| input.evaluate(|_| "{}")).collect(),

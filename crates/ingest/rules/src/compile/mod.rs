@@ -5,7 +5,7 @@
 //! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
 //! branch                                   its ORs multiplied out
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
-//! assemble                                 definitions and streams
+//! assemble, repeats                        definitions and streams
 //! review                                   mistakes and differences from PowerSync, given the columns' types
 //! ```
 //!
@@ -25,6 +25,7 @@ mod lower;
 mod order;
 mod output;
 mod query;
+mod repeats;
 mod report;
 mod review;
 mod route;

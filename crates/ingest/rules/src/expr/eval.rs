@@ -129,6 +129,11 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::CastInteger => Value::Integer(scalar::as_integer(&a)),
         F::CastReal => Value::Real(scalar::as_real(&a)),
         F::CastNumeric => scalar::as_numeric(a),
+        F::NonFinite => match &a {
+            Value::Text(text) if text == "NaN" || text == "Infinity" => Value::Real(f64::INFINITY),
+            Value::Text(text) if text == "-Infinity" => Value::Real(f64::NEG_INFINITY),
+            _ => a,
+        },
         F::CastBlob => Value::Blob(text::bytes(a)),
         F::Concat => Value::Text(text::of(a) + text::of(b.unwrap_or_default())),
         F::Upper => Value::Text(text::of(a).to_uppercase().into()),

@@ -80,6 +80,8 @@ functions! {
     LegacyJsonValue = "legacy->>", Infix;
     /// Its argument, which is one of the four above, with any JSON that it gives written anew.
     Respelt = "respelt", Syntax;
+    /// Its argument, or an infinity if that is the text of a `numeric` that is no finite number.
+    NonFinite = "non_finite", Syntax;
     /// Text, pattern and escape character.
     Like = "like", Syntax;
     /// Conditions and results in turn, and then the result for when none holds.

@@ -1,8 +1,10 @@
 //! Functions on JSON text. They work on slices of it, so numbers keep their digits and no tree is built.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
+use std::ops::Range;
 
 use bucketsync_model::Value;
 use indexmap::IndexMap;
@@ -238,12 +240,54 @@ pub struct Extract {
 /// `selector` is an array index, a key, or a path that starts with `$`.
 pub fn extract<'a>(json: Value<'a>, selector: &Value, how: Extract) -> Outcome<'a> {
     match text::of(json) {
-        Cow::Borrowed(json) => extract_from(json, selector, how),
-        Cow::Owned(json) => extract_from(&json, selector, how).map(Value::into_owned),
+        Cow::Borrowed(json) => extract_from(json, selector, how, child),
+        Cow::Owned(json) => extract_from(&json, selector, how, child).map(Value::into_owned),
     }
 }
 
-fn extract_from<'a>(json: &'a str, selector: &Value, how: Extract) -> Outcome<'a> {
+/// Where the members lie of each object that has been looked into, for many extractions from one text.
+#[derive(Clone, Default)]
+pub struct Members(HashMap<usize, HashMap<Box<str>, Range<usize>>>);
+
+impl Members {
+    /// As [`extract`], always of the same `json`. Also returns how many of its bytes it went through.
+    pub fn extract<'a>(&mut self, json: &'a str, selector: &Value, how: Extract) -> (Outcome<'a>, usize) {
+        let offset = |part: &str| part.as_ptr().addr() - json.as_ptr().addr();
+        let (mut scanned, mut found_bytes) = (0, json.len());
+        let outcome = extract_from(json, selector, how, |parent, step| {
+            let found = match (step, self.0.entry(offset(parent))) {
+                (Step::Key(key), Entry::Occupied(members)) => {
+                    members.get().get(key).map(|at| &json[at.clone()])
+                }
+                (Step::Key(key), Entry::Vacant(vacant)) if opens_with(parent, '{') => {
+                    scanned += parent.len();
+                    let mut members = HashMap::new();
+                    children(parent, |key, child| {
+                        members.insert(
+                            key.unwrap_or_default().into(),
+                            offset(child)..offset(child) + child.len(),
+                        );
+                    })?;
+                    vacant.insert(members).get(key).map(|at| &json[at.clone()])
+                }
+                _ => {
+                    scanned += parent.len();
+                    child(parent, step)?
+                }
+            };
+            found_bytes = found.map_or(0, str::len);
+            Ok(found)
+        });
+        (outcome, scanned + found_bytes)
+    }
+}
+
+fn extract_from<'a>(
+    json: &'a str,
+    selector: &Value,
+    how: Extract,
+    mut child: impl FnMut(&'a str, Step) -> Result<Option<&'a str>, Failure>,
+) -> Outcome<'a> {
     let mut found = Some(json);
     let mut descend = |step| {
         found = found.map(|parent| child(parent, step)).transpose()?.flatten();

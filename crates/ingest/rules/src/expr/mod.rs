@@ -19,6 +19,7 @@ pub use function::{Function, Notation};
 #[cfg(test)]
 pub use scalar::compare;
 pub use scalar::{as_text, exact_integer, is_true, read};
+pub use text::like;
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;

@@ -220,28 +220,42 @@ impl<'a> Binder<'a> {
             other => return other,
         };
         // A `numeric` is text, which would be cast to 0 if it is no finite number.
-        if let (F::CastReal | F::CastNumeric, &[Expr::Leaf(Cell::Column(index))]) = (function, &arguments[..])
-        {
-            let column = || Expr::Leaf(Cell::Tested(index));
-            let infinities =
-                [("NaN", f64::INFINITY), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];
-            let arms = infinities.into_iter().flat_map(|(text, real)| {
-                [Expr::Call(F::Equal, vec![column(), Expr::text(text)]), Expr::literal(Value::Real(real))]
-            });
-            return Expr::Call(F::Case, arms.chain([Expr::Call(function, vec![column()])]).collect());
+        if let (F::CastReal | F::CastNumeric, [value]) = (function, &mut arguments[..]) {
+            *value = Expr::Call(F::NonFinite, vec![std::mem::replace(value, Expr::NULL)]);
         }
         // As text, a day's first moment sorts after its date.
-        if let (F::Greater | F::LessOrEqual, [Expr::Leaf(Cell::Column(index)), date])
-        | (F::Less | F::GreaterOrEqual, [date, Expr::Leaf(Cell::Column(index))]) =
+        if let (F::Greater | F::LessOrEqual, [time, date]) | (F::Less | F::GreaterOrEqual, [date, time]) =
             (function, &mut arguments[..])
-            && let Some(&(_, is_zoned)) = self.timestamps.iter().find(|(column, _)| column == index)
             && let Some(Value::Text(day)) = date.as_literal()
             && day.len() == "2024-03-06".len()
+            && let Some(is_zoned) = self.as_timestamp(time)
         {
-            let zone = if is_zoned { "Z" } else { "" };
-            *date = Expr::text(&format!("{day}{}{zone}", self.options.midnight()));
+            *date = Expr::text(&format!("{day}{}", self.options.midnight()));
+            // A zone would sort above a fraction of a second.
+            if is_zoned {
+                *time = Expr::Call(F::Rtrim, vec![std::mem::replace(time, Expr::NULL), Expr::text("Z")]);
+            }
         }
         Expr::Call(function, arguments.into_iter().map(|argument| self.tested(argument)).collect())
+    }
+
+    /// If a value may be a timestamp column's, whether it may have a zone.
+    fn as_timestamp(&self, value: &Expr<Cell>) -> Option<bool> {
+        match value {
+            Expr::Leaf(Cell::Column(index)) => {
+                self.timestamps.iter().find(|(column, _)| column == index).map(|(_, is_zoned)| *is_zoned)
+            }
+            Expr::Call(Function::Nullif, sides) => self.as_timestamp(&sides[0]),
+            Expr::Call(Function::Coalesce, choices) => {
+                choices.iter().filter_map(|it| self.as_timestamp(it)).max()
+            }
+            Expr::Call(Function::Case, arguments) => {
+                let (arms, otherwise) = arguments.as_chunks();
+                let results = arms.iter().map(|[_, result]| result).chain(otherwise);
+                results.filter_map(|it| self.as_timestamp(it)).max()
+            }
+            _ => None,
+        }
     }
 
     /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.

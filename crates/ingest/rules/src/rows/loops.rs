@@ -1,7 +1,8 @@
 //! The loops over a row's arrays. What needs no element of a loop is worked out once outside it, so that a row costs
 //! no more than its size, however many elements it has.
 
-use std::cell::{self, OnceCell};
+use std::borrow::Cow;
+use std::cell::{self, OnceCell, RefCell};
 use std::collections::HashSet;
 
 use bucketsync_model::Value;
@@ -23,6 +24,8 @@ pub enum Part {
     Outer { at: Shared, is_scanned: bool },
     /// Whether `needle` is an element of an array from outside the loop.
     Among { needle: Box<Expr<Part>>, array: Shared },
+    /// An extraction from JSON that comes from outside the loop.
+    Member { function: Function, json: Shared, selector: Box<Expr<Part>> },
 }
 
 /// An index into [`BoundSelection::shared`].
@@ -77,6 +80,10 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
             let needle = hoisted(&sides[0], level, true, shared).into();
             Expr::Leaf(Part::Among { needle, array: share(&sides[1], shared) })
         }
+        Expr::Call(function, sides) if function.extraction().is_some() && level_of(&sides[0]) < level => {
+            let selector = hoisted(&sides[1], level, true, shared).into();
+            Expr::Leaf(Part::Member { function: *function, json: share(&sides[0], shared), selector })
+        }
         Expr::Call(function, arguments) => {
             // A comparison stops at the end of its shorter side.
             let compares = matches!(
@@ -105,6 +112,7 @@ pub struct Frame<'f> {
 struct Known {
     value: OnceCell<Outcome<'static>>,
     elements: OnceCell<Result<HashSet<Box<str>>, Failure>>,
+    members: RefCell<json::Members>,
 }
 
 impl<'f> Frame<'f> {
@@ -148,8 +156,21 @@ impl<'f> Frame<'f> {
                     Value::Blob(blob) if *is_scanned => blob.len(),
                     _ => 0,
                 };
-                self.scanned_bytes.update(|sum| sum + bytes);
-                if self.scanned_bytes.get() > MAX_SCANNED_BYTES { Err(TOO_MUCH_WORK) } else { Ok(value) }
+                self.count_scanned(bytes).map(|()| value)
+            }
+            Part::Member { function, json, selector } => {
+                let how = function.extraction().expect("it extracts");
+                match (self.outer_value(*json)?, self.value_of(selector)?) {
+                    ((Value::Null, _), _) | (_, Value::Null) => Ok(Value::Null),
+                    ((Value::Text(Cow::Borrowed(json)), known), selector) => {
+                        let (member, bytes) = known.members.borrow_mut().extract(json, &selector, how);
+                        self.count_scanned(bytes).and(member)
+                    }
+                    ((other, _), selector) => {
+                        self.count_scanned(if let Value::Blob(blob) = &other { blob.len() } else { 0 })?;
+                        json::extract(other, &selector, how)
+                    }
+                }
             }
             Part::Among { needle, array } => match (self.value_of(needle)?, self.outer_value(*array)?) {
                 (Value::Null, _) | (_, (Value::Null, _)) => Ok(Value::Null),
@@ -161,6 +182,11 @@ impl<'f> Frame<'f> {
                 }
             },
         }
+    }
+
+    fn count_scanned(&self, bytes: usize) -> Result<(), Failure> {
+        self.scanned_bytes.update(|sum| sum + bytes);
+        if self.scanned_bytes.get() > MAX_SCANNED_BYTES { Err(TOO_MUCH_WORK) } else { Ok(()) }
     }
 
     fn outer_value(&'f self, Shared { level, index }: Shared) -> Result<(Value<'f>, &'f Known), Failure> {

@@ -21,7 +21,8 @@ fn evaluate(query: &str, columns: &[(&str, String)]) -> (usize, Option<String>) 
 
 #[test]
 fn what_needs_no_element_is_worked_out_once() {
-    let doc = json!({"org": "a", "members": users(0..100_000), "muted": users(0..40_000)});
+    let roles = serde_json::Map::from_iter((0..30_000).map(|nth| (format!("{nth:036}"), json!(nth % 3))));
+    let doc = json!({"org": "a", "members": users(0..100_000), "muted": users(0..40_000), "roles": roles});
     let row = [("id", "1".into()), ("doc", doc.to_string())];
     let from = "SELECT t.id FROM t, json_each(t.doc -> 'members') AS m WHERE m.value = auth.user_id()";
     for (condition, outputs) in [
@@ -29,6 +30,8 @@ fn what_needs_no_element_is_worked_out_once() {
         ("m.value != t.doc ->> 'org'", 100_000),
         ("m.value != t.doc", 100_000),
         ("m.value NOT IN t.doc -> 'muted'", 60_000),
+        ("t.doc -> 'roles' ->> m.value = 1", 10_000),
+        ("t.doc ->> ('$.roles.' || m.value) IS NULL", 70_000),
     ] {
         assert_eq!(evaluate(&format!("{from} AND {condition}"), &row), (outputs, None), "{condition}");
     }

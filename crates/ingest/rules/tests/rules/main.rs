@@ -10,6 +10,7 @@ mod generate;
 mod large_rows;
 mod planner;
 mod refusals;
+mod repeats;
 mod review;
 mod robustness;
 mod streams;

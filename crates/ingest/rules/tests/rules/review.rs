@@ -16,6 +16,8 @@ fn findings(config: &str) -> Vec<Diagnostic> {
     let mut tables = schema();
     tables[0].columns.extend([
         column("mail", ColumnType::CaselessText),
+        column("nick", ColumnType::LooseText),
+        SourceColumn { type_name: "numeric(10,2)".into(), ..column("cost", ColumnType::Numeric) },
         column("code", ColumnType::PaddedText(5)),
         column("passwordHash", ColumnType::Text),
         column("name", ColumnType::CollatedText),
@@ -112,6 +114,10 @@ fn a_test_that_a_token_passes_by_lacking_a_claim_is_refused() {
         ("auth.parameter('role') IS DISTINCT FROM 'guest'", false, false),
         ("auth.parameter('role') IS NOT NULL AND lower(auth.parameter('role')) != 'guest'", false, false),
         ("ifnull(auth.parameter('role'), 'guest') != 'guest'", false, false),
+        ("s = auth.parameter('org') AND auth.parameter('org') != ''", false, false),
+        ("s = auth.parameter('team') AND auth.parameter('org') != ''", false, true),
+        ("s = ifnull(auth.parameter('org'), 'a') AND auth.parameter('org') != ''", false, true),
+        ("s = auth.parameter('org') OR auth.parameter('org') != ''", false, true),
         ("NOT auth.parameter('banned')", true, true),
         ("'guest' NOT IN auth.parameter('roles')", true, true),
         ("coalesce(auth.parameter('role') != 'guest', false)", false, true),
@@ -200,6 +206,18 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         ("CASE WHEN mail = 'banned' THEN 0 ELSE 1 END", Some(Error)),
         ("NOT (mail != 'ann')", Some(Warning)),
         ("lower(mail) != 'banned'", None),
+        ("mail != '' AND mail NOT LIKE '%+%'", None),
+        ("nick != '1'", Some(Error)),
+        ("cost != '0.00' AND cost NOT IN ('-1.50', '10.00')", None),
+        ("cost != '0.0'", Some(Error)),
+        ("cost != '-0.00'", Some(Error)),
+        ("cost != '01.00'", Some(Error)),
+        ("coalesce(cost, '0') != '0.00'", Some(Error)),
+        ("doc ->> 'private' NOT LIKE 'tr%'", Some(Error)),
+        ("doc ->> 'name' NOT LIKE 'test%'", None),
+        ("at >= '2024-01-01T00:00:00Z'", Some(Warning)),
+        ("at < '2024-01-01T00:00:00Z'", Some(Error)),
+        ("at >= '2024-01-01 00:00:00Z'", Some(Error)),
         ("code != 'ab'", Some(Error)),
         ("price != '5'", Some(Error)),
         ("level < 'high'", Some(Error)),
@@ -267,6 +285,7 @@ fn a_mask_that_would_not_hold_is_refused() {
         ("*, NULL AS \"passwordHash\", 'hidden' AS s", false, false),
         ("*, \"passwordHash\" AS passwordHash", false, false),
         ("s, 1 AS extra, *", false, false),
+        ("CAST(id AS text) AS id, *", false, false),
     ] {
         let query = format!("SELECT {columns} FROM t");
         let found = [2, 3].map(|edition| verdict(&config(edition, &query)) == Some(Error));

@@ -6,7 +6,7 @@ use super::super::dialect::Dialect;
 use super::super::query::{ItemKind, Query, Scalar, SourceId, Term};
 use super::super::report::{Problem, Report, Span};
 use super::types::{BLOB, ColumnType, NULL, Typing};
-use crate::expr::Expr;
+use crate::expr::{Expr, Function};
 use crate::selection::Field;
 
 /// Checks the `SELECT` list of a query whose rows are synced.
@@ -75,7 +75,11 @@ fn check_masks(
     let columns = typing.tables(source).iter().flat_map(|table| &table.columns).map(|column| &column.name);
     for column in columns.filter(|name| !(is_classic && name.starts_with('_'))) {
         let own = Term::Field(source, Field::Column(column.clone()));
-        let is_own = |value: &Scalar| matches!(value, Expr::Leaf(term) if *term == own);
+        // A column's text hides nothing of it.
+        let is_own = |value: &Scalar| {
+            let value = if let Expr::Call(Function::CastText, cast) = value { &cast[0] } else { value };
+            matches!(value, Expr::Leaf(term) if *term == own)
+        };
         let Some(&(nth, value, _)) = named.get(column.as_str()) else {
             let mut alike =
                 named.iter().filter(|(name, _)| **name != "id" && name.eq_ignore_ascii_case(column));

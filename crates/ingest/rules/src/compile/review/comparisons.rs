@@ -8,7 +8,7 @@ use super::super::report::{Problem, Report, Span};
 use super::Role;
 use super::types::{BLOB, ColumnType, INTEGER, NUMBER, TEXT, Type, Typed};
 use crate::ValueOptions;
-use crate::expr::{Function, json};
+use crate::expr::{Function, json, like};
 use crate::plan::Document;
 
 /// Which of an expression's outcomes gives out a row or a value.
@@ -61,11 +61,14 @@ struct Operand<'a> {
     of: Type<'a>,
     constant: Option<&'a str>,
     is_claim: bool,
+    /// Whether nothing is computed, so that it has only values that its column can have.
+    is_bare: bool,
 }
 
 impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
     fn from(typed: &'a Typed) -> Self {
-        Self { of: typed.of, constant: typed.constant_text(), is_claim: reads(typed, Document::Claims) }
+        let (is_claim, is_bare) = (reads(typed, Document::Claims), typed.function().is_none());
+        Self { of: typed.of, constant: typed.constant_text(), is_claim, is_bare }
     }
 }
 
@@ -164,8 +167,7 @@ impl Judge<'_, '_> {
         sides.sort_by_key(|(_, side, _)| !side.of.is(&ColumnType::Numeric));
         let mut of_columns = sides.iter().filter(|(_, side, _)| side.of.column.is_some());
         let found = of_columns.find_map(|&(how, side, other)| {
-            let verdict =
-                judge(how, side.of, other).or_else(|| judge_time(how, side.of, other, self.options));
+            let verdict = judge(how, side, other).or_else(|| judge_time(how, side.of, other, self.options));
             Some((side.of, verdict?))
         });
         match (found, a.of.sort().zip(b.of.sort())) {
@@ -199,7 +201,7 @@ impl Judge<'_, '_> {
 }
 
 fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
-    Operand { of: array.of.element(), constant: None, is_claim: false }
+    Operand { of: array.of.element(), constant: None, is_claim: false, is_bare: false }
 }
 
 fn divides_a_numeric(sides: &[Typed]) -> bool {
@@ -217,7 +219,13 @@ fn judge_spelling(how: Comparison, mut value: &Typed, text: &str, list: &[Typed]
         is_text |= !matches!(function, F::Coalesce | F::Nullif);
         value = &value.arguments[0];
     }
-    let flag = text.to_ascii_lowercase().parse::<bool>().ok();
+    let is_like =
+        |word: &str| like(Value::Text(word.into()), &Value::Text(text.into()), Value::Null) == Ok(true);
+    let matched = [(true, "1"), (false, "0")].into_iter().find(|(flag, digit)| {
+        let word = flag.to_string();
+        how == Comparison::Pattern && (is_like(&word) || is_like(&word.to_uppercase())) && !is_like(digit)
+    });
+    let flag = text.to_ascii_lowercase().parse::<bool>().ok().or(matched.map(|(flag, _)| flag));
     let number = flag.map(f64::from).or_else(|| serde_json::from_str(text).ok());
     let as_number = |it: &Typed| match it.expr.as_literal()? {
         Value::Integer(integer) => Some(*integer as f64),
@@ -253,7 +261,7 @@ fn judge_spelling(how: Comparison, mut value: &Typed, text: &str, list: &[Typed]
     })
 }
 
-fn judge(how: Comparison, column: Type, other: Operand) -> Option<Verdict> {
+fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: Operand) -> Option<Verdict> {
     use ColumnType as C;
     use Comparison::*;
     use Flaw::*;
@@ -266,7 +274,13 @@ fn judge(how: Comparison, column: Type, other: Operand) -> Option<Verdict> {
         own == others && own.is_some_and(|name| name != "numeric")
     };
     Some(match (class, how, other.constant) {
-        (C::CaselessText, ..) => (
+        // Only letters have a case.
+        (C::CaselessText, Equality | Pattern, Some(text))
+            if text.chars().all(|it| it.is_ascii() && !it.is_ascii_alphabetic()) =>
+        {
+            return None;
+        }
+        (C::CaselessText | C::LooseText, ..) => (
             inexact,
             "which ignores case, but queries compare it case-sensitively",
             "write `lower(COLUMN)`, and put the other side in lower case too",
@@ -281,6 +295,9 @@ fn judge(how: Comparison, column: Type, other: Operand) -> Option<Verdict> {
         }
         (C::Numeric, ..) if sorts.1 == Some(NUMBER) => {
             (Always, "which queries see as text, so it equals no number", AS_REAL)
+        }
+        (C::Numeric, _, Some(text)) if is_bare && is_written_as_in(&column.column?.type_name, text) => {
+            return None;
         }
         (C::Numeric, ..) if !has_the_same_digits() => {
             (Misses, "which queries see as text, so it equals only text with the same digits", AS_REAL)
@@ -348,6 +365,19 @@ fn judge(how: Comparison, column: Type, other: Operand) -> Option<Verdict> {
     })
 }
 
+/// Whether a column of a type such as `numeric(10,2)` would have this very text for the number.
+fn is_written_as_in(type_name: &str, number: &str) -> bool {
+    let scale = type_name.strip_suffix(')').and_then(|it| it.rsplit_once(',')?.1.parse::<usize>().ok());
+    let size = number.strip_prefix('-').unwrap_or(number);
+    let (whole, fraction) = size.split_once('.').unwrap_or((size, ""));
+    let is_zero = size.bytes().all(|it| b"0.".contains(&it));
+    scale == Some(fraction.len())
+        && whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit())
+        && (whole == "0" || whole.starts_with(|it| it != '0'))
+        && !number.ends_with('.')
+        && !(is_zero && size != number)
+}
+
 fn is_canonical_uuid(text: &str) -> bool {
     uuid::Uuid::try_parse(text).is_ok_and(|uuid| uuid.hyphenated().to_string() == text)
 }
@@ -381,6 +411,10 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
             "which queries compare as text, and this text is no date of the same form",
             "write it as '2024-03-06'",
         )),
+        // `…:00Z` sorts after the rest of its second, and nothing else is out of place.
+        (Some(text), _) if *class == C::Timestamp && is_a_second_before_a_fraction(text, &form) => {
+            Some((if how == Below { Exceeds } else { Misses }, AS_TEXT, fix))
+        }
         (Some(text), _) if text.len() > form.len() || !starts_like(text, &form) => otherwise,
         (Some(text), _)
             if text.len() == form.len() && (options.timestamps_iso8601 || *class != C::Timestamp) =>
@@ -418,6 +452,13 @@ fn form_of(class: &ColumnType, options: ValueOptions) -> Option<String> {
         ColumnType::Timestamp | ColumnType::LocalTimestamp => format!("{DATE}{midnight}"),
         _ => return None,
     })
+}
+
+/// Whether it is a whole second in UTC, where values of this form may have a fraction.
+fn is_a_second_before_a_fraction(text: &str, form: &str) -> bool {
+    let length = "2024-03-06T12:00:00".len();
+    !form[length..].starts_with('Z')
+        && text.strip_suffix('Z').is_some_and(|second| second.len() == length && starts_like(second, form))
 }
 
 fn starts_like(text: &str, form: &str) -> bool {

@@ -22,7 +22,9 @@ pub fn check(query: &Query, branch: &Branch, typing: &Typing, report: &mut Repor
         find_negated_claims(query, &typing.of(value), false, &mut claims);
         // Whoever has written `IS NOT NULL` or `IS NULL` has decided what a missing claim means.
         let is_decided = |claim| {
-            tests_for_null(value, claim) || branch.tests.iter().any(|it| tests_for_null(&it.value, claim))
+            let decides =
+                |test: &Test| tests_for_null(&test.value, claim) || fails_without(&test.value, claim);
+            tests_for_null(value, claim) || branch.tests.iter().any(decides)
         };
         if !claims.into_iter().all(is_decided) {
             report.error(Problem::new(
@@ -69,6 +71,30 @@ fn find_null_claims<'e>(value: &Typed<'e, '_>, claims: &mut Vec<&'e Scalar>) {
         Some(function) if function.extraction().is_some() => claims.push(value.expr),
         _ => value.arguments.iter().for_each(|it| find_null_claims(it, claims)),
     }
+}
+
+/// Whether `value` is sure to be NULL where `claim` is.
+fn fails_without(value: &Scalar, claim: &Scalar) -> bool {
+    use Function as F;
+    value == claim
+        || match value {
+            Expr::Call(F::InList, operands) => fails_without(&operands[0], claim),
+            Expr::Call(
+                F::Equal
+                | F::Less
+                | F::LessOrEqual
+                | F::Greater
+                | F::GreaterOrEqual
+                | F::InJson
+                | F::Like
+                | F::Lower
+                | F::Upper
+                | F::CastText
+                | F::CastInteger,
+                operands,
+            ) => operands.iter().any(|it| fails_without(it, claim)),
+            _ => false,
+        }
 }
 
 /// Whether `condition` has an `IS NULL` of `value`, or of a part of it.

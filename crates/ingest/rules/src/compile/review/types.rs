@@ -38,8 +38,10 @@ pub enum ColumnType {
     Text,
     /// Text that sorts as in some language.
     CollatedText,
-    /// `citext`, or text whose collation is not deterministic.
+    /// `citext`.
     CaselessText,
+    /// Text whose collation is not deterministic, and so may ignore more than case.
+    LooseText,
     /// `char(n)`, with its length.
     PaddedText(usize),
     Numeric,
@@ -292,7 +294,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::Equal | F::NotEqual | F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual => {
             return Type::of_class(&ColumnType::Boolean, null != 0);
         }
-        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::Respelt => return first,
+        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::Respelt | F::NonFinite => return first,
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
             let either = one_of(arguments.iter());
