@@ -3,12 +3,14 @@
 //! It is an advisory lock, so it needs no table and ends with its connection. The holder's `application_name` says
 //! whose it is. A holder must send a query twice a second: that is how others tell it from the connection of a
 //! machine that has lost power, which Postgres can keep for hours. Postgres also ends a holder that stays silent, since a
-//! successor with another role may not.
+//! successor with another role may not. A heartbeat keeps it from ending one whose node is only waiting for something else.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, sleep};
+use tokio_postgres::Client;
 
 use crate::net::ABANDONED_AFTER;
 use crate::{Claim, Result, Source};
@@ -21,6 +23,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 const WATCH: Duration = Duration::from_millis(2500);
 const WATCH_PAUSE: Duration = Duration::from_millis(50);
 const RELEASE_PAUSE: Duration = Duration::from_millis(2);
+/// Well under [`ABANDONED_AFTER`].
+const HEARTBEAT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Claimant<'a> {
@@ -60,6 +64,16 @@ pub(crate) fn is_held_here() -> String {
     )
 }
 
+/// Keeps the session from being idle, for as long as it is open and someone has it.
+async fn send_heartbeats(client: Weak<Client>) {
+    loop {
+        sleep(HEARTBEAT).await;
+        let Some(client) = client.upgrade().filter(|client| !client.is_closed()) else { return };
+        // The holder's own calls report a failure.
+        _ = client.batch_execute("SELECT").await;
+    }
+}
+
 impl Source {
     /// Takes the claim: from an earlier connection of this incarnation, from any silent one, and as the owner from any
     /// other incarnation.
@@ -93,6 +107,7 @@ impl Source {
             }
             sleep(RELEASE_PAUSE).await;
         }
+        tokio::spawn(send_heartbeats(Arc::downgrade(&self.client)));
         Ok(Claim::Held)
     }
 

@@ -65,3 +65,22 @@ async fn a_frozen_leaders_claim_and_slot_pass_to_a_role_that_may_not_end_its_ses
     assert_eq!(next.claim(claimant(2)).await.unwrap(), Claim::Held);
     assert_eq!(next.fence(&db.slot).await.unwrap(), Fence::Free);
 }
+
+#[tokio::test]
+async fn a_live_node_keeps_its_claim_while_it_waits_for_something_else() {
+    let db = Db::start("").await;
+    let claimant = |slot_prefix, rank| Claimant { slot_prefix, incarnation: 1, rank, is_owner: true };
+    let live = Source::connect(&db.options).await.unwrap();
+    assert_eq!(live.claim(claimant("live_", 1)).await.unwrap(), Claim::Held);
+
+    // A node that claims later and then freezes shows when Postgres would have ended the first.
+    let (proxy, options) = through_proxy(&db).await;
+    let frozen = Source::connect(&options).await.unwrap();
+    assert_eq!(frozen.claim(claimant("frozen_", 2)).await.unwrap(), Claim::Held);
+    proxy.stall(true);
+    until_sessions(&db, "application_name ~ '^bucketsync cluster .* term 2$'", false).await;
+
+    live.blockers().await.expect("the claim's connection is still open");
+    drop(live);
+    until_sessions(&db, "application_name ^@ 'bucketsync cluster'", false).await;
+}
