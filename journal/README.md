@@ -216,6 +216,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
 - [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
+- [A write during a concurrent detach kept Postgres crashing](bug-detach-crash-loop.md)
 - [Tablets download again after a loss that did not touch them](bug-downloads-after-a-loss-that-touched-nothing.md)
 - [The dry run says that nobody gains anything, and someone does](bug-dry-run-misses-access.md)
 - [A change of edition reaches tablets in two steps](bug-edition-switch-in-two-steps.md)
@@ -229,6 +230,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A double in a request was read one unit off](bug-float-parameter.md)
 - [The upgrade held streams whose queries were exact](bug-harmless-configs-held.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
+- [A deploy lost count of identical rows, and a later delete removed a row that was still there](bug-identical-rows-miscounted-after-tidying.md)
 - [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)
 - [A shared lookup was bounded by its number of results, and not their size](bug-lookup-outgrows-budget.md)
 - [A lost leader's sessions froze the application, and could keep its successor out](bug-lost-nodes-sessions.md)

@@ -13,9 +13,10 @@ use tokio::sync::{Mutex, OnceCell};
 use crate::standbys::Standbys;
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
-    ConnectOptions, Continuity, Copier, Error, Fence, Finding, Lsn, Message, Needs, Oid, Publication, Record,
-    Replication, RestartPoint, Resumed, Selection, Server, Severity, SlotName, SlotStatus, Snapshot, Source,
-    Stream, StreamOptions, Table, Tuple, Visibility, WalId, Wanted, WhenAwaited,
+    ConnectOptions, Continuity, Copier, CrashWatch, Error, Fence, Finding, Lsn, Message, Needs, Oid,
+    Publication, Record, Replication, RestartPoint, Resumed, Selection, Server, Severity, SlotName,
+    SlotStatus, Snapshot, Source, Stream, StreamOptions, Table, Tuple, Visibility, WalId, Wanted,
+    WhenAwaited,
 };
 
 /// The most that a leader must hold at once.
@@ -38,6 +39,7 @@ pub struct Database {
     pub publication: String,
     /// Goes before the names of our replication slots.
     pub slot_prefix: String,
+    pub crashes: CrashWatch,
 }
 
 impl Database {
@@ -47,6 +49,7 @@ impl Database {
             stream: StreamOptions::for_cores(std::thread::available_parallelism().map_or(1, usize::from)),
             publication: "powersync".into(),
             slot_prefix: String::new(),
+            crashes: CrashWatch::default(),
         }
     }
 }
@@ -249,6 +252,7 @@ impl source::Subscription for Subscription {
             return Err(Lasting(format!("slot {slot} is held by process {pid} ({application_name})")));
         }
         replication.enable_failover(&slot).await?;
+        database.crashes.admit(&mut replication, &slot, &database.publication, position).await?;
         Ok(match replication.resume(&slot, &database.publication, position, last, database.stream).await? {
             Resumed::Stream(stream) => source::Resumed::Stream(Box::new(stream)),
             Resumed::Diverged(why) => source::Resumed::Diverged(why),

@@ -2,8 +2,11 @@
 //!
 //! Continuity is judged on the same connection that then streams, so a failover cannot slip in between.
 
+use std::sync::Arc;
+
 use postgres_protocol::escape::escape_identifier;
 
+use crate::crashes::Attempt;
 use crate::encoding::Encoding;
 use crate::net::{self, Connection, Row};
 use crate::sql::{as_json, from_json};
@@ -16,6 +19,7 @@ use crate::{
 pub struct Replication {
     pub(crate) connection: Connection,
     pub(crate) options: ConnectOptions,
+    pub(crate) attempt: Option<Arc<Attempt>>,
     wal_id: WalId,
 }
 
@@ -26,7 +30,7 @@ impl Replication {
             Connection::connect(options, &crate::slot::application_name(term), net::Purpose::Replication)
                 .await?;
         let (wal_id, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
-        Ok(Self { connection, options: options.clone(), wal_id })
+        Ok(Self { connection, options: options.clone(), attempt: None, wal_id })
     }
 
     /// Has the stream print `money` as `source` does. They differ if the role's setting has changed since that connected.
@@ -41,6 +45,10 @@ impl Replication {
 
     pub fn wal_id(&self) -> WalId {
         self.wal_id
+    }
+
+    pub(crate) async fn flushed(&mut self) -> Result<Lsn> {
+        Ok(net::within(self.options.query_timeout, identify(&mut self.connection)).await?.1)
     }
 
     /// Fails unless `source` has reached the same server, which one address does not promise during a failover.

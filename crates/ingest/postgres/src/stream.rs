@@ -5,6 +5,7 @@
 //!   is never taken for a dead one.
 //! - Postgres is told that a position is flushed only once the caller has acknowledged it.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -12,6 +13,7 @@ use postgres_protocol::message::frontend::CopyData;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::crashes::Attempt;
 use crate::net::{self, Connection, Frame, Row};
 use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
@@ -87,6 +89,7 @@ impl Stream {
             sender_pid: Row::first(&rows)?.get(0)?,
             connection: replication.connection,
             connect_options: replication.options,
+            attempt: replication.attempt,
             pace: Pace::new(&options, route, Instant::now()),
             receive_buffer: None,
             options,
@@ -133,6 +136,7 @@ struct Reader {
     options: StreamOptions,
     slot: SlotName,
     sender_pid: i32,
+    attempt: Option<Arc<Attempt>>,
     acknowledger: Acknowledger,
     start: Lsn,
     /// Every transaction that committed before this has been put in a batch.
@@ -242,6 +246,9 @@ impl Reader {
 
     fn parse_received(&mut self, batch: &mut Vec<Message>) -> Result<()> {
         while let Some(Frame { tag, body }) = self.connection.received_frame()? {
+            if let (Some(attempt), Frame::ERROR | Frame::NOTICE) = (&self.attempt, tag) {
+                attempt.note_report(&net::server_error(&body));
+            }
             match tag {
                 Frame::COPY_DATA => batch.extend(self.parse(body)?),
                 Frame::ERROR => {
@@ -260,6 +267,9 @@ impl Reader {
                 Frame::PARAMETER => {}
                 _ => return Err(Error::Connection("the server ended the stream".into())),
             }
+        }
+        if let Some(attempt) = &self.attempt {
+            attempt.note_delivered(self.delivered);
         }
         Ok(())
     }

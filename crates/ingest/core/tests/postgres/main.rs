@@ -5,6 +5,7 @@ mod columns;
 mod conditions;
 mod copies;
 mod copy_ddl;
+mod crashes;
 mod deploys;
 mod faults;
 mod holds;
