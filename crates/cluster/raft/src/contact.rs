@@ -18,7 +18,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node keeps its readers while the voters settle on a leader.
 const LONGEST_ELECTION: Duration = Duration::from_secs(20);
 /// How long the log of a node that is being fed may stand still. Entries wait for a disk that is busy.
-const SLOW_DISK: Duration = Duration::from_secs(10);
+pub const SLOW_DISK: Duration = Duration::from_secs(10);
 
 pub struct Contact {
     pub barrier: Arc<Barrier>,

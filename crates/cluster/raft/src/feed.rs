@@ -7,6 +7,7 @@ use bucketsync_log::format::EntryRecord;
 use tokio::time::timeout;
 
 use crate::Error;
+use crate::contact::SLOW_DISK;
 use crate::leases::{Leases, Pins};
 use crate::log::Log;
 use crate::pace::Pace;
@@ -78,7 +79,8 @@ impl Feeder {
         }
         let lease = self.peers.liveness().stretch(&pull.caller, LEASE);
         self.downstream.renew(&pull.caller, (), lease);
-        self.pins.renew(&pull.caller, pull.from, lease);
+        // It stays in touch for this long while its log stands still, and must not need a copy afterwards.
+        self.pins.renew(&pull.caller, pull.from, lease.max(SLOW_DISK));
 
         if !is_new {
             let news = async {

@@ -3,6 +3,7 @@
 //!
 //! The log is sized by the machine: a peer that has missed half as much as the machine holds may as well copy it.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 use crate::Tuning;
 use crate::age::Age;
 use crate::apply::Applier;
+use crate::contact::SLOW_DISK;
 use crate::host::Workers;
 use crate::leases::Pins;
 use crate::log::{Contents, Log};
@@ -63,10 +65,13 @@ impl Sizes {
 
 impl Trimmer {
     pub async fn run(self: Arc<Self>, mut age: Age) -> io::Result<Infallible> {
+        let mut ends = VecDeque::from(vec![0; SLOW_DISK.div_duration_f32(INTERVAL) as usize]);
         loop {
             sleep(INTERVAL).await;
             let expired = age.expired().await?;
-            self.trim(expired.max(self.unwanted.load(Ordering::SeqCst))).await?;
+            ends.push_back(self.log.range().end);
+            let recent = ends.pop_front().expect("one was just added");
+            self.trim(expired.max(self.unwanted.load(Ordering::SeqCst)), recent).await?;
         }
     }
 
@@ -79,7 +84,8 @@ impl Trimmer {
         }
     }
 
-    async fn trim(self: &Arc<Self>, expired: u64) -> io::Result<()> {
+    /// A peer stays in touch through [`SLOW_DISK`], so the entries of that time, from `recent` on, wait for it whatever they weigh.
+    async fn trim(self: &Arc<Self>, expired: u64, recent: u64) -> io::Result<()> {
         let gate = Arc::new(self.applier.proceed().await);
         let voter = match self.lifecycle.phase() {
             Phase::Voting(voter) => Some(voter),
@@ -96,7 +102,7 @@ impl Trimmer {
         let (log, first) = (&self.log, self.log.range().start);
         let followers = voter.iter().flat_map(|voter| voter.answering().into_values());
         let needed = self.pins.current().into_values().chain(followers).filter(|&index| index >= first).min();
-        let spare = needed.map_or(u64::MAX, |index| index.max(log.start_of_newest(stretch)));
+        let spare = needed.map_or(u64::MAX, |index| index.max(log.start_of_newest(stretch).min(recent)));
         let target = spare.min(log.start_of_newest(retain).max(expired)).min(durable).min(self.applier.end());
         let frees_file =
             log.progress().oldest_file.and_then(|file| file.end).is_some_and(|end| end <= target);
