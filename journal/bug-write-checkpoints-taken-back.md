@@ -30,6 +30,15 @@ published is from a lost one. `Past` names the three cases.
   as it connects: a client that has been told 5 and then sees the floor takes it for the answer to 6. So `Renew` names the op of the
   record that the node saw, each `Choose` writes the record anew, and the leader renews only a record that has not moved.
 
+The property test then found that `Renew` must leave a chosen number above the floor alone. As an assigned one, the floor could catch up
+with it, and the next request would not have raised it.
+
+## What is left
+
+An independent check of this fix, by a model, cut a tablet off after the line that carried its number, and then lost that entry. Its positions
+show no loss, so its older record is trusted: `known_issue_a_chosen_number_that_was_only_announced_goes_back`. Renewing every record from before
+a loss would mend it, and would make every returning tablet wait for Postgres after each such start. That was not tried.
+
 ## Cost
 
 A tablet with no record that returns from another service, or after a deploy renamed all of its buckets, waits for one round trip to

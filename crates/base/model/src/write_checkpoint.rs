@@ -85,9 +85,8 @@ impl WriteCheckpoint {
             (WriteRequest::Assign, Some(Self::Assigned(number))) if number > floor.number() => {
                 Self::Chosen((number + 1).min(LAST_WRITE_CHECKPOINT))
             }
-            (WriteRequest::Renew(_), Some(record)) => {
-                Self::Assigned(record.carried(floor).max(floor.number()))
-            }
+            (WriteRequest::Renew(_), Some(record)) if record.carried(floor) > floor.number() => record,
+
             (WriteRequest::Assign | WriteRequest::Enroll | WriteRequest::Renew(_), _) => {
                 Self::Assigned(floor.number())
             }

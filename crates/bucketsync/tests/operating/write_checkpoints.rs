@@ -63,3 +63,27 @@ async fn a_chosen_number_outlasts_the_loss_of_the_disks() {
         assert!(Some(choose(&cluster, 5).await) >= carried);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a chosen number that came with no completed checkpoint goes back")]
+async fn known_issue_a_chosen_number_that_was_only_announced_goes_back() {
+    let ((cluster, postgres), backup) = (start(1).await, tempfile::tempdir().unwrap());
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    choose(&cluster, 1).await;
+    device.sync(node, &postgres).await;
+    // A clean stop leaves the tablet's checkpoint in the backup.
+    node.stop().await.unwrap();
+    restart(node, || copy(&node.data_dir(), backup.path())).await;
+    choose(&cluster, 5).await;
+    assert_eq!(first_carried(&cluster, &device.tablet.connect()).await, Some(5));
+    restart(node, || {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(backup.path(), &node.data_dir());
+    })
+    .await;
+    let carried = first_carried(&cluster, &device.tablet.connect()).await;
+    assert!(
+        carried >= Some(5),
+        "known issue: a chosen number that came with no completed checkpoint goes back"
+    );
+}
