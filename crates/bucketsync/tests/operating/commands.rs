@@ -298,12 +298,7 @@ async fn teardown_drops_our_slots_and_nobody_elses() {
     // The leader looks for its record every second, and reads it at most three times before it would write it.
     postgres.sql("ALTER SYSTEM SET log_statement = 'all'; SELECT pg_reload_conf()").unwrap();
     let reads = || postgres.log().matches("SELECT encode(lo_get(oid), 'hex')").count();
-    let owners = || {
-        let first_line = "split_part(encode(lo_get(oid), 'escape'), E'\\n', 1)";
-        postgres
-            .sql(&format!("SELECT count(*) FROM pg_largeobject_metadata WHERE {first_line} ~ '\"owner\"'"))
-            .unwrap()
-    };
+    let owners = || recorded_owners(&postgres);
     let has_reviewed = async || (reads() > 6 || owners() != "0").then_some(());
     wait_for("the leader to miss its record", has_reviewed).await.unwrap();
     assert_eq!(owners(), "0");

@@ -148,7 +148,9 @@ async fn the_source_s_password_is_rotated_through_a_second_role() {
         .unwrap();
     device.sync(cluster.node(0), &postgres).await;
     cluster.node(0).admin(&["verify"]).await.unwrap();
+    assert_eq!(recorded_owners(&postgres), "1");
     cluster.node(0).admin(&["teardown", "--yes"]).await.unwrap();
+    assert_eq!(recorded_owners(&postgres), "0");
     postgres.sql("DROP OWNED BY sync_b").unwrap();
     assert_eq!(postgres.sql("SELECT count(*) FROM pg_largeobject_metadata").unwrap(), "0");
 }

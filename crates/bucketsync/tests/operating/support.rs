@@ -72,6 +72,14 @@ pub async fn json(node: &Node, args: &[&str]) -> Value {
     serde_json::from_str(&node.admin(&[args, &["--json"]].concat()).await.unwrap()).unwrap()
 }
 
+/// How many records in Postgres name a cluster as their owner.
+pub fn recorded_owners(postgres: &Postgres) -> String {
+    let first_line = "split_part(encode(lo_get(oid), 'escape'), E'\\n', 1)";
+    postgres
+        .sql(&format!("SELECT count(*) FROM pg_largeobject_metadata WHERE {first_line} ~ '\"owner\"'"))
+        .unwrap()
+}
+
 #[track_caller]
 pub fn assert_has(text: &str, part: &str) {
     assert!(text.contains(part), "expected {part:?} in:\n{text}");
