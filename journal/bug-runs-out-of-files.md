@@ -27,4 +27,8 @@ probes were refused again. Short requests now have a looser one.
 **Cost.** A node with a low limit and a large store takes fewer streams than before. Counting takes up to 2% of a core, and only while clients
 leave under 8,192 descriptors.
 
+An independent test of this fix, by a model, once saw 154 of 650 streams ended under bursts of short connections, at a limit of 1,024. It suspected
+that passing sockets were counted as other files. 30,000 short connections did not repeat that. New threads, each with a file for its meter, would
+also explain it.
+
 **Tests.** `operating/open_files.rs`.
