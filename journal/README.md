@@ -198,6 +198,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A stale dump was taken for a `pg_upgrade`](bug-a-dump-passes-for-an-upgrade.md)
 - [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
 - [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
+- [A replica that was late for two seconds lost its place in every log](bug-a-late-replica-lost-its-entries.md)
 - [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
 - [After a reboot, a tablet that had missed a deploy needed Postgres](bug-a-missed-deploy-passes-for-lost-history.md)
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
@@ -257,6 +258,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
 - [No slot could be made beside jobs with many savepoints](bug-slot-snapshot-too-large.md)
 - [A leader that was starved of processor time kept the lead](bug-slow-leader-keeps-the-lead.md)
+- [A leader that took over 25 s to resume its stream lost its claim, again and again](bug-slow-resume-loses-claim.md)
 - [One snapshot of large rows held all of them in memory](bug-snapshot-holds-whole-bucket.md)
 - [`downloadSnapshot` deleted the app's own files](bug-snapshot-package-deletes-apps-files.md)
 - [After a snapshot, a priority counted as synced while its raw table was empty](bug-snapshot-raw-table-empty-at-priority.md)
