@@ -21,7 +21,7 @@ impl RecordedMasks {
     /// At each connect, before any table is reviewed: adds to the state the masks that only the record has.
     pub fn take_up(&mut self, writer: &mut Writer, recorded: Vec<MaskedColumn>) {
         for column in &recorded {
-            if !writer.state().schema.masked_columns().iter().any(|known| known.is_same(column)) {
+            if !writer.state().schema.masked_columns().iter().any(|known| known.covers(column)) {
                 writer.state_mut().schema.add_masked_column(column.clone());
             }
         }
@@ -34,7 +34,7 @@ impl RecordedMasks {
         let known = writer.state().schema.masked_columns();
         let (mut waiting, mut write) = (BTreeSet::new(), None);
         if self.recorded != known {
-            let recorded: BTreeSet<_> = self.recorded.iter().map(MaskedColumn::key).collect();
+            let recorded: BTreeSet<_> = self.recorded.iter().flat_map(MaskedColumn::keys).collect();
             let unrecorded = known.iter().filter(|it| !recorded.contains(&it.key()));
             let names: BTreeSet<_> = unrecorded.map(MaskedColumn::masked_as).collect();
             let masking =

@@ -94,6 +94,78 @@ async fn a_mask_outlasts_a_rename_that_goes_with_a_swap_or_a_detach() {
     }
 }
 
+/// `leaf` is a partition of `high`, and numbers its columns otherwise.
+const TREE: &str = "
+    CREATE TABLE people (id int PRIMARY KEY, name text, ssn text, nick text) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF people FOR VALUES FROM (0) TO (10);
+    CREATE TABLE high PARTITION OF people FOR VALUES FROM (10) TO (20) PARTITION BY RANGE (id);
+    CREATE TABLE leaf (ssn text, id int PRIMARY KEY, name text, nick text);
+    ALTER TABLE high ATTACH PARTITION leaf DEFAULT;
+    INSERT INTO people VALUES (1, 'ann', 'secret'), (11, 'bob', 'secret');";
+
+async fn assert_mask_leaves_with(table: &str, schema: &str, leave: &str) {
+    let rig = start(schema, &config(MASKED, "people")).await;
+    migrate(&rig, &[leave, &format!("ALTER TABLE {table} RENAME ssn TO tax_id")]).await;
+    migrate(&rig, &["ALTER TABLE people ADD size int DEFAULT 7"]).await;
+    assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
+    rig.deploy(&config(MASKED, table)).await;
+    assert_serves(&rig, SERVED, table).await;
+}
+
+#[tokio::test]
+async fn a_mask_leaves_with_any_partition() {
+    tokio::join!(
+        assert_mask_leaves_with("high", TREE, "ALTER TABLE people DETACH PARTITION high"),
+        assert_mask_leaves_with("leaf", TREE, "ALTER TABLE high DETACH PARTITION leaf"),
+    );
+}
+
+#[tokio::test]
+async fn a_mask_leaves_with_a_partition_that_was_published_as_its_root() {
+    let schema =
+        format!("{TREE} CREATE PUBLICATION powersync FOR ALL TABLES WITH (publish_via_partition_root)");
+    tokio::join!(
+        assert_mask_leaves_with("high", &schema, "ALTER TABLE people DETACH PARTITION high"),
+        assert_mask_leaves_with("leaf", &schema, "ALTER TABLE high DETACH PARTITION leaf"),
+    );
+}
+
+#[tokio::test]
+async fn a_mask_leaves_with_a_child() {
+    let child = "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (people);
+                 INSERT INTO child VALUES (2, 'bob', 'secret')";
+    assert_mask_leaves_with("child", &format!("{PEOPLE} {child}"), "ALTER TABLE child NO INHERIT people")
+        .await;
+}
+
+#[tokio::test]
+async fn a_new_partition_does_not_wait_for_the_record() {
+    let rig = start(TREE, &config(MASKED, "people")).await;
+    let lock = rig.postgres.client().await.unwrap();
+    lock.batch_execute("BEGIN; LOCK pg_largeobject").await.unwrap();
+    rig.sql("CREATE TABLE next PARTITION OF people DEFAULT; INSERT INTO people VALUES (21, 'cy', 'secret')");
+    rig.until("its row, with no hold", async || {
+        let published = &rig.disks.model.lock().published;
+        (published.served("people").count() == 3 && !published.is_held("people")).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_swap_does_not_unmask_a_column_by_giving_its_name_to_another() {
+    let swap = "INSERT INTO new (id, name, nick, {old}) SELECT id, name, nick, ssn FROM people;
+                DROP TABLE people; ALTER TABLE new RENAME TO people";
+    for (columns, old) in
+        [("former text, nick text, ssn text", "former"), ("ssn text, nick text, ssn_old text", "ssn_old")]
+    {
+        let rig = start(PEOPLE, &config(MASKED, "people")).await;
+        let create =
+            format!("CREATE TABLE new (id int PRIMARY KEY, name text, {columns}, size int DEFAULT 7)");
+        migrate(&rig, &[&format!("{create}; {}", swap.replace("{old}", old))]).await;
+        assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
+    }
+}
+
 #[tokio::test]
 async fn a_mask_outlasts_the_loss_of_its_table_while_nothing_reads_it() {
     let partitioned = "CREATE TABLE people (id int PRIMARY KEY, name text, ssn text, nick text) PARTITION BY RANGE (id);
