@@ -1,6 +1,7 @@
 //! Columns that are dropped or renamed under a query that only passes them through, or that masks them.
 
 use bucketsync_ingest::{Refusal, Request};
+use bucketsync_row_index::Key;
 
 use crate::support::{Disks, Rig, large};
 
@@ -236,6 +237,10 @@ async fn a_dropped_value_does_not_pass_for_that_of_a_new_column() {
     rig.sql("REVOKE SELECT ON people FROM sync; ALTER TABLE people DROP nick");
     rig.has_problem("permission denied").await;
     rig.sql("ALTER TABLE people ADD nick text");
+    // No checkpoint passes the failing copy, so only the stored description shows that the new column has been seen.
+    let has_it = |table: &[u8]| String::from_utf8_lossy(table).contains(r#""name":"nick","number":6"#);
+    let is_seen = async || rig.disks.index.range(Key::TABLES).any(|it| has_it(&it.unwrap().1)).then_some(());
+    rig.until("the new column to be described", is_seen).await;
     rig.has_problem("permission denied").await;
     rig.sql("GRANT SELECT ON people TO sync");
     assert_serves(&rig, "id, name").await;
