@@ -28,7 +28,7 @@ it. Hiding every new column would withhold the very column that an ordinary swap
 ## What stays
 
 Nothing in the catalog says where a swap copied values to. A new column with an unrelated name, placed after the one with the masked name, is
-taken for an ordinary new column.
+taken for an ordinary new column. `masks::known_issue_a_swap_copies_masked_values_to_an_unrelated_name` shows it.
 
 Readers do not wait for a new partition to reach the record. One that is created, detached and renamed while the record cannot be written is forgotten
 if every disk is lost before the next write.

@@ -167,6 +167,21 @@ async fn a_swap_does_not_unmask_a_column_by_giving_its_name_to_another() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a copy of a masked column is taken for a new column")]
+async fn known_issue_a_swap_copies_masked_values_to_an_unrelated_name() {
+    let rig = Rig::start(PEOPLE, &config(MASKED, "people")).await;
+    rig.catch_up().await;
+    let swap = "CREATE TABLE new (id int PRIMARY KEY, name text, ssn text, nick text, former text);
+                INSERT INTO new (id, name, nick, former) SELECT id, name, nick, ssn FROM people;
+                DROP TABLE people; ALTER TABLE new RENAME TO people";
+    migrate(&rig, &[swap]).await;
+    rig.catch_up().await;
+    let rows = rig.disks.model.lock().published.rows.values().cloned().collect::<String>();
+    assert!(rows.contains("ann"));
+    assert!(!rows.contains("secret"), "known issue: a copy of a masked column is taken for a new column");
+}
+
+#[tokio::test]
 async fn a_mask_outlasts_the_loss_of_its_table_while_nothing_reads_it() {
     let partitioned = "CREATE TABLE people (id int PRIMARY KEY, name text, ssn text, nick text) PARTITION BY RANGE (id);
                        CREATE TABLE low PARTITION OF people FOR VALUES FROM (0) TO (10);
