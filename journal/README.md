@@ -226,6 +226,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
+- [A node with a damaged row index could exit without marking its data](bug-exit-before-damage-is-marked.md)
 - [Explain answered another question than the one asked](bug-explain-form.md)
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)

@@ -118,6 +118,11 @@ pub async fn scrub_index(node: &Node) -> Result<()> {
     blocking(move || index.scrub()).await.map_err(|error| index_failed(node, error))
 }
 
+/// Why the node stops. Any user of a failed row index can meet the failure before [`watch`] does.
+pub fn cause_of(node: &Node, error: Error) -> Error {
+    node.machine.index.check().map_or_else(|failure| index_failed(node, failure), |()| error)
+}
+
 /// The row index has failed. If it is damaged, the next start will repair it.
 pub fn index_failed(node: &Node, error: IndexError) -> Error {
     let why = error.to_string();

@@ -236,10 +236,10 @@ async fn run(
         () = drain(node, drain_notice) => {}
         Err(error) = upkeep => return Err(error),
         outcome = &mut leading => {
-            outcome?;
-            bail!(node.cluster.failed().await);
+            outcome.map_err(|error| repair::cause_of(node, error))?;
+            return Err(repair::cause_of(node, node.cluster.failed().await.into()));
         }
-        failure = node.cluster.failed() => return Err(failure.into()),
+        failure = node.cluster.failed() => return Err(repair::cause_of(node, failure.into())),
     }
     stop_ingest.cancel();
     let _ = timeout(STEP_LIMIT, leading).await;
