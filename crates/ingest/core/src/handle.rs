@@ -6,9 +6,9 @@ use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::api::request::Responder;
 use crate::driver::{Driver, Surroundings};
 use crate::inspect::Inspector;
-use crate::request::Responder;
 use crate::shared_status::SharedStatus;
 use crate::stop::Stop;
 use crate::{IndexError, Refusal, Reply, Request, Status};

@@ -21,73 +21,55 @@
 //! | I/O | `handle`, `driver` |
 //! | The ordered stage | `pipeline` |
 //! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `tidy` |
-//! | Entries of the log | `writer`, `overlay` |
-//! | Questions that only read | `inspect`, `validate`, `admission`, `known_puts` |
-//! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity`, `tables`, `left_out` |
-//! | From tuples to outputs | `prepare`, `layout`, `outputs`, `rules` |
-//! | Stored forms | `table`, `configs`, `progress`, `record` |
+//! | Entries of the log | `writer` |
+//! | Questions that only read | `inspect`, `validate` |
+//! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity` |
+//! | From tuples to outputs | `rows` |
+//! | Stored forms | `table`, `config`, `index` |
+//! | Plain data for the rest of the node | `api` |
 
-mod admission;
-mod census;
+mod api;
 mod clock;
-mod config_files;
-mod config_history;
-mod configs;
+mod config;
 mod deploy;
 mod driver;
-mod finding;
 mod handle;
 mod identity;
+mod index;
 mod inspect;
-mod json;
-mod known_puts;
-mod layout;
-mod left_out;
-mod log;
-mod options;
-mod outputs;
-mod overlaps;
-mod overlay;
 mod pipeline;
-mod prepare;
-mod problem;
-mod progress;
 mod reconcile;
-mod record;
 mod recorder;
-mod refusal;
-mod request;
-mod rules;
+mod rows;
 mod schema;
 mod shared_status;
-mod source_tables;
 mod state;
-mod status;
 mod stop;
 mod table;
-mod tables;
 mod tidy;
 mod validate;
 mod write_checkpoints;
 mod writer;
 
+pub use api::finding::Finding;
+pub use api::log::{Deposed, Log};
+pub use api::options::Options;
+pub use api::problem::{Problem, ProblemKind};
+pub use api::refusal::Refusal;
+pub use api::request::{
+    DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, VerifyReport,
+};
+pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Status};
 pub use bucketsync_row_index::{IndexError, RowIndex};
-pub use config_history::{ConfigHistory, ConfigVersion};
-pub use configs::config_hash;
+pub use config::deployed::config_hash;
+pub use config::history::{ConfigHistory, ConfigVersion};
 pub use driver::{Host, Surroundings, System, release_record};
-pub use finding::Finding;
 pub use handle::{Handle, run, run_here};
+pub use index::known_puts::KnownPuts;
 pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
     PassedOver, Preview, PreviewRequest, RowInBucket, RowReport, SAMPLED_TABLETS, SourceRow, TableGain,
 };
-pub use known_puts::KnownPuts;
-pub use log::{Deposed, Log};
-pub use options::Options;
-pub use problem::{Problem, ProblemKind};
 pub use recorder::OWNER_FIELD;
-pub use refusal::Refusal;
-pub use request::{DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, VerifyReport};
 pub use state::is_torn_down;
-pub use status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Status};
 pub use validate::validate;

@@ -4,7 +4,7 @@ use bucketsync_postgres_api::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::progress::Progress;
+use crate::index::progress::Progress;
 use crate::{Counters, Problem, Status};
 
 #[derive(Default)]

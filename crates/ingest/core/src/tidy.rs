@@ -10,9 +10,9 @@ use bucketsync_row_index::{Key, TableId, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::RowIndex;
-use crate::layout::Layout;
-use crate::record::{Kept, RowRecord};
-use crate::rules::Rules;
+use crate::index::record::{Kept, RowRecord};
+use crate::rows::layout::Layout;
+use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::writer::Writer;
 

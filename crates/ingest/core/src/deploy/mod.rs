@@ -29,17 +29,17 @@ use tokio::time::Instant;
 
 use self::takeover::Takeovers;
 pub use self::unchecked::Unchecked;
-use crate::admission::{self, IfMissing, admit, compile};
-use crate::census::{Census, Count};
-use crate::config_files::Offer;
-use crate::configs::Configs;
+use crate::api::request::Responder;
+use crate::config::deployed::Configs;
+use crate::config::files::Offer;
 use crate::recorder::Recorder;
-use crate::request::Responder;
-use crate::rules::{ReaderIndex, Rules};
+use crate::rows::census::{Census, Count};
+use crate::rows::rules::{ReaderIndex, Rules};
 use crate::shared_status::SharedStatus;
 use crate::state::State;
 use crate::stop::{self, Stop};
 use crate::table::{Tracked, Urgency};
+use crate::validate::admission::{self, IfMissing, admit, compile};
 use crate::writer::Writer;
 use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
 

@@ -10,9 +10,9 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 
-use crate::configs::definition_name;
-use crate::record::DefinitionId;
-use crate::rules::Rules;
+use crate::config::deployed::definition_name;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
 use crate::state::State;
 use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;

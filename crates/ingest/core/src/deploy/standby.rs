@@ -1,4 +1,4 @@
-//! How long a replaced config stays on [standby](crate::configs::Standby).
+//! How long a replaced config stays on [standby](crate::config::deployed::Standby).
 //!
 //! Its definitions are kept up as a pending config's are. Nobody reads them, so at the first trouble they are given up,
 //! and never delay a repair or show as a problem. A rollback then builds new buckets, as any deploy does, even if it
@@ -13,7 +13,7 @@ use bucketsync_rules::{Definition, Plan, Revision};
 use rand::rngs::StdRng;
 
 use super::{rebuild, upgrade};
-use crate::rules::{Rules, reads};
+use crate::rows::rules::{Rules, reads};
 use crate::schema::names::unresolved;
 use crate::state::State;
 use crate::writer::Writer;

@@ -17,9 +17,9 @@ use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
 use itertools::Itertools;
 
-use crate::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
-use crate::configs::{Configs, Takeover};
-use crate::rules::Rules;
+use crate::config::deployed::{Configs, Takeover};
+use crate::rows::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
+use crate::rows::rules::Rules;
 use crate::state::State;
 use crate::table::{Tracked, Urgency};
 use crate::writer::Writer;

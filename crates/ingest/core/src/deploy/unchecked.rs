@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::Deploys;
-use crate::admission::{IfMissing, MAX_CONFIG_BYTES, admit};
-use crate::config_files::{ConfigFiles, remember};
-use crate::configs::Configs;
+use crate::config::deployed::Configs;
+use crate::config::files::{ConfigFiles, remember};
+use crate::validate::admission::{IfMissing, MAX_CONFIG_BYTES, admit};
 use crate::writer::Writer;
 
 const DEPLOYS_KEPT: usize = 16;

@@ -6,8 +6,8 @@
 use bucketsync_row_index::TableId;
 use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
 
-use crate::rules::{Rules, reads};
-use crate::source_tables::source_tables;
+use crate::rows::rules::{Rules, reads};
+use crate::schema::source_tables::source_tables;
 use crate::state::State;
 use crate::table::Urgency;
 use crate::writer::Writer;

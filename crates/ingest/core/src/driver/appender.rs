@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::Log;
-use crate::log::Sealed;
-use crate::overlay::EntryNumber;
+use crate::api::log::Sealed;
+use crate::index::overlay::EntryNumber;
 
 /// An entry was not appended, nor any after it. All before it have been applied.
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use bucketsync_postgres_api::{Claim, Connection, Continuity, Publication, Record
 
 use super::{Driver, record};
 use crate::identity::{Settings, SlotOrigin};
-use crate::progress::Progress;
+use crate::index::progress::Progress;
 use crate::recorder::SourceFacts;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::host::{Host, blocking};
-use crate::prepare::{Changes, Layouts, Preparer, RowMessage};
+use crate::rows::prepare::{Changes, Layouts, Preparer, RowMessage};
 use crate::stop::{Result, Stop};
 
 /// A few milliseconds of work, and about a megabyte once prepared.

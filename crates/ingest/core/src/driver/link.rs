@@ -15,11 +15,11 @@ use tokio::time::Instant;
 use super::host::{Host, blocking, blocking_chunks};
 use super::reconciliation::Task;
 use super::{Driver, feed, joined, monitor, record};
+use crate::index::record::RowRecord;
 use crate::pipeline::{Action, Event, MARKER_PREFIX};
-use crate::prepare::{Layouts, Preparer};
 use crate::reconcile::{ReconciliationId, Start, Step};
-use crate::record::RowRecord;
-use crate::rules::Rules;
+use crate::rows::prepare::{Layouts, Preparer};
+use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::tidy::Scan;
 

@@ -8,7 +8,7 @@ use bucketsync_postgres_api::{Connection, Error, Position, Source};
 use tokio::sync::{Notify, watch};
 
 use super::record;
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
 use crate::validate::validate;

@@ -16,10 +16,10 @@ use super::arrivals::Arrivals;
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{RUN_KEYS, Seen, Sorted};
 use crate::Deposed;
-use crate::layout::Layout;
-use crate::prepare::Preparer;
+use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Readable, ReconciliationId, Step, TableStep};
-use crate::record::RowRecord;
+use crate::rows::layout::Layout;
+use crate::rows::prepare::Preparer;
 use crate::stop::{Result, Stop};
 
 const KEYS_PER_STEP: usize = 2048;

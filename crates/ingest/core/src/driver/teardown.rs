@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bucketsync_postgres_api::{Claim, Connection, Error, Record, Source};
 
 use super::{Driver, record};
-use crate::request::Responder;
+use crate::api::request::Responder;
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply};
 

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::afford;
 use super::source::Origin;
-use crate::config_files::{TEXTS_REMEMBERED, remember};
+use crate::config::deployed::Configs;
+use crate::config::files::{TEXTS_REMEMBERED, remember};
 use crate::config_hash;
-use crate::configs::Configs;
 
 /// The clock's floor for ids rises at 64,000 a second, which is under half of an era in an hour.
 const IDS_PER_MS: u64 = 64;

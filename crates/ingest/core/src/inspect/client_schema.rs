@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Inspector, active_plan};
 use crate::Refusal;
-use crate::rules::ReaderIndex;
-use crate::source_tables::source_tables;
+use crate::rows::rules::ReaderIndex;
+use crate::schema::source_tables::source_tables;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientSchema {

@@ -23,7 +23,7 @@ pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
-use crate::rules::{ReaderIndex, decode_row, value_options, views};
+use crate::rows::rules::{ReaderIndex, decode_row, value_options, views};
 use crate::state::State;
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 

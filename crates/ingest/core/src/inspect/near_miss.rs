@@ -15,7 +15,7 @@ use tokio::task::yield_now;
 
 use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
-use crate::rules::ReaderIndex;
+use crate::rows::rules::ReaderIndex;
 use crate::state::State;
 
 /// Rows that are passed over, such as years of closed assignments, can far outnumber what one tablet may have.

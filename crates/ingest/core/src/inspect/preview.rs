@@ -18,9 +18,9 @@ use super::gains::stranger;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::admission::{self, IfMissing};
-use crate::rules::ReaderIndex;
-use crate::source_tables::source_tables;
+use crate::rows::rules::ReaderIndex;
+use crate::schema::source_tables::source_tables;
+use crate::validate::admission::{self, IfMissing};
 
 /// One for each bit of a set of tablets, but the stranger's.
 pub const SAMPLED_TABLETS: usize = STRANGER.trailing_zeros() as usize;

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
-use crate::record::{Live, RowRecord};
-use crate::rules::ReaderIndex;
+use crate::index::record::{Live, RowRecord};
+use crate::rows::rules::ReaderIndex;
 use crate::state::State;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::event::{Action, WantedTables};
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
-use crate::rules::{ReaderIndex, Rules};
+use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::{Review, has_open_names};
 use crate::stop::Result;
 use crate::table::OlderWriters;

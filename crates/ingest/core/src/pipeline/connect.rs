@@ -7,8 +7,8 @@ use bucketsync_postgres_api::{ObjectId, Position, Publication, Server, TableName
 use super::Pipeline;
 use crate::clock::Now;
 use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
-use crate::overlay::EntryNumber;
-use crate::progress::Progress;
+use crate::index::overlay::EntryNumber;
+use crate::index::progress::Progress;
 use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
 use crate::schema::MaskedColumn;
 use crate::stop::Result;

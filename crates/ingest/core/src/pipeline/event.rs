@@ -8,15 +8,15 @@ use bucketsync_postgres_api::{
 use bucketsync_row_index::Key;
 
 use crate::Request;
-use crate::census::{Census, Count};
+use crate::api::log::Sealed;
+use crate::api::request::Responder;
 use crate::identity::Watermarks;
-use crate::log::Sealed;
-use crate::overlay::EntryNumber;
-use crate::prepare::{Changes, Layouts};
+use crate::index::overlay::EntryNumber;
 use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::recorder::WatermarkWrite;
-use crate::request::Responder;
-use crate::rules::{ReaderIndex, Rules};
+use crate::rows::census::{Census, Count};
+use crate::rows::prepare::{Changes, Layouts};
+use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::MaskedColumn;
 use crate::tidy::Scan;
 

@@ -7,10 +7,10 @@ use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
 use super::replay::{may_be_replay, supersede};
-use crate::layout::Layout;
-use crate::prepare::{Layouts, RowMessage};
 use crate::reconcile::Copies;
-use crate::rules::Rules;
+use crate::rows::layout::Layout;
+use crate::rows::prepare::{Layouts, RowMessage};
+use crate::rows::rules::Rules;
 use crate::schema::{partition_names, shape};
 use crate::stop::Result;
 use crate::table::Urgency;

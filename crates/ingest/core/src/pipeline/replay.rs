@@ -7,10 +7,10 @@
 use bucketsync_postgres_api::{Error, Field, Relation};
 use bucketsync_row_index::{Key, TableId};
 
-use crate::prepare::RowMessage;
-use crate::record::RowRecord;
+use crate::index::record::RowRecord;
 use crate::recorder::assume_loss;
-use crate::rules::Rules;
+use crate::rows::prepare::RowMessage;
+use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::table::Tracked;
 use crate::writer::Writer;

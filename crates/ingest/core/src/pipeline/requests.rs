@@ -1,8 +1,8 @@
 //! Hands each request to the part that answers it.
 
 use super::Pipeline;
+use crate::api::request::Responder;
 use crate::deploy::Proposal;
-use crate::request::Responder;
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply, Request};
 

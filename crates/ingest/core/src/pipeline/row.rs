@@ -7,12 +7,12 @@ use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 
 use super::replay::may_be_replay;
-use crate::layout::{Fields, Layout};
-use crate::outputs::Outputs;
-use crate::prepare::{PreparedChange, PreparedRow, RowMessage};
+use crate::index::record::RowRecord;
 use crate::reconcile::{Copies, Write, watch_transient_objects};
-use crate::record::RowRecord;
-use crate::rules::Rules;
+use crate::rows::layout::{Fields, Layout};
+use crate::rows::outputs::Outputs;
+use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
+use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::table::Urgency;
 use crate::writer::Writer;

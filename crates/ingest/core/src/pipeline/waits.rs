@@ -10,8 +10,8 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::configs::definition_name;
-use crate::record::DefinitionId;
+use crate::config::deployed::definition_name;
+use crate::index::record::DefinitionId;
 use crate::shared_status::SharedStatus;
 use crate::state::{Clearance, Hold};
 use crate::writer::Writer;

@@ -17,7 +17,7 @@ use super::copies::{MAX_TOUCHED_BYTES, SLOW_TABLE, Wait};
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{Readable, ReconciliationId, Start, Step};
 use super::touched::Touched;
-use crate::layout::Layout;
+use crate::rows::layout::Layout;
 use crate::stop::{Result, Stop};
 use crate::table::{Changeover, Need, Tracked, Urgency};
 use crate::writer::Writer;

@@ -7,8 +7,8 @@ use bucketsync_row_index::{Key, TableId};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::layout::Layout;
-use crate::prepare::Rows;
+use crate::rows::layout::Layout;
+use crate::rows::prepare::Rows;
 use crate::stop::Stop;
 
 pub type ReconciliationId = u64;

@@ -11,9 +11,9 @@ use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage}
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Touched;
-use crate::outputs::Outputs;
-use crate::prepare::{PreparedRow, Rows};
-use crate::record::RowRecord;
+use crate::index::record::RowRecord;
+use crate::rows::outputs::Outputs;
+use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::Clearance;
 use crate::stop::{Result, Stop};
 use crate::table::{Tracked, Urgency};

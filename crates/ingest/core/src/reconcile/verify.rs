@@ -9,11 +9,11 @@ use bucketsync_postgres_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
-use crate::outputs::{Comparison, Output, compare};
-use crate::overlaps::Overlaps;
-use crate::record::{DefinitionId, Live, OutputKey, RowRecord};
-use crate::request::Responder;
-use crate::rules::Rules;
+use crate::api::request::Responder;
+use crate::index::record::{DefinitionId, Live, OutputKey, RowRecord};
+use crate::rows::outputs::{Comparison, Output, compare};
+use crate::rows::overlaps::Overlaps;
+use crate::rows::rules::Rules;
 use crate::stop::Stop;
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
 use bucketsync_row_index::{Key, TableId};

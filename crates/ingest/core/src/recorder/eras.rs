@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bucketsync_model::{Era, OpId};
 
+use crate::api::request::Responder;
 use crate::identity::{SPARE_IDS, Watermarks, afford};
-use crate::request::Responder;
 use crate::state::Clearance;
 use crate::stop::{Result, Stop};
 use crate::writer::Writer;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
 use crate::schema::MaskedColumn;
 use crate::writer::Writer;
 

@@ -8,11 +8,11 @@ use bucketsync_postgres_api::{ObjectId, Position, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::masks::RecordedMasks;
+use crate::api::request::Responder;
 use crate::identity::{
     self, ConfigMark, Database, Found, Known, Origin, Settings, Succession, Successor, Watermarks,
 };
-use crate::overlay::EntryNumber;
-use crate::request::Responder;
+use crate::index::overlay::EntryNumber;
 use crate::stop::{Result, Stop};
 use crate::writer::Writer;
 use crate::{Options, ProblemKind, Refusal, Reply};

@@ -14,8 +14,8 @@ use itertools::Itertools;
 
 use super::drift::{Comparison, Drift, Upkeep, require};
 use super::shape::prints_alike;
-use crate::record::DefinitionId;
-use crate::rules::{Target, Usage};
+use crate::index::record::DefinitionId;
+use crate::rows::rules::{Target, Usage};
 use crate::table::{Evolution, NewLabels};
 
 const COLUMNS: Drift = "its columns or their types changed";

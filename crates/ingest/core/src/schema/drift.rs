@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_postgres_api::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
 use crate::table::Evolution;
 
 /// Why the rows that we hold may be wrong.

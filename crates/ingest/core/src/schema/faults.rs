@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 
-use crate::finding::Finding;
-use crate::record::DefinitionId;
-use crate::rules::Rules;
-use crate::source_tables::source_tables;
+use crate::api::finding::Finding;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
+use crate::schema::source_tables::source_tables;
+use crate::schema::tables::Tables;
 use crate::table::Urgency;
-use crate::tables::Tables;
 
 #[derive(Default)]
 pub(super) struct Verdict {

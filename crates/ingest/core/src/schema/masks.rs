@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Review;
 use crate::identity::Database;
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
 use crate::table::Rename;
-use crate::tables::Tables;
 
 /// Stands for the column's number in a partition that is described only as a heap of its root.
 const UNNUMBERED: i16 = 0;

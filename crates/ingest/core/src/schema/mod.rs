@@ -22,8 +22,10 @@ pub mod partition_names;
 mod renames;
 mod review;
 pub mod shape;
+pub mod source_tables;
 mod state;
 mod successors;
+pub mod tables;
 mod transient;
 
 pub use masks::MaskedColumn;

@@ -6,8 +6,8 @@ use bucketsync_postgres_api::{Exclusion, Publication, Severity, Table, TableName
 use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
 use itertools::Itertools;
 
-use crate::finding::Finding;
-use crate::rules::{ReaderIndex, views};
+use crate::api::finding::Finding;
+use crate::rows::rules::{ReaderIndex, views};
 
 /// A name in one definition that does not resolve, or not wholly.
 pub struct Unresolved {

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
 
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
 use crate::table::Evolution;
-use crate::tables::Tables;
 
 /// Whether a table has the same rows under its own name and the `other`. That is so if queries read it only through its
 /// ancestors, and no output has either name as its type, which a record stores by leaving it out. Another schema may be

@@ -12,10 +12,10 @@ use bucketsync_rules::Remedy;
 use itertools::Itertools;
 
 use super::masks::MaskedColumn;
-use crate::record::DefinitionId;
-use crate::rules::Rules;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
 use crate::table::{Rename, Tracked, Urgency};
-use crate::tables::Tables;
 
 /// Every rename that is known, under the name of its table's root.
 pub fn by_table(tables: &Tables, abandoned: &[(TableName, Vec<Rename>)]) -> Vec<(TableName, Vec<Rename>)> {

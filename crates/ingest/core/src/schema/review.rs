@@ -17,11 +17,11 @@ use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
 use super::{faults, partition_names, renames, transient};
 use crate::identity::Database;
-use crate::record::DefinitionId;
-use crate::rules::Rules;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
 use crate::stop::Result;
 use crate::table::{Changeover, Evolution, NewLabels, OlderWriters, Tracked, Urgency};
-use crate::tables::Tables;
 
 const MISSING_TABLES_NAMED: usize = 100;
 

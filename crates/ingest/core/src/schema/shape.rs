@@ -5,7 +5,7 @@ use bucketsync_postgres_api::{
 };
 use itertools::Itertools;
 
-use crate::rules::Rules;
+use crate::rows::rules::Rules;
 use crate::table::Evolution;
 
 /// The table with the columns of `relation`, unless they differ in a way that matters. The stream, which has come to

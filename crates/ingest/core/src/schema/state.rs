@@ -9,11 +9,11 @@ use super::masks::MaskedColumn;
 use super::renames;
 use super::successors::SeenRenames;
 use super::transient::TransientHold;
-use crate::configs::Takeover;
+use crate::config::deployed::Takeover;
 use crate::identity::Database;
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
+use crate::schema::tables::Tables;
 use crate::table::{Lineage, Rename};
-use crate::tables::Tables;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SchemaState {

@@ -12,9 +12,9 @@ use bucketsync_postgres_api::{Position, Publication, Table, TableName};
 use bucketsync_rules::TablePattern;
 use serde::{Deserialize, Serialize};
 
-use crate::record::DefinitionId;
-use crate::rules::Rules;
-use crate::tables::Tables;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TransientHold {

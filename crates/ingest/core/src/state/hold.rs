@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_row_index::TableId;
 
 use super::State;
-use crate::configs::definition_name;
-use crate::record::DefinitionId;
+use crate::config::deployed::definition_name;
+use crate::index::record::DefinitionId;
 use crate::table::Urgency;
 use crate::{Problem, ProblemKind};
 

@@ -26,12 +26,12 @@ pub use self::hold::{Held, Hold};
 pub use self::storage::{StateWriter, is_torn_down};
 pub use self::table_storage::ExtraEntries;
 use crate::Problem;
-use crate::configs::Configs;
+use crate::config::deployed::Configs;
 use crate::identity::Identity;
-use crate::left_out::LeftOut;
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
+use crate::rows::left_out::LeftOut;
 use crate::schema::SchemaState;
-use crate::tables::Tables;
+use crate::schema::tables::Tables;
 
 /// What changes rarely. Only entries that change it carry it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,9 +7,9 @@ use bucketsync_row_index::{Changes, Key};
 
 use super::State;
 use super::table_storage::{ExtraEntries, StoredTables};
-use crate::config_history::{self, HistoryWriter};
-use crate::configs::config_hash;
-use crate::json::{decode, encode};
+use crate::config::deployed::config_hash;
+use crate::config::history::{self, HistoryWriter};
+use crate::index::json::{decode, encode};
 use crate::{IndexError, RowIndex};
 
 impl State {
@@ -20,7 +20,7 @@ impl State {
         state.tables.restore(followed, parked);
         // Earlier releases did not note the texts that a command had deployed.
         state.configs.files.upgrade(state.configs.newest().map(|it| config_hash(&it.config)));
-        state.configs.files.note_earlier(&config_history::hashes(index)?);
+        state.configs.files.note_earlier(&history::hashes(index)?);
         Ok(Some(state))
     }
 

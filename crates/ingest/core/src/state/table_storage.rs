@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use bucketsync_row_index::{Changes, Key, TableId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::json::{decode, encode};
+use crate::index::json::{decode, encode};
 use crate::table::Tracked;
 use crate::{IndexError, RowIndex};
 

@@ -6,7 +6,7 @@ use bucketsync_postgres_api::{Column, ObjectId, Position, Relation, ReplicaIdent
 use bucketsync_rules::Renamed;
 use serde::{Deserialize, Serialize};
 
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
 
 /// What a table's past DDL still means for reading it. Each position in it is one at which the catalog was read: a
 /// transaction that commits below it may be older than some of the DDL that was seen there.

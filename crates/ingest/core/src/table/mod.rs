@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changeover::{Changeover, OlderWriters};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
 
 /// A source table that a config reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,10 +16,10 @@ use bucketsync_row_index::{Key, TableId};
 
 use self::ceiling::WriteCeiling;
 use self::quota::{Cost, Quotas, WaitingPermit};
-use crate::outputs::Outputs;
-use crate::record::RowRecord;
-use crate::request::Responder;
-use crate::rules::{Rules, WRITE_CHECKPOINTS};
+use crate::api::request::Responder;
+use crate::index::record::RowRecord;
+use crate::rows::outputs::Outputs;
+use crate::rows::rules::{Rules, WRITE_CHECKPOINTS};
 use crate::stop::Result;
 use crate::writer::{NewRow, Writer};
 use crate::{Refusal, Reply};

@@ -5,10 +5,10 @@ use bucketsync_row_index::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
-use crate::left_out::Omission;
-use crate::outputs::{Comparison, Output, compare};
-use crate::record::{DefinitionId, Live, RowRecord};
-use crate::rules::Rules;
+use crate::index::record::{DefinitionId, Live, RowRecord};
+use crate::rows::left_out::Omission;
+use crate::rows::outputs::{Comparison, Output, compare};
+use crate::rows::rules::Rules;
 
 /// What a row is to become.
 pub struct NewRow<'a, I> {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use bucketsync_model::OpId;
 
-use crate::progress::Progress;
+use crate::index::progress::Progress;
 use crate::{Counters, Problem};
 
 const MOST_ENTRIES: usize = 16;

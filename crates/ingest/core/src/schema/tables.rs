@@ -8,8 +8,8 @@ use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
 use serde::{Deserialize, Serialize};
 
-use crate::record::DefinitionId;
-use crate::rules::Rules;
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::table::{Tracked, Urgency};
 

@@ -13,9 +13,9 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config_files::ConfigFiles;
+use crate::config::files::ConfigFiles;
 use crate::deploy::Unchecked;
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
 pub fn config_hash(config: &str) -> u64 {

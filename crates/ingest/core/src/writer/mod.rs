@@ -18,13 +18,13 @@ use tokio::time::Instant;
 
 pub use self::rows::NewRow;
 use self::window::{InFlight, Waiter, Window};
-use crate::census::Watch;
+use crate::api::log::Sealed;
 use crate::clock::Now;
 use crate::identity::SPARE_IDS;
-use crate::json;
-use crate::log::Sealed;
-use crate::overlay::{EntryNumber, Overlay, Probe};
-use crate::progress::Progress;
+use crate::index::json;
+use crate::index::overlay::{EntryNumber, Overlay, Probe};
+use crate::index::progress::Progress;
+use crate::rows::census::Watch;
 use crate::shared_status::SharedStatus;
 use crate::state::{Clearance, ExtraEntries, Held, State, StateWriter};
 use crate::stop::Result;

@@ -11,9 +11,9 @@ use foldhash::HashMap;
 use tokio::sync::watch;
 
 use crate::RowIndex;
-use crate::layout::{Evaluated, Layout};
-use crate::outputs::Outputs;
-use crate::overlay::{EntryNumber, Probe};
+use crate::index::overlay::{EntryNumber, Probe};
+use crate::rows::layout::{Evaluated, Layout};
+use crate::rows::outputs::Outputs;
 use bucketsync_row_index::Key;
 
 /// Rules can multiply a row many times. Past this, the rest of a chunk is left to the ordered stage, which

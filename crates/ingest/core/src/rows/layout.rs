@@ -11,10 +11,10 @@ use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::left_out::Omission;
-use crate::outputs::{Output, Outputs};
-use crate::record::{DefinitionId, Kept};
-use crate::rules::{Binding, Rules, decode_row};
+use crate::index::record::{DefinitionId, Kept};
+use crate::rows::left_out::Omission;
+use crate::rows::outputs::{Output, Outputs};
+use crate::rows::rules::{Binding, Rules, decode_row};
 use crate::table::{NewLabels, Tracked};
 use crate::writer::NewRow;
 use bucketsync_row_index::{Key, TableId};

@@ -5,9 +5,9 @@ use std::ops::Range;
 use bucketsync_model::{Digest, Row};
 use itertools::{EitherOrBoth, Itertools};
 
-use crate::overlaps::Placed;
-use crate::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
-use crate::rules::Target;
+use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
+use crate::rows::overlaps::Placed;
+use crate::rows::rules::Target;
 use bucketsync_row_index::Key;
 
 /// Column names, and the names of the row and its bucket.

@@ -6,8 +6,8 @@ use bucketsync_row_index::{Changes, Key};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::configs::{Configs, config_hash};
-use crate::json::{decode, encode};
+use crate::config::deployed::{Configs, config_hash};
+use crate::index::json::{decode, encode};
 use crate::state::State;
 use crate::{IndexError, RowIndex};
 

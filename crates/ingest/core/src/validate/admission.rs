@@ -7,8 +7,8 @@ use bucketsync_rules::Plan;
 use itertools::Itertools;
 
 use crate::Refusal;
-use crate::configs::Configs;
-use crate::finding::Finding;
+use crate::api::finding::Finding;
+use crate::config::deployed::Configs;
 use crate::schema::names::{Subject, unresolved};
 use crate::validate::check_plan;
 

@@ -3,8 +3,8 @@
 use bucketsync_model::OpId;
 use bucketsync_row_index::Key;
 
-use crate::progress::Progress;
-use crate::record::RowRecord;
+use crate::index::progress::Progress;
+use crate::index::record::RowRecord;
 use crate::{IndexError, RowIndex};
 
 /// 32 MB. Ids that are a multiple of this apart are taken for each other.

@@ -9,9 +9,9 @@ use bucketsync_rules::{BoundTable, Definition, Fault, Plan, Remedy, SourceTable,
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
-use crate::configs::Configs;
-use crate::overlaps::{Order, Overlaps};
-use crate::record::DefinitionId;
+use crate::config::deployed::Configs;
+use crate::index::record::DefinitionId;
+use crate::rows::overlaps::{Order, Overlaps};
 use crate::table::{Evolution, Tracked, Urgency};
 
 /// Write checkpoints are stored as the outputs of a definition that is always there.

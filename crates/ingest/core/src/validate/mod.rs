@@ -1,13 +1,15 @@
 //! Checks a sync config against the tables that the source publishes.
 
+pub mod admission;
+
 use bucketsync_postgres_api::{Publication, Severity, Source, TableName};
 use bucketsync_rules::{Plan, TablePattern};
 use itertools::Itertools;
 
-use crate::finding::Finding;
-use crate::rules::ReaderIndex;
+use crate::api::finding::Finding;
+use crate::rows::rules::ReaderIndex;
 use crate::schema::names::unresolved;
-use crate::source_tables::source_tables;
+use crate::schema::source_tables::source_tables;
 
 /// Checks the source, and the tables and columns that `plan` reads from it. Errors come first.
 pub async fn validate(

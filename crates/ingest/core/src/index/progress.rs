@@ -5,7 +5,7 @@ use bucketsync_postgres_api::{CommitId, Position};
 use bucketsync_row_index::Key;
 use serde::{Deserialize, Serialize};
 
-use crate::json::load;
+use crate::index::json::load;
 use crate::{IndexError, RowIndex};
 
 /// How far the log has got. Every entry carries it.

@@ -10,8 +10,8 @@ use bucketsync_rules::{Plan, TablePattern};
 use foldhash::HashMap;
 use itertools::Itertools;
 
-use crate::outputs::Output;
-use crate::record::{DefinitionId, Live};
+use crate::index::record::{DefinitionId, Live};
+use crate::rows::outputs::Output;
 use crate::table::Urgency;
 
 /// A definition, and one of its queries.

@@ -11,9 +11,9 @@ use bucketsync_row_index::TableId;
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::RowIndex;
-use crate::configs::Takeover;
-use crate::record::{DefinitionId, Live, OutputKey, RowRecord};
-use crate::rules::Rules;
+use crate::config::deployed::Takeover;
+use crate::index::record::{DefinitionId, Live, OutputKey, RowRecord};
+use crate::rows::rules::Rules;
 use crate::stop::Result;
 
 /// Readers wait while the tables that differ are copied, which takes a few seconds at this size.

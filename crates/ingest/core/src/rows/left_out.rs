@@ -1,6 +1,6 @@
 //! The rows that are missing from buckets in which they belong.
 //!
-//! A row's [`Record`](crate::record::Record) says whether it is left out, and the writer keeps these counts in step
+//! A row's [`Record`](crate::index::record::Record) says whether it is left out, and the writer keeps these counts in step
 //! with the records, in the same entries. Only a table's first few rows are named, so that the state stays small.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_row_index::{Key, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::record::DefinitionId;
+use crate::index::record::DefinitionId;
 use crate::table::Tracked;
 use crate::{Problem, ProblemKind};
 

@@ -1,0 +1,9 @@
+//! From a source row's tuple to its outputs: decoding, evaluating the rules, and comparing with its record.
+
+pub mod census;
+pub mod layout;
+pub mod left_out;
+pub mod outputs;
+pub mod overlaps;
+pub mod prepare;
+pub mod rules;
