@@ -10,6 +10,10 @@ use crate::download::Download;
 use crate::following::Following;
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
 
+/// A client shows this priority while its own writes are pending, but only at a partial completion. So it gets one even
+/// if the full completion comes next.
+const PASSES_UPLOADS: u8 = 0;
+
 pub(crate) enum Sent {
     /// Some work was done, and more is left.
     Part,
@@ -80,7 +84,7 @@ impl Round {
             bucket.position = TabletPosition::at(&head);
             self.download = None;
             self.queue.pop();
-            if self.priority(buckets).is_some_and(|next| next > priority) {
+            if self.priority(buckets).map_or(priority == PASSES_UPLOADS, |next| next > priority) {
                 sender.body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
             }
         }

@@ -117,7 +117,11 @@ impl Node {
     }
 
     fn connect(&self, (request, claims): (StreamRequest, JsonObject)) -> Tablet {
-        let mut tablet = Tablet { session: self.hub.open(request, claims).unwrap(), granted: Granted::new() };
+        let mut tablet = Tablet {
+            session: self.hub.open(request, claims).unwrap(),
+            granted: Granted::new(),
+            partial_completions: 0,
+        };
         tablet.sync().unwrap();
         tablet
     }
@@ -133,6 +137,7 @@ fn asking(user: u32, streams: &[&str]) -> (StreamRequest, JsonObject) {
 struct Tablet {
     session: Session,
     granted: Granted,
+    partial_completions: usize,
 }
 
 impl Tablet {
@@ -151,6 +156,7 @@ impl Tablet {
         }
         for line in serde_json::Deserializer::from_slice(&body.take().concat()).into_iter::<Value>() {
             let line = line.unwrap();
+            self.partial_completions += usize::from(line.get("partial_checkpoint_complete").is_some());
             let list = |pointer| line.pointer(pointer).into_iter().flat_map(|list| list.as_array().unwrap());
             for lost in list("/checkpoint_diff/removed_buckets") {
                 assert!(self.granted.remove(lost.as_str().unwrap()).is_some());
@@ -372,4 +378,18 @@ async fn a_priority_is_completed_although_its_round_is_given_up_after_its_last_l
     }
     assert!(text.contains("checkpoint_diff"), "the round was not given up");
     assert!(text.contains("partial_checkpoint_complete"));
+}
+
+#[tokio::test]
+async fn a_change_to_priority_0_alone_gets_a_partial_completion() {
+    for priority in [0, 1] {
+        let mut node = Node::new(Limits::default());
+        node.fill(0, 0..1, |_| 5);
+        let (mut request, claims) = asking(0, &["direct", "asked"]);
+        request.streams.subscriptions[1].override_priority = Some(priority);
+        let mut tablet = node.connect((request, claims));
+        node.fill(1, 0..1, |_| 6);
+        tablet.sync().unwrap();
+        assert_eq!((tablet.granted.len(), tablet.partial_completions), (2, usize::from(priority == 0)));
+    }
 }
