@@ -156,6 +156,7 @@ impl Tablet {
             buckets: Vec<Position<'a>>,
             include_checksum: bool,
             raw_data: bool,
+            binary_data: bool,
             live_digest: bool,
             client_id: &'a str,
             #[serde(skip_serializing_if = "Option::is_none")]
@@ -171,6 +172,7 @@ impl Tablet {
                 .collect(),
             include_checksum: true,
             raw_data: true,
+            binary_data: true,
             // Light tablets do not ask, so that a fleet of them costs a server what stock clients would.
             live_digest: self.rows.is_some(),
             client_id: &self.client_id,

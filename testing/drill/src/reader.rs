@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bucketsync_client::{Counters, Event, Fault, Mode, Tablet};
 use bucketsync_model::{OpId, WireId};
 use bucketsync_stream::{Allowance, Hub, Progress, Session};
-use bucketsync_wire::{Body, Encoding, Format, split_documents};
+use bucketsync_wire::{Body, Encoding, Format, StreamRequest, split_documents};
 use bytes::Bytes;
 use serde_json::json;
 
@@ -23,6 +23,8 @@ pub enum Breach {
     WrongRows(OpId),
     #[error("checkpoint {0} is older than one seen before")]
     WentBack(OpId),
+    #[error("op {0} is not above the op before it")]
+    OutOfOrder(OpId),
 }
 
 pub struct Reader {
@@ -30,6 +32,7 @@ pub struct Reader {
     pub tablet: Tablet,
     pub session: Option<Session>,
     in_flight: VecDeque<Bytes>,
+    pub takes_any_order: bool,
     /// The bytes that the server is asked for at a time.
     pub budget: usize,
     pub long_line_bytes: Option<usize>,
@@ -46,6 +49,7 @@ impl Reader {
             tablet,
             session: None,
             in_flight: VecDeque::new(),
+            takes_any_order: user % 4 == 1,
             budget: 1,
             long_line_bytes: None,
             is_short_of_memory: true,
@@ -63,6 +67,7 @@ impl Reader {
     pub fn connect(&mut self, hub: &Arc<Hub>) -> Result<(), Breach> {
         self.cut();
         let request = serde_json::from_slice(&self.tablet.connect()).expect("the request is valid");
+        let request = StreamRequest { takes_any_order: self.takes_any_order, ..request };
         let claims = [("sub".to_owned(), json!(format!("user{}", self.user)))];
         self.session = Some(hub.open(request, claims.into_iter().collect())?);
         Ok(())
@@ -82,7 +87,14 @@ impl Reader {
         };
         for _ in 0..lines {
             let Some(line) = self.next_line()? else { break };
-            if let Event::Complete(completion) = self.tablet.receive(format, &line)? {
+            let event = self.tablet.receive(format, &line)?;
+            if let Event::Data(data) = &event
+                && !self.takes_any_order
+                && let Some(pair) = data.ops.windows(2).find(|pair| pair[0].op_id >= pair[1].op_id)
+            {
+                return Err(Breach::OutOfOrder(WireId(pair[1].op_id).op()));
+            }
+            if let Event::Complete(completion) = event {
                 let checkpoint = WireId(completion.checkpoint).op();
                 return if self.counters().regressions > 0 {
                     Err(Breach::WentBack(checkpoint))

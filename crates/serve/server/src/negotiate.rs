@@ -1,8 +1,18 @@
-//! Picks a stream's format and compression from the request's headers.
+//! Picks a stream's format, compression and order of ops from its request.
 
 use axum::http::header::{ACCEPT, ACCEPT_ENCODING};
 use axum::http::{HeaderMap, HeaderName};
-use bucketsync_wire::{Encoding, Format};
+use bucketsync_wire::{Encoding, Format, StreamRequest};
+
+/// How the user agents of the SDKs that store into SQLite begin. The Rust SDK sends none.
+const SQLITE_SDKS: [&str; 6] = [
+    "powersync-js/",
+    "powersync-dart",
+    "powersync-kotlin/",
+    "PowerSync Kotlin SDK",
+    "powersync-swift/",
+    "powersync-dotnet/",
+];
 
 /// BSON only for a client that names it and prefers it. Every client reads NDJSON.
 pub fn format(headers: &HeaderMap) -> Format {
@@ -20,6 +30,13 @@ pub fn encoding(headers: &HeaderMap) -> Encoding {
     } else {
         Encoding::Identity
     }
+}
+
+/// Whether the request is from the stock SDKs' SQLite core, which checks no order. Another client may copy either its
+/// request or an SDK's name, and never sync if ids fall, so both must fit.
+pub fn takes_any_order(request: &StreamRequest, user_agent: &str) -> bool {
+    request.binary_data
+        && (user_agent.is_empty() || SQLITE_SDKS.iter().any(|name| user_agent.starts_with(name)))
 }
 
 /// The `q` that a list such as `gzip, zstd;q=0.5` gives to `wanted`, or 0 if it does not name it.

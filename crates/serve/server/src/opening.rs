@@ -25,7 +25,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
 use crate::waiting::{self, Queued, SILENT_WAIT};
-use crate::{enrollment, line_size, lost_checkpoints, referral, request};
+use crate::{enrollment, line_size, lost_checkpoints, negotiate, referral, request};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -119,8 +119,9 @@ pub fn check_client_id(client_id: &str) -> Result<(), Refusal> {
 }
 
 pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>, Refusal> {
-    let Asked { admission, origin, identity, request, mut charge, format, encoding } = *asked;
+    let Asked { admission, origin, identity, mut request, mut charge, format, encoding } = *asked;
     check_client_id(&request.client_id)?;
+    request.takes_any_order = negotiate::takes_any_order(&request, &origin.user_agent);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
     let token_expires = identity.expires;
     let mut registration = shared.registry.register(origin, &identity.user_id, &request.client_id);

@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 use crate::cuts::Slot;
 use crate::following::{Following, Watched};
-use crate::long_line::LongLine;
+use crate::long_line::{LongLine, sort_by_row};
 use crate::{Error, Hub};
 
 /// An entry must fit in one, and a long line takes megabytes.
@@ -45,8 +45,8 @@ enum Subject {
     Ops(u128, bool),
     /// The bucket's latest line for a fresh tablet, or for a returning one.
     Journey { name_hash: u64, is_fresh: bool, rewinds: u64 },
-    /// With a hash of the bucket's name.
-    Long(u64, Slot),
+    /// With a hash of the bucket's name, and whether the line is sorted by row.
+    Long(u64, Slot, bool),
 }
 
 type Key = (Subject, Format, Encoding);
@@ -133,6 +133,8 @@ pub(crate) struct Sender<'a> {
     pub body: &'a mut Body,
     /// Whether the tablet's client can do without a [`Span`].
     pub is_terse: bool,
+    /// Whether it can do without rising op ids within a line.
+    pub takes_any_order: bool,
     /// Consecutive lines of a bucket may be joined up to about this size.
     pub long_line_bytes: Option<usize>,
     pub may_make_long_line: bool,
@@ -154,7 +156,7 @@ impl<'a> Sender<'a> {
     /// the place for it.
     pub fn find_long(&self, bucket: &BucketKey, slot: Slot) -> (Option<Arc<Encoded>>, Option<Vacancy<'a>>) {
         let cache = &self.following.hub.cache;
-        let key = self.key(Subject::Long(cache.names.hash_one(bucket.name()), slot));
+        let key = self.key(Subject::Long(cache.names.hash_one(bucket.name()), slot, self.takes_any_order));
         if !self.may_make_long_line {
             return (cache.lines.get(&key), None);
         }
@@ -181,7 +183,10 @@ impl<'a> Sender<'a> {
         if long.is_empty() {
             return;
         }
-        let mut ops = long.sorted_ops();
+        let mut ops = long.ops();
+        if self.takes_any_order {
+            sort_by_row(&mut ops);
+        }
         gather_checksums(&mut ops);
         let line = bucketsync_wire::Line::Data { bucket: bucket.name(), span: None, ops: &ops };
         let Some(Vacancy { key, guard }) = vacancy else { return self.body.line(&line) };

@@ -1,4 +1,4 @@
-//! Joins consecutive lines of one bucket into one, in the order that the client stores fastest.
+//! Joins consecutive lines of one bucket into one, and sorts it for a client that takes any order.
 //!
 //! The stock client commits each line as a transaction, into two indexes by row id. With random ids, a short line
 //! rewrites two pages for each op. A long one shares those pages among its ops, and a sorted one visits each only once.
@@ -61,18 +61,20 @@ impl LongLine {
         self.ops.push((with_row(op, Row::default()), bounds));
     }
 
-    pub fn sorted_ops(&self) -> Vec<WireOp<'_>> {
+    pub fn ops(&self) -> Vec<WireOp<'_>> {
         let restore = |&(op, bounds): &(WireOp, [u32; 5])| {
             let [object_type, object_id, subkey, data] =
                 std::array::from_fn(|field| &self.text[bounds[field] as usize..bounds[field + 1] as usize]);
             with_row(op, Row { object_type, object_id, subkey, data })
         };
-        let mut ops: Vec<_> = self.ops.iter().map(restore).collect();
-        if let Some((_last, others)) = ops.split_last_mut() {
-            // Stable, and an op without a row sorts first.
-            others.sort_by_cached_key(|op| (row_of(op).object_type, row_of(op).object_id));
-        }
-        ops
+        self.ops.iter().map(restore).collect()
+    }
+}
+
+pub(crate) fn sort_by_row(ops: &mut [WireOp]) {
+    if let Some((_last, others)) = ops.split_last_mut() {
+        // Stable, and an op without a row sorts first.
+        others.sort_by_cached_key(|op| (row_of(op).object_type, row_of(op).object_id));
     }
 }
 
@@ -114,6 +116,9 @@ mod tests {
         ];
         let mut line = LongLine::default();
         ops.into_iter().for_each(|op| line.push_op(op));
-        assert_eq!(line.sorted_ops(), [0, 3, 5, 2, 4, 1, 6].map(|at| ops[at]));
+        let mut joined = line.ops();
+        assert_eq!(joined, ops);
+        sort_by_row(&mut joined);
+        assert_eq!(joined, [0, 3, 5, 2, 4, 1, 6].map(|at| ops[at]));
     }
 }

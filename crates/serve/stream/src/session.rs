@@ -50,6 +50,7 @@ pub struct Session {
     following: Following,
     grants: Grants,
     buckets: Buckets,
+    takes_any_order: bool,
     write_record: WriteRecord,
     news: News,
     /// Whether [`Session::aim`] has run and its checkpoint is not announced yet.
@@ -79,6 +80,7 @@ impl Session {
             following,
             buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             grants: Grants::new(rules, &asker(claims, request.parameters, request.streams)),
+            takes_any_order: request.takes_any_order,
             write_record: WriteRecord::new(write_bucket),
             news: News::Everything,
             is_aimed: false,
@@ -126,6 +128,7 @@ impl Session {
                 following: &self.following,
                 body,
                 is_terse: self.buckets.is_terse,
+                takes_any_order: self.takes_any_order,
                 long_line_bytes,
                 may_make_long_line,
                 reserve,

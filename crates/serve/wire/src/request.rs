@@ -28,6 +28,12 @@ pub struct StreamRequest {
     /// Our extension: asks for [`LiveRows`](crate::LiveRows) in each bucket entry.
     #[serde(deserialize_with = "null_as_default")]
     pub live_digest: bool,
+    /// It asks for nothing, but the stock SDKs' SQLite core always sets it.
+    #[serde(deserialize_with = "is_true")]
+    pub binary_data: bool,
+    /// Whether the client is known to take a line's ops in any order. The server decides that.
+    #[serde(skip)]
+    pub takes_any_order: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -74,6 +80,10 @@ fn null_as_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(fro
 
 fn null_as_true<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(from)?.unwrap_or(true))
+}
+
+fn is_true<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(Value::deserialize(from)? == true)
 }
 
 fn decimal_id<'de, D: Deserializer<'de>>(from: D) -> Result<WireId, D::Error> {

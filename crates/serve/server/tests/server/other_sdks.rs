@@ -159,3 +159,30 @@ async fn the_64_lines_that_kotlin_reads_ahead_fit_a_phones_memory() {
     node.write("ann", 0..6000, 2000);
     assert!(64 * longest_frame(&node, 6000, 64).await < 100 << 20);
 }
+
+#[tokio::test]
+async fn op_ids_rise_unless_the_client_is_the_sqlite_core() {
+    let node = Node::start(options()).await;
+    let row =
+        |number: u32| ((number * 7919 % 8000).to_string(), json!({"note": "n".repeat(200)}).to_string());
+    node.cluster.put(&Node::bucket("ann"), (0..8000).map(row));
+    node.cluster.put(&Node::bucket("ann"), [("1".to_owned(), "{}".to_owned())]);
+    // Each kind of client follows the other, whose long lines are then in the cache.
+    for (headers, binary_data, should_rise) in [
+        ("X-User-Agent: powersync-js/2.3.1 powersync-web", true, false),
+        ("X-User-Agent: PowerSync standalone JS v1.6.1", false, true),
+        ("X-User-Agent: PowerSync standalone JS v1.6.1", true, true),
+        ("X-User-Agent: powersync-js/2.3.1", false, true),
+        ("Accept: */*", false, true),
+        ("Accept: */*", true, false),
+    ] {
+        let sdk = Sdk { name: headers, headers, content_type: NDJSON, inflates: false };
+        let request = json!({"binary_data": binary_data, "streams": {}}).to_string();
+        let mut socket = sdk.send(&node, "POST /sync/stream", &token("ann"), &request).await;
+        read_reply(&mut socket).await;
+        let lines = sdk.first_download(&mut socket).await;
+        let ops = lines.iter().filter_map(|line| line["data"]["data"].as_array()).flatten();
+        let ids: Vec<u64> = ops.map(|op| op["op_id"].as_str().unwrap().parse().unwrap()).collect();
+        assert_eq!((ids.len(), ids.is_sorted_by(|a, b| a < b)), (8001, should_rise), "{headers}, {request}");
+    }
+}

@@ -279,8 +279,9 @@ impl Cursor {
             unreachable!("a claim is resolved before any line")
         };
         let left_out = line.entries().fold(end.sum - held, |sum, entry| sum - entry.checksum);
-        // A fresh tablet was promised this MOVE in `Head::fresh_op_count`.
-        let is_promised = self.began == OpId::ZERO && self.head.has_history();
+        // A fresh tablet was promised this MOVE in `Head::fresh_op_count`. Only the last era's tag can leave it no id.
+        let has_free_id = self.position.id.0 + 1 < end.id.wire().0;
+        let is_promised = self.began == OpId::ZERO && self.head.has_history() && has_free_id;
         line.ends_with_move = !line.has_more && (is_promised || last_sent != Some(end));
         if line.has_more || line.ends_with_move || left_out != Checksum(0) {
             line.closing = Some((end.id.tagged(tag), left_out));

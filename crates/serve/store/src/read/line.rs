@@ -65,12 +65,12 @@ impl DataLine {
     }
 
     /// Reads the rows, and visits the ops in the order in which they are sent. A CLEAR starts the checksum again
-    /// from zero, and a MOVE takes the tablet to the head with the checksums of all that the line leaves out.
+    /// from zero, and a MOVE carries the checksums of all that the line leaves out.
     pub fn ops<'a>(&'a self, store: &Store, mut visit: impl FnMut(WireOp<'a>)) -> Result<()> {
         if self.resets {
             visit(WireOp::Clear { id: WireId(0), checksum: Checksum(0) });
         }
-        let mut unpacked = store.note(self.unpacked_rows())?;
+        let (mut unpacked, mut closing_move) = (store.note(self.unpacked_rows())?, self.closing_move());
         for (at, &(page, index)) in self.picks.iter().enumerate() {
             let page = &self.pages[page];
             let entry = &page.entries[index];
@@ -87,13 +87,17 @@ impl DataLine {
                 }
                 _ => (entry.id.wire(), entry.checksum),
             };
+            // Ids must rise, so a MOVE that would repeat the last op's goes just before it. It is then never a position.
+            if let Some((_, checksum)) = closing_move.take_if(|(end, _)| *end == id) {
+                visit(WireOp::Move { id: WireId(id.0 - 1), checksum });
+            }
             visit(if entry.is_remove() {
                 WireOp::Remove { id, checksum, row }
             } else {
                 WireOp::Put { id, checksum, row }
             });
         }
-        if let Some((id, checksum)) = self.closing_move() {
+        if let Some((id, checksum)) = closing_move {
             visit(WireOp::Move { id, checksum });
         }
         Ok(())
