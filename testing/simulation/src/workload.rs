@@ -100,7 +100,7 @@ impl Workload {
     /// Whether a real node would serve a tablet now.
     pub fn is_ready(&self) -> bool {
         let confirmed_incarnation = self.machine.shared_chain().last.confirmed_incarnation;
-        *self.cluster.in_touch().borrow()
+        *self.cluster.in_sync().borrow()
             && confirmed_incarnation.is_some()
             && confirmed_incarnation == self.cluster.incarnation()
     }

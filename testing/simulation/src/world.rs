@@ -53,7 +53,7 @@ pub struct Node {
     pub loses_power_at_failure: bool,
     /// When it was last down, paused, slow or cut off from anything, so that a cold start might leave it out.
     absent_at: u64,
-    was_in_touch: bool,
+    was_in_sync: bool,
     /// In this tick. It counts as at fault until the end of it, for a cold start that it made in the same one.
     has_just_caught_up: bool,
     /// The last entry that it has applied on these disks.
@@ -111,7 +111,7 @@ impl World {
             has_listed_only_itself: false,
             loses_power_at_failure: false,
             absent_at: 0,
-            was_in_touch: false,
+            was_in_sync: false,
             has_just_caught_up: false,
             applied: 0,
             is_half_imported: false,
@@ -278,14 +278,14 @@ impl World {
         }
         let failure = process.step(Duration::from_millis(running));
 
-        let is_in_touch = *process.workload.cluster.in_touch().borrow();
-        node.has_just_caught_up = is_in_touch && !node.was_in_touch;
-        node.was_in_touch = is_in_touch;
+        let is_in_sync = *process.workload.cluster.in_sync().borrow();
+        node.has_just_caught_up = is_in_sync && !node.was_in_sync;
+        node.was_in_sync = is_in_sync;
         node.is_half_imported |= process.workload.machine.has_begun_import.swap(false, Ordering::Relaxed);
         node.is_half_imported = node.is_half_imported && !process.has_finished_copy();
         // A node that has restarted shows less until it has replayed its log.
         let shown = process.workload.machine.shared_chain().last.id;
-        node.applied = if is_in_touch { shown } else { node.applied.max(shown) };
+        node.applied = if is_in_sync { shown } else { node.applied.max(shown) };
         if node.disks.has_failed() && std::mem::take(&mut node.loses_power_at_failure) {
             self.count("power cuts inside a write");
             self.cut_power(at);
@@ -301,7 +301,7 @@ impl World {
     fn start(&mut self, at: usize) {
         self.around.network.weather(|weather| weather.dark.remove(&at));
         let node = &mut self.nodes[at];
-        (node.time_owed, node.was_in_touch) = (0, false);
+        (node.time_owed, node.was_in_sync) = (0, false);
         let own_name = std::mem::take(&mut node.lists_only_itself).then(|| vec![address(at).to_string()]);
         node.has_listed_only_itself = own_name.is_some();
         let peers = own_name.or_else(|| self.around.peers.clone());

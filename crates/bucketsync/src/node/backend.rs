@@ -17,7 +17,7 @@ use super::ready_peers::ReadyPeers;
 use super::{Freshness, Ingest, Node};
 
 /// Only how soon probes and open streams learn of a change: each new stream is checked for itself.
-/// Losing touch is noticed at once.
+/// Falling out of sync is noticed at once.
 const POLL_WHILE_READY: Duration = Duration::from_millis(250);
 const POLL_UNTIL_READY: Duration = Duration::from_millis(20);
 
@@ -34,7 +34,7 @@ pub struct Backend {
 fn may_serve(cluster: &Cluster, store: &Store) -> Result<(), Unavailable> {
     let reason = if store.failure().is_some() {
         "this node's storage has failed"
-    } else if !*cluster.in_touch().borrow() {
+    } else if !*cluster.in_sync().borrow() {
         "this node is not in touch with its cluster"
     } else if store.catalog().is_none() {
         "no sync config is active yet"
@@ -139,10 +139,10 @@ impl Node {
 }
 
 pub async fn track_readiness(node: &Node) {
-    let mut in_touch = node.cluster.in_touch();
+    let mut in_sync = node.cluster.in_sync();
     loop {
         node.refresh_readiness();
         let pause = if node.readiness.borrow().is_ok() { POLL_WHILE_READY } else { POLL_UNTIL_READY };
-        let _ = tokio::time::timeout(pause, in_touch.changed()).await;
+        let _ = tokio::time::timeout(pause, in_sync.changed()).await;
     }
 }

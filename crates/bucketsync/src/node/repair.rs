@@ -66,7 +66,7 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
                     node.data_dir.mark_damaged(&why).context("cannot write to the data directory")?;
                 }
             }
-            None if repairing && *node.cluster.in_touch().borrow() => {
+            None if repairing && *node.cluster.in_sync().borrow() => {
                 node.data_dir.mark_refilled().context("cannot write to the data directory")?;
                 info!("this node has been repaired from a peer");
                 repairing = false;

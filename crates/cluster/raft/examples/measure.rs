@@ -102,7 +102,7 @@ async fn leader(nodes: &[Option<Cluster>]) -> (usize, Leader) {
 
 async fn ready(node: &Cluster) -> Duration {
     let began = Instant::now();
-    node.in_touch().wait_for(|in_touch| *in_touch).await.expect("the node is running");
+    node.in_sync().wait_for(|in_sync| *in_sync).await.expect("the node is running");
     began.elapsed()
 }
 
@@ -134,7 +134,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let mut nodes = (0..4).map(|at| start(at).map(Some)).collect::<Result<Vec<_>, _>>()?;
     let replica = nodes[3].clone().expect("it was started");
-    println!("founded, with the replica in touch: {:.0?}", ready(&replica).await);
+    println!("founded, with the replica in sync: {:.0?}", ready(&replica).await);
 
     let (first, handle) = leader(&nodes).await;
     for (what, bytes, width) in [
@@ -155,7 +155,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
     for width in [1, 1000] {
         measure(&format!("barrier on the replica, {width} callers"), width, || async {
-            replica.barrier().await.expect("it is in touch")
+            replica.barrier().await.expect("it is in sync")
         })
         .await;
     }
@@ -166,7 +166,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         leader(&nodes).await.1.append(entry(100)).await?;
         let gap = began.elapsed();
         let back = ready(nodes[old].insert(start(old)?)).await;
-        println!("leader killed: first commit after {gap:.0?}; restarted and in touch after {back:.0?}");
+        println!("leader killed: first commit after {gap:.0?}; restarted and in sync after {back:.0?}");
     }
     Ok(())
 }

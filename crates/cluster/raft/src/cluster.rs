@@ -11,14 +11,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::consensus::phase::Phase;
 use crate::host::{Host, Network, Tcp, Threads, lock_dir};
 use crate::log::Contents;
-use crate::membership::check_name;
+use crate::membership::change::check_name;
 use crate::peer::{MembershipChange, Reply, Request, TrafficClass, unexpected_reply};
-use crate::phase::Phase;
-use crate::raft::named;
 use crate::service::within_limit;
 use crate::start::{self, Parts};
+use crate::types::named;
 use crate::{
     Error, Failure, Handler, Leader, Load, MAX_LOAD_BYTES, Machine, Member, NodeStatus, Options, Tuning,
 };
@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     /// Returns once this node has applied all that was committed anywhere before the call. Concurrent
-    /// callers share round trips. It waits for as long as the node is in touch, and otherwise for three seconds.
+    /// callers share round trips. It waits for as long as the node is in sync, and otherwise for three seconds.
     pub async fn barrier(&self) -> Result<(), Error> {
         self.node.tasks.unless_stopped(self.node.barrier.pass()).await?
     }
@@ -152,14 +152,14 @@ impl Cluster {
 
     /// True from when the node has caught up, until it has gone three seconds without a sign that it is
     /// still receiving what a majority commits. It waits longer for peers that have been late.
-    pub fn in_touch(&self) -> watch::Receiver<bool> {
-        self.node.touch.watch()
+    pub fn in_sync(&self) -> watch::Receiver<bool> {
+        self.node.sync_state.watch()
     }
 
     /// A random number that changes at each cold start. `None` until this
-    /// node has been in touch.
+    /// node has been in sync.
     pub fn incarnation(&self) -> Option<u64> {
-        self.node.storage.log().incarnation().filter(|_| self.node.touch.has_caught_up())
+        self.node.storage.log().incarnation().filter(|_| self.node.sync_state.has_caught_up())
     }
 
     /// Where this node was admitted as a voter, whether or not it has caught up.
@@ -329,7 +329,7 @@ impl Cluster {
     pub async fn recover(&self) -> Result<(), Error> {
         let node = self.node.clone();
         let recovery = async move {
-            node.investigator.force_start().await?;
+            node.discovery.force_start().await?;
             while node.barrier.pass().await.is_err() {}
             Ok(())
         };

@@ -12,9 +12,10 @@ pub use bucketsync_log::Workers;
 pub(crate) use bucketsync_transport::Tcp;
 pub use bucketsync_transport::{Network, Socket};
 
-use crate::{age, holders, identity};
-
 const LOCK_FILE: &str = "lock";
+pub(crate) const IDENTITY_FILE: &str = "identity";
+pub(crate) const AGE_FILE: &str = "age";
+pub(crate) const KNOWN_REPLICAS_FILE: &str = "replicas";
 
 /// A node's surroundings.
 #[derive(Clone)]
@@ -36,7 +37,7 @@ pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 /// Whether the file of this name in the log's directory holds no entries. Any other goes with
 /// [`Cluster::discard_before`](crate::Cluster::discard_before).
 pub fn may_outlast_erasure(name: &str) -> bool {
-    [LOCK_FILE, identity::FILE, age::FILE, holders::FILE].contains(&final_name(name))
+    [LOCK_FILE, IDENTITY_FILE, AGE_FILE, KNOWN_REPLICAS_FILE].contains(&final_name(name))
         || bucketsync_log::may_outlast_erasure(name)
 }
 

@@ -7,77 +7,54 @@
 //! A node cannot tell whether its disk was rolled back, so after a restart it stays outside Raft until it is
 //! admitted. `bucketsync_recovery` decides how, and this crate carries those decisions out.
 //!
-//! Each part owns its state, and uses only parts in the rows below its own. `start` puts them together.
+//! Each module owns its state, and uses only those in the rows below its own.
 //!
-//! | Parts | Job |
+//! | Modules | Job |
 //! | --- | --- |
-//! | `cluster`, `service` | Requests from this process, and from peers |
-//! | `supervisor` | Moves the node between phases |
-//! | `leadership`, `election`, `replica`, `rejoin` | What a leader, a follower, a read replica and a recovering node do |
-//! | `cold_start`, `investigation` | What a coordinator does, and what a node without a leader finds out |
-//! | `succession`, `placement` | Their decisions: when to stand, and whom to copy or follow |
-//! | `membership` | Changes of voters |
-//! | `survey`, `report` | What other nodes say of themselves, and what this one says |
-//! | `barrier`, `feed`, `pace`, `copy`, `trim`, `stall`, `gossip` | Reads, loads, and moving and dropping entries |
-//! | `phase`, `voter`, `roster` | The present phase, the Raft instance of a voter, and whom it may talk to |
-//! | `storage`, `apply` | The log and the machine |
-//! | `identity`, `touch`, `witness`, `peer`, `raft` | Names, liveness and adapters |
+//! | `cluster` | The handle that the rest of the node holds |
+//! | `start` | Puts the parts together |
+//! | `supervisor`, `service` | Moves the node between phases, and answers peers |
+//! | `recovery`, `replica`, `health` | Rejoins after a restart, follows as a read replica, and checks that the node keeps up |
+//! | `membership` | Reports, surveys, gossip and changes of voters |
+//! | `feeding`, `copying`, `retention` | Sends entries, sends and receives whole machines, and trims the log |
+//! | `consensus` | Raft, elections and read barriers |
+//! | `storage` | The log and the machine together |
+//! | `peer`, `identity`, `witness`, `tasks` and the rest | Messages, this node's name, the record in the source, and plain types |
 
-mod age;
-mod apply;
-mod barrier;
 mod cluster;
-mod cold_start;
-mod contact;
-mod copy;
-mod election;
+mod consensus;
+mod copying;
 mod error;
-mod feed;
-mod glances;
-mod gossip;
-mod holders;
+mod feeding;
+mod health;
 pub mod host;
 mod identity;
-mod investigation;
-mod leader;
-mod leadership;
 mod leases;
 mod machine;
 mod membership;
-mod note;
 mod options;
-mod pace;
 mod peer;
-mod phase;
-mod placement;
-mod raft;
-mod rejoin;
+mod recovery;
 mod replica;
-mod report;
-mod roster;
+mod retention;
 mod service;
-mod stall;
 mod start;
 mod status;
 mod storage;
-mod succession;
 mod supervisor;
-mod survey;
 mod tasks;
-mod touch;
-mod trim;
-mod voter;
+mod types;
 mod witness;
 
 use bucketsync_log::{self as log, packed};
 pub use bucketsync_recovery::{AdmissionPoint, Owner, Standing};
 pub use bucketsync_transfer::Export;
 pub use cluster::Cluster;
+pub use consensus::leader::Leader;
 pub use error::{Error, Failure};
-pub use gossip::{Load, MAX_LOAD_BYTES};
 pub use host::may_outlast_erasure;
-pub use leader::Leader;
 pub use machine::{Entry, MAX_ENTRY_BYTES, Machine};
+pub use membership::gossip::{Load, MAX_LOAD_BYTES};
 pub use options::{Options, Peering, Tuning};
 pub use service::Handler;
 pub use status::{Member, NodeStatus, Role};

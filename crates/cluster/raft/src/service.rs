@@ -7,21 +7,21 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::barrier::Barrier;
-use crate::copy::Exporter;
-use crate::feed::Feeder;
-use crate::gossip::Gossip;
-use crate::holders::Holders;
+use crate::consensus::barrier::Barrier;
+use crate::consensus::phase::Lifecycle;
+use crate::copying::Exporter;
+use crate::feeding::feeder::Feeder;
 use crate::identity::NodeIdentity;
-use crate::leadership::Leadership;
 use crate::log::Log;
-use crate::membership::Reconfigurer;
+use crate::membership::change::Reconfigurer;
+use crate::membership::gossip::Gossip;
+use crate::membership::known_replicas::KnownReplicas;
+use crate::membership::leadership::Leadership;
+use crate::membership::report::Reporter;
+use crate::membership::survey::Surveyor;
 use crate::peer::{self, Call, Refusal, Reply, Request};
-use crate::phase::Lifecycle;
-use crate::raft::named;
-use crate::report::Reporter;
-use crate::survey::Surveyor;
 use crate::tasks::Tasks;
+use crate::types::named;
 use crate::{Error, MAX_ENTRY_BYTES};
 
 /// Answers [`crate::Cluster::ask`] and [`crate::Cluster::ask_leader`]. The future runs on the cluster's own small
@@ -40,7 +40,7 @@ pub struct Service {
     pub exporter: Arc<Exporter>,
     pub leadership: Arc<Leadership>,
     pub reconfigurer: Arc<Reconfigurer>,
-    pub holders: Arc<Holders>,
+    pub known_replicas: Arc<KnownReplicas>,
     pub tasks: Tasks,
     pub handler: Mutex<Option<Handler>>,
 }
@@ -67,8 +67,8 @@ impl Service {
                 Ok(Reply::Done)
             }
             Request::Replicas { forget } => {
-                self.holders.forget(&forget).await.map_err(Error::unavailable)?;
-                Ok(Reply::Replicas(self.holders.names()))
+                self.known_replicas.forget(&forget).await.map_err(Error::unavailable)?;
+                Ok(Reply::Replicas(self.known_replicas.names()))
             }
             _ => Err(Error::refused("only a peer may ask that")),
         }
@@ -104,7 +104,7 @@ impl Connection {
                     return Err(Error::unavailable(format!("{caller} leads to another process")));
                 }
                 let (admission, roster) = leader.admit(&caller, process).await?;
-                Ok(Reply::Admission { admission, roster, replicas: self.service.holders.names() })
+                Ok(Reply::Admission { admission, roster, replicas: self.service.known_replicas.names() })
             }
             Request::Raft(call) => match lifecycle.voter() {
                 // Its answer would count as another member's.
@@ -154,7 +154,7 @@ impl peer::Service for Connection {
     type Reply = Result<Reply, Refusal>;
 
     async fn answer(&self, Call { to, mut request, history }: Call) -> Result<Reply, Refusal> {
-        let Service { identity, log, lifecycle, holders, .. } = &*self.service;
+        let Service { identity, log, lifecycle, known_replicas, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
         }
@@ -170,13 +170,13 @@ impl peer::Service for Connection {
                 _ => return Err(Refusal::WrongNode("a node of another cluster".into())),
             }
         }
-        let holder = match &request {
+        let replica = match &request {
             Request::Report { caller } if history.is_some() => caller.as_ref(),
             Request::StartCopy { caller, with_voter_part: false } => Some(caller),
             _ => None,
         };
         if lifecycle.voter().is_some() {
-            holders.add(holder.cloned());
+            known_replicas.add(replica.cloned());
         }
         Ok(self.dispatch(&to, request).await?)
     }

@@ -6,46 +6,47 @@ use std::sync::Arc;
 use bucketsync_recovery::LOCAL;
 use tokio::runtime::Handle;
 
-use crate::age::{self, Age};
-use crate::apply::Applier;
-use crate::barrier::Barrier;
-use crate::cold_start::Coordinator;
-use crate::contact::Contact;
-use crate::copy::{Exporter, Importer};
-use crate::feed::Feeder;
-use crate::gossip::Gossip;
-use crate::holders::{self, Holders};
-use crate::host::{Host, Network};
+use crate::consensus::barrier::Barrier;
+use crate::consensus::phase::Lifecycle;
+use crate::copying::{Exporter, Importer};
+use crate::feeding::feeder::Feeder;
+use crate::health::probe::Prober;
+use crate::health::watchdog;
+use crate::host::{AGE_FILE, Host, KNOWN_REPLICAS_FILE, Network};
 use crate::identity::{Given, NodeIdentity};
-use crate::investigation::Investigator;
-use crate::leadership::Leadership;
 use crate::leases::Pins;
 use crate::log::Log;
 use crate::machine::end_of;
-use crate::membership::{MAX_VOTERS, Reconfigurer, check_name};
-use crate::note::Note;
+use crate::membership::change::{MAX_VOTERS, Reconfigurer, check_name};
+use crate::membership::gossip::Gossip;
+use crate::membership::known_replicas::KnownReplicas;
+use crate::membership::leadership::Leadership;
+use crate::membership::report::Reporter;
+use crate::membership::survey::Surveyor;
 use crate::peer::{self, Credentials, Endpoint, Liveness, Peers};
-use crate::phase::Lifecycle;
-use crate::raft::named;
-use crate::rejoin::Rejoiner;
+use crate::recovery::cold_start::Coordinator;
+use crate::recovery::discovery::Discovery;
+use crate::recovery::rejoin::Rejoiner;
 use crate::replica::Replica;
-use crate::report::Reporter;
+use crate::retention::age::Age;
+use crate::retention::trim::Trimmer;
 use crate::service::{Connection, Service};
 use crate::storage::Storage;
+use crate::storage::apply::Applier;
+use crate::storage::sidecar::Sidecar;
+use crate::storage::sync_state::SyncState;
 use crate::supervisor::Supervisor;
-use crate::survey::Surveyor;
 use crate::tasks::Tasks;
-use crate::touch::Touch;
-use crate::trim::Trimmer;
+use crate::types::named;
 use crate::witness::WitnessClient;
-use crate::{Error, Machine, Options, Peering, Tuning, stall};
+use crate::{Error, Machine, Options, Peering, Tuning};
 
 /// The parts that the handle uses. No part knows of this.
 pub struct Parts {
     pub tasks: Tasks,
     pub network: Option<Arc<dyn Network>>,
     pub identity: Arc<NodeIdentity>,
-    pub touch: Arc<Touch>,
+    pub sync_state: Arc<SyncState>,
     pub peers: Arc<Peers>,
     pub storage: Arc<Storage>,
     pub lifecycle: Arc<Lifecycle>,
@@ -54,7 +55,7 @@ pub struct Parts {
     pub reporter: Arc<Reporter>,
     pub surveyor: Arc<Surveyor>,
     pub leadership: Arc<Leadership>,
-    pub investigator: Arc<Investigator>,
+    pub discovery: Arc<Discovery>,
     pub importer: Arc<Importer>,
     pub trimmer: Arc<Trimmer>,
     pub service: Arc<Service>,
@@ -111,25 +112,25 @@ pub fn start(
         liveness: liveness.clone(),
         spawn: tasks.spawner(),
     });
-    let note = |name| Note { dir: dir.clone(), name, workers: workers.clone() };
-    let age = Age::open(log.clone(), note(age::FILE), wall_clock.clone(), tuning.retain_time);
-    let holders = Arc::new(Holders::open(log.clone(), note(holders::FILE)));
+    let sidecar = |name| Sidecar { dir: dir.clone(), name, workers: workers.clone() };
+    let age = Age::open(log.clone(), sidecar(AGE_FILE), wall_clock.clone(), tuning.retain_time);
+    let known_replicas = Arc::new(KnownReplicas::open(log.clone(), sidecar(KNOWN_REPLICAS_FILE)));
     let listen = network.as_ref().map(|network| network.local_addr());
     let given =
         Given { listen, advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()), seeds };
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
-    let (touch, lifecycle, pins): (Arc<Touch>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
+    let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
     let peers = Arc::new(Peers::new(endpoint.clone(), liveness.clone(), log.clone()));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
     let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone()));
-    let storage = Arc::new(Storage::new(log.clone(), applier.clone(), touch.clone()));
+    let storage = Arc::new(Storage::new(log.clone(), applier.clone(), sync_state.clone()));
 
     let barrier = Arc::new(Barrier::new(
         identity.clone(),
         lifecycle.clone(),
         storage.clone(),
-        touch.clone(),
+        sync_state.clone(),
         peers.clone(),
     ));
     let gossip = Arc::new(Gossip::new(identity.clone(), lifecycle.clone(), log.clone(), peers.clone()));
@@ -148,10 +149,10 @@ pub fn start(
         storage: storage.clone(),
         peers: peers.clone(),
         workers: workers.clone(),
-        touch: touch.clone(),
+        sync_state: sync_state.clone(),
         tuning,
         staging: Default::default(),
-        setbacks: Default::default(),
+        backoff: Default::default(),
     });
     let trimmer = Arc::new(Trimmer {
         log: log.clone(),
@@ -167,7 +168,7 @@ pub fn start(
         identity.clone(),
         lifecycle.clone(),
         storage.clone(),
-        touch.clone(),
+        sync_state.clone(),
         feeder.clone(),
         exporter.clone(),
         wall_clock,
@@ -191,16 +192,16 @@ pub fn start(
         peers: peers.clone(),
         write_bytes: tuning.batch_bytes as u64,
         name_wait: tuning.name_wait,
-        history: Default::default(),
+        attempts: Default::default(),
     };
-    let investigator = Arc::new(Investigator::new(identity.clone(), witness.clone(), surveyor.clone()));
+    let discovery = Arc::new(Discovery::new(identity.clone(), witness.clone(), surveyor.clone()));
     let rejoiner = Rejoiner {
         process: identity.process(),
         lifecycle: lifecycle.clone(),
         storage: storage.clone(),
         peers: peers.clone(),
-        investigator: investigator.clone(),
-        holders: holders.clone(),
+        discovery: discovery.clone(),
+        known_replicas: known_replicas.clone(),
         coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
         tasks: tasks.clone(),
     };
@@ -208,12 +209,12 @@ pub fn start(
         identity: identity.clone(),
         lifecycle: lifecycle.clone(),
         storage: storage.clone(),
-        touch: touch.clone(),
+        sync_state: sync_state.clone(),
         peers: peers.clone(),
         surveyor: surveyor.clone(),
         importer: importer.clone(),
         leadership: leadership.clone(),
-        investigator: investigator.clone(),
+        discovery: discovery.clone(),
         rejoiner,
         replica,
         tasks: tasks.clone(),
@@ -230,7 +231,7 @@ pub fn start(
         exporter: exporter.clone(),
         leadership: leadership.clone(),
         reconfigurer,
-        holders: holders.clone(),
+        known_replicas: known_replicas.clone(),
         tasks: tasks.clone(),
         handler: Default::default(),
     });
@@ -240,31 +241,31 @@ pub fn start(
         let connect = move |ip| Connection::new(service.clone(), ip);
         tasks.spawn(peer::serve(endpoint, connect));
         tasks.spawn(gossip.clone().spread());
-        tasks.spawn(holders.keep());
+        tasks.spawn(known_replicas.keep());
     }
     tasks.spawn(liveness.keep_time());
     tasks.spawn_vital("apply the log", applier.run());
     tasks.spawn_vital("trim the log", trimmer.clone().run(age));
     tasks.spawn(exporter.expire());
-    tasks.spawn(importer.clone().tidy());
-    tasks.spawn(stall::watch(storage.clone(), lifecycle.clone(), touch.clone()));
+    tasks.spawn(importer.clone().discard_staged_when_in_sync());
+    tasks.spawn(watchdog::run(storage.clone(), lifecycle.clone(), sync_state.clone()));
     tasks.spawn(witness.run());
     tasks.spawn(barrier.clone().run_confirmations());
-    let contact = Contact {
+    let prober = Prober {
         barrier: barrier.clone(),
         lifecycle: lifecycle.clone(),
         log: log.clone(),
         peers: peers.clone(),
         surveyor: surveyor.clone(),
-        touch: touch.clone(),
+        sync_state: sync_state.clone(),
     };
-    tasks.spawn(contact.keep());
+    tasks.spawn(prober.run());
     tasks.spawn_to_end(supervisor.run());
     Ok(Parts {
         tasks,
         network,
         identity,
-        touch,
+        sync_state,
         peers,
         storage,
         lifecycle,
@@ -273,7 +274,7 @@ pub fn start(
         reporter,
         surveyor,
         leadership,
-        investigator,
+        discovery,
         importer,
         trimmer,
         service,

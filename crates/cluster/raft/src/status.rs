@@ -26,7 +26,9 @@ pub struct NodeStatus {
     pub voters: Vec<String>,
     /// The random id under which the cluster was founded, in hex.
     pub history: Option<String>,
-    pub in_touch: bool,
+    /// It has caught up, and is still receiving what a majority commits.
+    #[serde(rename = "in_touch")]
+    pub in_sync: bool,
     /// The index of the last entry applied here.
     pub applied: u64,
     /// The size of the log on disk.

@@ -8,32 +8,32 @@ use std::time::Duration;
 
 use bucketsync_recovery::{GRACE, Lineage, Report, end_after};
 
-use crate::copy::{Fetched, Importer, end_of_offer};
-use crate::election;
+use crate::consensus::election;
+use crate::consensus::phase::{Lifecycle, Phase};
+use crate::consensus::voter::{Enrolment, Voter};
+use crate::copying::{Fetched, Importer, end_of_offer};
 use crate::identity::NodeIdentity;
-use crate::investigation::Investigator;
-use crate::leadership::{Leadership, Superseded};
 use crate::log::Contents;
+use crate::membership::leadership::{Leadership, Superseded};
+use crate::membership::survey::{Answers, Reach, Surveyor};
 use crate::peer::{Offer, Peers};
-use crate::phase::{Lifecycle, Phase};
-use crate::rejoin::{Outcome, Rejoiner};
+use crate::recovery::discovery::Discovery;
+use crate::recovery::rejoin::{Outcome, Rejoiner};
 use crate::replica::Replica;
 use crate::storage::Storage;
-use crate::survey::{Answers, Reach, Surveyor};
+use crate::storage::sync_state::SyncState;
 use crate::tasks::Tasks;
-use crate::touch::Touch;
-use crate::voter::{Enrolment, Voter};
 
 pub struct Supervisor {
     pub identity: Arc<NodeIdentity>,
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
-    pub touch: Arc<Touch>,
+    pub sync_state: Arc<SyncState>,
     pub peers: Arc<Peers>,
     pub surveyor: Arc<Surveyor>,
     pub importer: Arc<Importer>,
     pub leadership: Arc<Leadership>,
-    pub investigator: Arc<Investigator>,
+    pub discovery: Arc<Discovery>,
     pub rejoiner: Rejoiner,
     pub replica: Replica,
     pub tasks: Tasks,
@@ -53,7 +53,7 @@ impl Supervisor {
         if let Ok(Err(error)) = self.tasks.unless_stopped(self.supervise()).await {
             self.tasks.fail(error);
         }
-        self.touch.set(false);
+        self.sync_state.set(false);
         if let Some(voter) = self.lifecycle.voter() {
             self.leave_raft(&voter).await;
         }
@@ -68,7 +68,7 @@ impl Supervisor {
             }
             let outcome = self.rejoiner.recover(std::mem::take(&mut waited)).await?;
             if !matches!(outcome, Outcome::StartOver) {
-                self.investigator.close_order();
+                self.discovery.close_order();
             }
             match outcome {
                 Outcome::Vote { enrolment, sponsor } => {
@@ -89,7 +89,7 @@ impl Supervisor {
         tokio::select! {
             biased;
             () = self.storage.damaged() => {}
-            () = self.investigator.forced() => {}
+            () = self.discovery.forced() => {}
         }
     }
 
@@ -121,7 +121,7 @@ impl Supervisor {
 
     /// Takes a voter's copy from the sponsor or, if that cannot give one, from another voter. Returns whether it did.
     async fn copy(&self, sponsor: &str, lineage: &Lineage) -> io::Result<bool> {
-        let shunned = self.importer.setbacks.shunned();
+        let shunned = self.importer.backoff.shunned();
         let from_sponsor =
             || self.importer.fetch(sponsor, Contents::Whole, |offer| offer.lineage == *lineage);
         if !shunned.contains(sponsor) && from_sponsor().await? == Fetched::Copied {
@@ -163,13 +163,13 @@ impl Supervisor {
             () = self.identity.lost(voter.name()) => Ok(Exit::Other),
             never = self.surveyor.watch_own_name(voter.name()) => match never {},
             leader = voter.needs_copy() => Ok(Exit::Behind(leader)),
-            findings = self.investigator.reason_to_leave(voter) => {
-                Ok(if findings.answers.survey.leader().is_some() { Exit::Other } else { Exit::Leaderless })
+            observations = self.discovery.reason_to_leave(voter) => {
+                Ok(if observations.answers.survey.leader().is_some() { Exit::Other } else { Exit::Leaderless })
             }
             never = election::take_part(voter, &self.peers, &self.tasks, || self.lifecycle.wait_for(None)) => match never {},
             Superseded = self.leadership.lead_when_elected(voter) => {
                 tracing::warn!("another cluster, or a later start of this one, now owns the source");
-                self.touch.set(false);
+                self.sync_state.set(false);
                 Ok(Exit::Other)
             }
         }

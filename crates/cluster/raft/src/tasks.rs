@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::peer::TrafficClass;
-use crate::raft::Runtime;
+use crate::types::Runtime;
 use crate::{Error, Failure};
 
 #[derive(Clone)]

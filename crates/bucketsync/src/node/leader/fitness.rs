@@ -59,7 +59,7 @@ impl Trial {
         };
         let status = node.cluster.status();
         let is_ready_to_lead =
-            status.role == Role::Follower && status.in_touch && !node.draining.is_cancelled();
+            status.role == Role::Follower && status.in_sync && !node.draining.is_cancelled();
         Outcome { passed, source: options.label(), is_ready_to_lead }
     }
 

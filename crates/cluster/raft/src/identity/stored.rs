@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bucketsync_disk::{Dir, frame};
 
-pub const FILE: &str = "identity";
+use crate::host::IDENTITY_FILE;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stored {
@@ -15,7 +15,7 @@ pub enum Stored {
 impl Stored {
     /// `None` if the file is missing or damaged. The node then finds its name as an empty one does.
     pub fn load(dir: &Dir) -> io::Result<Option<Self>> {
-        let bytes = dir.read(FILE)?.unwrap_or_default();
+        let bytes = dir.read(IDENTITY_FILE)?.unwrap_or_default();
         let line = frame::split(&bytes).ok().and_then(|(body, _)| str::from_utf8(body).ok());
         Ok(match line {
             Some("replica") => Some(Self::Replica),
@@ -29,6 +29,6 @@ impl Stored {
             Self::Voter(name) => write!(out, "voter {name}"),
             Self::Replica => write!(out, "replica"),
         })?;
-        Ok(dir.replace(FILE, &bytes)?)
+        Ok(dir.replace(IDENTITY_FILE, &bytes)?)
     }
 }

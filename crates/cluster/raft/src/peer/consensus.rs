@@ -9,8 +9,8 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::raft::Types;
-use crate::roster::Roster;
+use crate::peer::roster::Roster;
+use crate::types::Types;
 
 type RaftVote = openraft::impls::Vote<openraft::impls::leader_id_std::LeaderId<u64, u64>>;
 

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{RaftCall, RaftReply};
-use crate::roster::Roster;
+use crate::peer::roster::Roster;
 use crate::{Error, NodeStatus};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -154,7 +154,8 @@ pub struct Rumour(pub String, pub u64, pub u64, pub u32, pub Bytes);
 pub struct Details {
     /// The index of its log's first entry.
     pub first: u64,
-    pub is_in_touch: bool,
+    #[serde(rename = "is_in_touch")]
+    pub is_in_sync: bool,
     /// The nodes through which it is fed, ending at a voter. `None` if it cannot feed a read replica.
     pub path: Option<Vec<String>>,
     /// Nodes that have called it lately.

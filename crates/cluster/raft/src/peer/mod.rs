@@ -2,6 +2,7 @@
 
 mod consensus;
 mod message;
+pub mod roster;
 #[cfg(test)]
 mod tests;
 

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::*;
-use crate::raft::Payload;
+use crate::types::Payload;
 
 type Answer = Result<Reply, Refusal>;
 

@@ -130,7 +130,7 @@ async fn a_leader_whose_machine_hangs_gives_up_its_readers_and_the_lead() {
     let (old, handle) = nodes.leader().await;
     nodes.nodes[old].list.hangs.store(true, Ordering::SeqCst);
     assert_eq!(handle.append(entry(1)).await, Err(Error::NotLeader));
-    assert!(!*nodes.at(old).in_touch().borrow());
+    assert!(!*nodes.at(old).in_sync().borrow());
     nodes.written.push(entry(1));
     nodes.write(5).await;
     nodes.nodes[old].list.hangs.store(false, Ordering::SeqCst);

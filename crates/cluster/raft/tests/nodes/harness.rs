@@ -350,9 +350,9 @@ impl Nodes {
     pub async fn agree(&self) {
         for at in self.running() {
             let (cluster, deadline) = (self.at(at), Instant::now() + Duration::from_secs(40));
-            while cluster.barrier().await.is_err() || !*cluster.in_touch().borrow() {
+            while cluster.barrier().await.is_err() || !*cluster.in_sync().borrow() {
                 let all: Vec<_> = self.running().map(|at| self.at(at).status()).collect();
-                assert!(Instant::now() < deadline, "node {at} never came into touch: {all:#?}");
+                assert!(Instant::now() < deadline, "node {at} never came into sync: {all:#?}");
             }
             let held = self.nodes[at].list.entries();
             let is_voter = cluster.status().voters.contains(&cluster.status().name);

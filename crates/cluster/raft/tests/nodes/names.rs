@@ -73,7 +73,7 @@ async fn an_emptied_voter_whose_name_is_late_waits_for_it() {
     let mut nodes = with_an_emptied_voter_whose_name_is_late(Duration::MAX).await;
     nodes.waiting_for(2, "voter c:1 to answer").await;
     nodes.write(10).await;
-    assert!(!nodes.at(2).status().in_touch);
+    assert!(!nodes.at(2).status().in_sync);
     publish(&mut nodes, "c:1", 2);
     each_voter_has_its_name(&mut nodes).await;
 }
@@ -93,8 +93,7 @@ async fn a_new_replica_waits_for_a_silent_voter_only_until_that_answers() {
 #[should_panic(expected = "known issue: an emptied voter serves as a read replica")]
 async fn known_issue_emptied_voter_whose_name_outlasts_the_wait() {
     let nodes = with_an_emptied_voter_whose_name_is_late(Duration::from_secs(1)).await;
-    let status =
-        eventually("the node to serve", || Some(nodes.at(2).status()).filter(|it| it.in_touch)).await;
+    let status = eventually("the node to serve", || Some(nodes.at(2).status()).filter(|it| it.in_sync)).await;
     assert_ne!(status.role, Role::Replica, "known issue: an emptied voter serves as a read replica");
 }
 

@@ -178,7 +178,7 @@ async fn a_leader_that_loses_its_majority_lets_go_and_then_joins_a_cold_start() 
     nodes.kill(second).await;
     nodes.kill(third).await;
     handle.ended().await;
-    nodes.at(leader).in_touch().wait_for(|in_touch| !in_touch).await.unwrap();
+    nodes.at(leader).in_sync().wait_for(|in_sync| !in_sync).await.unwrap();
     assert!(nodes.at(leader).barrier().await.is_err());
     nodes.start(second);
     nodes.start(third);

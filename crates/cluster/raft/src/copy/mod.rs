@@ -1,8 +1,0 @@
-//! Fills one node's machine with the files of another's. `bucketsync_transfer` moves them, and resumes after a cut.
-
-mod export;
-mod import;
-mod setbacks;
-
-pub use export::{Exporter, MAX_COPIES, end_of_offer};
-pub use import::{Fetched, Importer};

@@ -1,0 +1,8 @@
+//! Fills one node's machine with the files of another's. `bucketsync_transfer` moves them, and resumes after a cut.
+
+mod backoff;
+mod export;
+mod import;
+
+pub use export::{Exporter, MAX_COPIES, end_of_offer};
+pub use import::{Fetched, Importer};

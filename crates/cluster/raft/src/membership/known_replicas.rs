@@ -1,0 +1,69 @@
+//! The read replicas that may hold the cluster's data, however long they have been down. An erasure must reach them all.
+//!
+//! Every replica calls every voter, so each voter keeps a list of its own. The leader gives its list to a voter that it admits,
+//! since that one's disk may be new. Only an operator takes a name off.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::log::Log;
+use crate::storage::sidecar::Sidecar;
+use crate::types::named;
+
+const SAVE_GAP: Duration = Duration::from_millis(500);
+
+pub struct KnownReplicas {
+    log: Arc<Log>,
+    file: Sidecar,
+    names: Mutex<BTreeSet<String>>,
+    /// As they are on disk.
+    saved: tokio::sync::Mutex<BTreeSet<String>>,
+}
+
+impl KnownReplicas {
+    /// Blocks while it reads its file.
+    pub fn open(log: Arc<Log>, file: Sidecar) -> Self {
+        let names: BTreeSet<String> = file.load().unwrap_or_default();
+        Self { log, file, names: names.clone().into(), saved: names.into() }
+    }
+
+    pub fn add(&self, names: impl IntoIterator<Item = String>) {
+        self.names.lock().extend(names);
+    }
+
+    /// A voter is known from the log, and an operator answers for one that is removed.
+    pub fn names(&self) -> Vec<String> {
+        let (voters, mut names) = (named(&self.log.membership()).voters(), self.names.lock());
+        names.retain(|name| !voters.contains(name));
+        names.iter().cloned().collect()
+    }
+
+    pub async fn forget(&self, gone: &[String]) -> io::Result<()> {
+        gone.iter().for_each(|name| _ = self.names.lock().remove(name));
+        self.save().await
+    }
+
+    async fn save(&self) -> io::Result<()> {
+        let mut saved = self.saved.lock().await;
+        let names = BTreeSet::from_iter(self.names());
+        if names != *saved {
+            self.file.store(&names).await?;
+            *saved = names;
+        }
+        Ok(())
+    }
+
+    pub async fn keep(self: Arc<Self>) {
+        loop {
+            sleep(SAVE_GAP).await;
+            if let Err(error) = self.save().await {
+                tracing::warn!(%error, "cannot record the names of the read replicas");
+            }
+        }
+    }
+}

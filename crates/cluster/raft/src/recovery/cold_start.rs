@@ -1,0 +1,108 @@
+//! Carries out a cold start on its coordinator: first in the witness, and then on disk.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Opening};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::consensus::phase::{Lifecycle, Phase};
+use crate::membership::survey::Answers;
+use crate::storage::Storage;
+use crate::tasks::Tasks;
+use crate::types::{LogEntry, Payload, log_id, numbered};
+use crate::witness::WitnessClient;
+
+/// Another cluster that was reading the source may only be restarting, or changing its leader.
+const OTHER_CLUSTER_GRACE: Duration = Duration::from_secs(60);
+
+pub struct Coordinator {
+    lifecycle: Arc<Lifecycle>,
+    storage: Arc<Storage>,
+    witness: Arc<WitnessClient>,
+    tasks: Tasks,
+    /// The last reader of another history that was seen, and when.
+    other_reader: Mutex<Option<(String, Instant)>>,
+}
+
+impl Coordinator {
+    pub fn new(
+        lifecycle: Arc<Lifecycle>,
+        storage: Arc<Storage>,
+        witness: Arc<WitnessClient>,
+        tasks: Tasks,
+    ) -> Self {
+        Self { lifecycle, storage, witness, tasks, other_reader: Mutex::default() }
+    }
+
+    /// The record cannot tell apart two deployments whose voters have the same names. Each would take the source
+    /// from the other in turn, so the one that is reading it keeps it.
+    async fn check_no_reader(&self, start: &ColdStart, is_forced: bool) -> Result<(), Obstacle> {
+        let history = self.storage.log().manifest().lineage.history();
+        let is_ours = start.record.as_ref().is_some_and(|record| Some(record.history) == history);
+        let reader = self.witness.active_reader().await.map_err(Obstacle::Witness)?;
+        let mut seen = self.other_reader.lock();
+        if let Some(reader) = reader {
+            *seen = Some((reader.clone(), Instant::now()));
+            return Err(Obstacle::ActiveReader(reader));
+        }
+        match seen.clone().filter(|(_, at)| !is_ours && !is_forced && at.elapsed() < OTHER_CLUSTER_GRACE) {
+            Some((reader, _)) => Err(Obstacle::ActiveReader(reader)),
+            None => Ok(()),
+        }
+    }
+
+    /// If there is an obstacle, the log has not changed.
+    pub async fn open(
+        &self,
+        start: &ColdStart,
+        answers: &Answers,
+        is_forced: bool,
+    ) -> io::Result<Result<Invitation, Obstacle>> {
+        if let Err(obstacle) = self.check_no_reader(start, is_forced).await {
+            return Ok(Err(obstacle));
+        }
+        let source_date = match self.witness.date().await {
+            Ok(date) => date,
+            Err(why) => return Ok(Err(Obstacle::Witness(why))),
+        };
+        let voters = answers.details.iter().filter(|(name, _)| start.membership.has_voter(name));
+        let start = start.dated(voters.filter_map(|(_, details)| details.date).chain(source_date).collect());
+
+        // Whoever reads the new record must not then find this node recovering, with its log as it was.
+        self.lifecycle.enter(Phase::Preparing(None));
+        let paused = self.storage.applier().pause().await;
+        let mut own = answers.own.clone();
+        let terms = answers.survey.reports.values().filter_map(|report| Some(report.last?.term));
+        let term = terms.max().unwrap_or(0);
+        let base = self.storage.machine_beyond_log(&paused).await?.map(|index| LogId { term, index });
+        if base.is_some() {
+            assert!(start.membership.sole_voter().is_some(), "only a sole voter may go on from its machine");
+            (own.last, own.membership) = (base, Membership::default());
+        }
+
+        let Opening { record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
+        let generation = record.generation;
+        match self.witness.compare_and_set(start.record.clone(), record).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(Err(Obstacle::Election)),
+            Err(why) => return Ok(Err(Obstacle::Witness(why))),
+        }
+        let first_entry = membership_entry.map(|LogId { term, index }| LogEntry {
+            log_id: log_id(term, index),
+            payload: Payload::Membership(numbered(&start.membership)),
+        });
+        self.storage
+            .begin_incarnation(&paused, invitation.admission.lineage.clone(), base, first_entry)
+            .await?;
+        match own.last {
+            None => tracing::info!("founded a cluster"),
+            Some(last) => {
+                tracing::info!(generation, after = last.index, "there is no leader: making a cold start")
+            }
+        }
+        Ok(Ok(invitation))
+    }
+}

@@ -1,0 +1,269 @@
+//! Life as a read replica: outside Raft, pulling committed entries from one peer.
+//!
+//! Replicas form a tree below the voters that do not lead, so the leader's link carries the log only to
+//! the other voters. A replica that loses its feeder starts again from a survey.
+
+mod peer_selection;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bucketsync_log::format::EntryRecord;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::peer_selection::Peer;
+use crate::Error;
+use crate::consensus::phase::{Lifecycle, Phase};
+use crate::copying::{Fetched, Importer};
+use crate::identity::NodeIdentity;
+use crate::leases::Leases;
+use crate::log::Contents;
+use crate::membership::survey::{Answers, Reach, Surveyor};
+use crate::peer::{Peers, Pull, Pulled, Reply, Request, TrafficClass, unexpected_reply};
+use crate::storage::Storage;
+use crate::tasks::until;
+
+const CHECK_IN: Duration = Duration::from_secs(1);
+/// The longest that an entry waits to be written, while more come.
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// How many writes' worth of entries may wait for a busy disk, before the feed does.
+const WRITES_BEHIND: u64 = 16;
+const RETRY: Duration = Duration::from_millis(50);
+/// Replicas that start together fill the feeders that a survey shows, and become feeders themselves. So each surveys
+/// this many times before it turns to the leader, or to a node that is full.
+const SURVEYS_FOR_ROOM: u32 = 4;
+/// A feed is late if the leader's entries take this long to arrive, at two checks in a row.
+const LATE: Duration = Duration::from_millis(400);
+/// For how long a feeder that was late is avoided.
+const SHUN_TIME: Duration = Duration::from_secs(30);
+
+pub struct Replica {
+    pub identity: Arc<NodeIdentity>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub storage: Arc<Storage>,
+    pub importer: Arc<Importer>,
+    pub surveyor: Arc<Surveyor>,
+    pub peers: Arc<Peers>,
+    /// Entries are written once they weigh this much.
+    pub write_bytes: u64,
+    pub name_wait: Duration,
+    pub attempts: FeederAttempts,
+}
+
+/// What earlier attempts have taught.
+#[derive(Default)]
+pub struct FeederAttempts {
+    /// Two relays could otherwise keep trying each other.
+    relay_has_failed: AtomicBool,
+    /// Surveys in a row whose good feeders all refused.
+    refusals: AtomicU32,
+    late_feeders: Leases<()>,
+    /// When the node first doubted that it is meant to be a replica.
+    doubted_at: OnceLock<Instant>,
+}
+
+impl Replica {
+    /// Returns when the node must survey the cluster afresh, or on `interruption`.
+    pub async fn follow(
+        &self,
+        leader: &str,
+        answers: &Answers,
+        interruption: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let leader = &answers.survey.reports[leader];
+        let has_answered = |member: &String| answers.survey.reports.contains_key(member);
+        if let Some(silent) = leader.membership.voters().into_iter().find(|voter| !has_answered(voter))
+            && self.may_be_a_voter()
+        {
+            self.lifecycle.wait_for(format!(
+                "voter {silent} to answer, or its name to lead to this empty node; --advertise says which node this is"
+            ));
+            sleep(4 * RETRY).await;
+            return Ok(());
+        }
+        self.identity
+            .follow(&leader.membership, leader.membership.members().iter().all(has_answered))
+            .await?;
+        let Some(name) = self.identity.name() else { return Ok(()) };
+        let (log, incarnation) = (self.storage.log(), leader.lineage.incarnation().unwrap_or_default());
+        self.lifecycle.enter(Phase::Preparing(None));
+
+        let peers = peer_selection::peers(&name, answers, incarnation);
+        let conform = || self.storage.conform(&leader.lineage, Contents::SharedOnly);
+        let late = self.attempts.late_feeders.names();
+        let feeders = || peer_selection::feeders(&name, &peers, log.range().end, &late);
+        if !conform().await? || feeders().is_empty() {
+            // A copy takes long enough for the survey to go out of date.
+            return self.copy(&name, &peers, leader.lineage.history()).await;
+        }
+        log.commit(log.range().end);
+
+        let pull =
+            |even_if_full| Pull { caller: name.clone(), incarnation, from: log.range().end, even_if_full };
+        let mut feeders = feeders();
+        let is_choosy = feeders[0].is_good_feeder(&late)
+            && self.attempts.refusals.fetch_add(1, Relaxed) < SURVEYS_FOR_ROOM;
+        feeders.retain(|peer| !is_choosy || peer.is_good_feeder(&late));
+        let passes: &[bool] = if is_choosy { &[false] } else { &[false, true] };
+        for &even_if_full in passes {
+            for &Peer { name: feeder, .. } in &feeders {
+                let Ok(first) = self.call(feeder, pull(even_if_full)).await else { continue };
+                self.attempts.refusals.store(0, Relaxed);
+                self.lifecycle.wait_for(None);
+                tokio::select! {
+                    biased;
+                    () = interruption => {}
+                    () = self.stay_fed(feeder.to_owned(), first, pull) => {}
+                }
+                return Ok(());
+            }
+        }
+        self.lifecycle.wait_for("a peer to feed this read replica".to_owned());
+        sleep(RETRY).await;
+        Ok(())
+    }
+
+    /// An emptied voter whose name is late would otherwise be ready, and a rolling restart would go on to the next voter.
+    fn may_be_a_voter(&self) -> bool {
+        self.identity.is_nameless()
+            && self.storage.applier().machine_end() == 0
+            && self.attempts.doubted_at.get_or_init(Instant::now).elapsed() < self.name_wait
+    }
+
+    /// Goes straight from one feeder to a better one, since a survey in between would be slowest when it matters most.
+    async fn stay_fed(&self, mut feeder: String, mut first: Pulled, pull: impl Fn(bool) -> Pull) {
+        loop {
+            tracing::info!(feeder, "following as a read replica");
+            let own = pull(false);
+            let better = tokio::select! {
+                biased;
+                better = self.reason_to_move(&own, &feeder) => better,
+                Err(error) = self.pull_from(&feeder, first, || pull(true)) => {
+                    tracing::info!(feeder, %error, "lost the feed");
+                    None
+                }
+            };
+            let Some(better) = better else { return };
+            (first, feeder) = match self.call(&better, pull(false)).await {
+                Ok(first) => (first, better),
+                Err(_) => match self.call(&feeder, pull(true)).await {
+                    Ok(first) => (first, feeder),
+                    Err(_) => return,
+                },
+            };
+        }
+    }
+
+    async fn copy(&self, name: &str, peers: &[Peer<'_>], history: Option<u64>) -> io::Result<()> {
+        let trusts_relays = !self.attempts.relay_has_failed.load(Relaxed);
+        let sources = peer_selection::sources(name, peers, trusts_relays, &self.importer.backoff.shunned());
+        if sources.is_empty() {
+            self.lifecycle.wait_for("a peer with room to send a copy of the data".to_owned());
+            sleep(4 * RETRY).await;
+        }
+        for source in sources {
+            let outcome = self
+                .importer
+                .fetch(source.name, Contents::SharedOnly, |it| it.lineage.history() == history)
+                .await?;
+            if outcome != Fetched::Declined {
+                let is_relay = source.path.is_none();
+                self.attempts.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn call(&self, feeder: &str, pull: Pull) -> Result<Pulled, Error> {
+        match self.peers.call(feeder, TrafficClass::Log, Request::Pull(pull)).await? {
+            Reply::Pulled(pulled) => Ok(pulled),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    async fn pull_from(
+        &self,
+        feeder: &str,
+        mut pulled: Pulled,
+        next: impl Fn() -> Pull,
+    ) -> Result<Infallible, Error> {
+        let log = self.storage.log();
+        let (mut written_at, mut writing) = (Instant::now(), None);
+        loop {
+            let Pulled { entries, mut path, leader } = pulled;
+            path.insert(0, feeder.to_owned());
+            self.lifecycle.enter(Phase::Following { path, leader });
+            let entries = entries.into_iter().map(EntryRecord::into_entry).collect::<io::Result<_>>();
+            let unwritten = entries.and_then(|it| log.append_committed(it)).map_err(Error::unavailable)?;
+            // Entries are applied at once and written in bulk: what a crash loses is fetched again. One write runs
+            // while the next is gathered, and a failed one interrupts through the log's fault.
+            let is_writing = log.progress().durable < writing.as_ref().map_or(0, |(end, _)| *end);
+            let limit = if is_writing { WRITES_BEHIND * self.write_bytes } else { self.write_bytes };
+            if unwritten >= limit || !is_writing && unwritten > 0 && written_at.elapsed() >= WRITE_INTERVAL {
+                if let Some((_, earlier)) = writing.take() {
+                    let _ = earlier.await;
+                }
+                (written_at, writing) = (Instant::now(), Some((log.range().end, log.write_behind())));
+            }
+            pulled = self.call(feeder, next()).await?;
+        }
+    }
+
+    /// Resolves when the leader has made this node a member, or to a better feeder if the present one leads or is
+    /// late. Asking also keeps this node known to the voters.
+    async fn reason_to_move(&self, pull: &Pull, feeder: &str) -> Option<String> {
+        let mut was_late = false;
+        loop {
+            let began = Instant::now();
+            let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
+            if let Some((leader_name, leader)) = survey.leader() {
+                if survey.member_name(own.process, &leader.membership).is_some() {
+                    sleep(RETRY).await;
+                    return None;
+                }
+                // A survey waits for its slowest answer, which leaves the leader's out of date.
+                let fresh =
+                    if began.elapsed() > LATE / 4 { self.surveyor.ask(leader_name).await.ok() } else { None };
+                let last = fresh.map_or(leader.last, |(report, _)| report.last);
+                let (mut log, end) = (self.storage.log().watch(), last.map_or(0, |last| last.index + 1));
+                let arrived = until(&mut log, |log| (log.committed >= end).then_some(()));
+                let is_late = timeout(LATE, arrived).await.is_err();
+                let awaited = (std::mem::replace(&mut was_late, is_late) && is_late).then_some(end);
+                if (leader_name == feeder || awaited.is_some())
+                    && let Some(better) = self.better_feeder(pull, feeder, awaited).await
+                {
+                    if awaited.is_some() {
+                        tracing::info!(feeder, "leaving a feeder that is late");
+                        self.attempts.late_feeders.renew(feeder, (), SHUN_TIME);
+                    }
+                    return Some(better);
+                }
+            }
+            sleep_until(began + CHECK_IN).await;
+        }
+    }
+
+    /// If this node has `awaited` that end of the log for too long, the fault must be seen to lie with the feeder.
+    async fn better_feeder(&self, pull: &Pull, feeder: &str, awaited: Option<u64>) -> Option<String> {
+        let (name, incarnation) = (&pull.caller, pull.incarnation);
+        let answers = self.surveyor.survey(Reach::Everyone).await;
+        let (peers, liveness) = (peer_selection::peers(name, &answers, incarnation), self.peers.liveness());
+        let mut late: BTreeSet<_> = self.attempts.late_feeders.names();
+        late.extend(awaited.map(|_| feeder.to_owned()));
+        let feeder_end = peers.iter().find(|peer| peer.name == feeder).map_or(0, |peer| peer.log.end);
+        let is_prompter = |peer: &Peer, end| {
+            peer.log.end >= end
+                && (feeder_end < end
+                    || liveness.lateness(feeder) > LATE / 2 + 2 * liveness.lateness(peer.name))
+        };
+        let others = peer_selection::feeders(name, &peers, self.storage.log().range().end, &late);
+        let is_better =
+            |peer: &&Peer| peer.is_good_feeder(&late) && awaited.is_none_or(|end| is_prompter(peer, end));
+        others.iter().find(is_better).map(|peer| peer.name.to_owned())
+    }
+}

@@ -1,0 +1,66 @@
+//! Divides the log by age, across restarts.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::host::WallClock;
+use crate::log::Log;
+use crate::storage::sidecar::Sidecar;
+
+/// Entries before `sealed` were written before `sealed_at`, and those before `expired` one period earlier.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Marks {
+    expired: u64,
+    sealed: u64,
+    /// Since 1970.
+    sealed_at: Duration,
+}
+
+pub struct Age {
+    log: Arc<Log>,
+    file: Sidecar,
+    wall_clock: WallClock,
+    period: Duration,
+    marks: Marks,
+    next_seal: Instant,
+    /// False until the first call of [`Age::expired`].
+    has_begun: bool,
+}
+
+fn date(clock: &WallClock) -> Duration {
+    clock().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+impl Age {
+    /// Blocks while it reads its file.
+    pub fn open(log: Arc<Log>, file: Sidecar, wall_clock: WallClock, period: Duration) -> Self {
+        let (end, now) = (log.range().end, date(&wall_clock));
+        let stored = file.load().unwrap_or(Marks { expired: 0, sealed: end, sealed_at: now });
+        let sealed_at = stored.sealed_at.min(now);
+        // A running node would have sealed again, so nothing was written in the last period.
+        let sealed = if now - sealed_at >= 2 * period { end } else { stored.sealed.min(end) };
+        let marks = Marks { expired: stored.expired.min(end), sealed, sealed_at };
+        let next_seal = Instant::now() + period.saturating_sub(now - sealed_at);
+        Self { log, file, wall_clock, period, marks, next_seal, has_begun: false }
+    }
+
+    /// The end of the entries that are too old to keep for peers that are away.
+    pub async fn expired(&mut self) -> io::Result<u64> {
+        let is_due = Instant::now() >= self.next_seal;
+        if is_due {
+            let (sealed, sealed_at) = (self.log.seal().await?, date(&self.wall_clock));
+            self.marks = Marks { expired: self.marks.sealed, sealed, sealed_at };
+            self.next_seal = Instant::now() + self.period;
+        }
+        if (!std::mem::replace(&mut self.has_begun, true) || is_due)
+            && let Err(error) = self.file.store(&self.marks).await
+        {
+            tracing::warn!(%error, "cannot record the log's age");
+        }
+        Ok(self.marks.expired)
+    }
+}

@@ -1,0 +1,4 @@
+//! How much of the log is kept, by size and by age.
+
+pub mod age;
+pub mod trim;
