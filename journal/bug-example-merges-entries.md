@@ -10,6 +10,10 @@ if the field was cleared or the page reloaded.
 **Fix.** Submitting moves the entry to `localStorage` at once, under the id that its row will have. It is removed when the database has it,
 and each load saves what is left. The id makes a second tab's attempt harmless.
 
+**The first fix was too narrow.** Before the script had loaded only the button was off, so Enter did nothing, the text stayed, and the next
+entry ran on from it. Now the field is off too. An inline script could take such entries, but it would repeat the saving for a wait that
+only a first visit has.
+
 **Cost.** Entries do not show in the list until the database opens, as before.
 
-**Test.** "entries that are typed while the example opens stay apart", in `example.test.ts`.
+**Tests.** "entries that are typed while the example opens stay apart" and "the example takes no entry before its script has loaded", in `example.test.ts`.

@@ -142,6 +142,22 @@ test('entries that are typed while the example opens stay apart, and outlast a r
     .toEqual(['early one', 'early three', 'early two'].map((title) => ({ title })));
 });
 
+test('the example takes no entry before its script has loaded', async () => {
+  const { testbed, siteLink, page, status } = await startExample();
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await page.route('**/*.js', (route) => released.then(() => route.continue()));
+  await page.goto(siteLink.url, { waitUntil: 'commit' });
+  const field = page.getByLabel('New inspection');
+  await field.pressSequentially('early one\n');
+  release();
+  await expect.poll(status).toBe('Up to date');
+  await field.pressSequentially('early two\n');
+  await expect
+    .poll(() => testbed.sql("SELECT title FROM inspections WHERE title LIKE 'early%'"))
+    .toEqual([{ title: 'early two' }]);
+});
+
 test('a write that Postgres refuses blocks nothing, and a node that hangs is noticed', async () => {
   const { testbed, node, siteLink, page, titles, status } = await startExample();
   await testbed.sql("ALTER TABLE inspections ADD CONSTRAINT polite CHECK (title <> 'Darn')");

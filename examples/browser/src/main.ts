@@ -57,7 +57,7 @@ form.onsubmit = async (event) => {
   await save(key);
 };
 for (const key of Object.keys(localStorage)) if (key.startsWith(UNSAVED)) void save(key);
-form.querySelector('button')!.disabled = false;
+input.disabled = form.querySelector('button')!.disabled = false;
 
 const db = await opening;
 
