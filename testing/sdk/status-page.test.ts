@@ -102,7 +102,7 @@ test("a long bucket name leaves room for the bucket's figures", async () => {
   await testbed.sql('DELETE FROM todos WHERE list_id = $1', list);
 });
 
-test('on a phone, long bucket names hide neither a row of the rankings nor the columns of Explain', async () => {
+test('on a phone, no table is cut off, however long the bucket names', async () => {
   const { page, text } = await open(`#token=${await testbed.adminToken()}`);
   await page.setViewportSize({ width: 390, height: 800 });
   const lists = Array.from({ length: 8 }, () => crypto.randomUUID().repeat(3));
@@ -112,10 +112,36 @@ test('on a phone, long bucket names hide neither a row of the rankings nor the c
   await text('#biggest').toContain(lists[7]);
   expect(await page.locator('#biggest').evaluate((it) => it.scrollHeight - it.clientHeight)).toBe(0);
 
+  const [todo] = await testbed.sql<{ id: string }>('SELECT id FROM todos WHERE list_id = $1', lists[7]);
+  await page.getByLabel('Table').fill('todos');
+  await page.getByLabel('Primary key').fill(todo.id);
   await page.getByLabel('User', { exact: true }).fill('cy');
   await page.getByRole('button', { name: 'Explain' }).click();
-  const size = (await page.locator('#explanation th', { hasText: 'Size' }).boundingBox())!;
-  expect(size.x + size.width).toBeLessThan(390);
+  await text('#explanation').toMatch(/The row's buckets[^]*The user's buckets/);
+  const edges = await page
+    .locator('#nodes td, #explanation td')
+    .evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+  expect(Math.min(...edges)).toBeGreaterThan(0);
+  expect(Math.max(...edges)).toBeLessThan(390);
+  await testbed.sql('DELETE FROM todos WHERE list_id = ANY ($1)', lists);
+});
+
+test('a refresh keeps the selected text, also when its row changes place', async () => {
+  const { page, text } = await open(`#token=${await testbed.adminToken()}`);
+  const lists = ['overtaken', 'overtaking'];
+  await source.addTodos(lists[0], 60);
+  await source.addTodos(lists[1], 30);
+  const selection = () => page.evaluate(() => getSelection()?.toString());
+  await page.locator('#biggest code', { hasText: lists[1] }).selectText();
+  await source.addTodos(lists[1], 100);
+  await text('#biggest').toMatch(/overtaking[^]*overtaken/);
+  expect(await selection()).toContain(lists[1]);
+
+  const name = page.locator('#nodes code').first();
+  await name.selectText();
+  const selected = await name.innerText();
+  for (let i = 0; i < 2; i++) await page.waitForResponse(/admin\/status/);
+  expect(await selection()).toBe(selected);
   await testbed.sql('DELETE FROM todos WHERE list_id = ANY ($1)', lists);
 });
 

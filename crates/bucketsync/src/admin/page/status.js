@@ -15,6 +15,7 @@ import {
   opId,
   part,
   table,
+  update,
   words,
 } from './view.js';
 
@@ -80,7 +81,7 @@ function showStatus(status) {
   else if (source?.held_because) showHealth('Some tablets wait', 'second');
   else showHealth('Healthy', 'good');
   const leader = nodes.find(({ report }) => report?.cluster.role === 'leader');
-  part('leader').replaceChildren(...(leader ? ['Leader ', code(leader.name)] : ['No leader']));
+  update(part('leader'), ...(leader ? ['Leader ', code(leader.name)] : ['No leader']));
   const facts = {
     'This node': cluster.name,
     Source: words(source?.phase ?? 'unknown'),
@@ -89,12 +90,14 @@ function showStatus(status) {
     Buckets: count(figures.buckets),
     'Live rows': count(figures.live_rows),
   };
-  part('facts').replaceChildren(
+  update(
+    part('facts'),
     ...Object.entries(facts).map(([name, value]) =>
       element('div', '', element('dt', '', name), element('dd', '', value)),
     ),
   );
-  part('problems').replaceChildren(
+  update(
+    part('problems'),
     ...problems.map((problem) => element('li', '', problem)),
     ...(source?.held_because
       ? [element('li', 'second', `Some tablets wait while ${source.held_because}`)]
@@ -107,13 +110,14 @@ function showStatus(status) {
   if (copy) {
     const progress = `${count(copy.rows_copied)} of about ${count(copy.rows_estimated)} rows: ${copy.reason}`;
     const title = element('h2', '', `Reading ${copy.tables.join(', ')}`, element('small', '', progress));
-    part('work').replaceChildren(title, bar(copy.rows_copied / Math.max(1, copy.rows_estimated)));
+    update(part('work'), title, bar(copy.rows_copied / Math.max(1, copy.rows_estimated)));
   }
 
-  for (const { keys, update } of charts) update(keys.map((key) => history.map((sample) => sample[key])));
+  for (const it of charts) it.update(it.keys.map((key) => history.map((sample) => sample[key])));
   const headings =
     'Node,Role,State,#Log lag,#Behind Postgres,#Tablets,#Resets,#Store,#Row index,#Log,#Compacted away,#Memory,#Up';
-  part('nodes').replaceChildren(
+  update(
+    part('nodes'),
     table(
       headings.split(','),
       (leader ? [leader, ...nodes.filter((node) => node !== leader)] : nodes).map(nodeRow),
@@ -133,8 +137,9 @@ function showStatus(status) {
     bar(rate / (busiest[0]?.[1] ?? 1)),
     rate.toFixed(1),
   ]);
-  part('biggest').replaceChildren(table(['Bucket', '', '#Rows', '#Size'], sizes, 'No bucket has a row.'));
-  part('busiest').replaceChildren(
+  update(part('biggest'), table(['Bucket', '', '#Rows', '#Size'], sizes, 'No bucket has a row.'));
+  update(
+    part('busiest'),
     table(['Bucket', '', '#Ops/s'], rates, 'None counted yet. Counting takes a few seconds.'),
   );
 }

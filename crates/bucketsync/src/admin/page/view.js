@@ -18,6 +18,32 @@ export function element(tag, className, ...children) {
 /** @param {string} id */
 export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** A table's row is known by its first cell, and any other node by its kind. @param {Node} node */
+const keyOf = (node) => (node.nodeName === 'TR' ? `TR ${node.firstChild?.textContent}` : node.nodeName);
+
+/**
+ * Like `replaceChildren`, but keeps the nodes that stay the same, and so the text that the reader has selected.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function update(parent, ...children) {
+  const unused = [...parent.childNodes];
+  const wanted = [...element('div', '', ...children).childNodes].map((fresh) => {
+    const at = unused.findIndex((old) => keyOf(old) === keyOf(fresh));
+    const [old] = at < 0 ? [] : unused.splice(at, 1);
+    if (!old?.cloneNode().isEqualNode(fresh.cloneNode())) return fresh;
+    if (old instanceof Element) update(old, ...fresh.childNodes);
+    return old;
+  });
+  for (const old of [...parent.childNodes]) if (!wanted.includes(old)) old.remove();
+  wanted.forEach((node, i) => {
+    // Moving a node would unselect it, so those before it make way instead.
+    if (node.parentNode === parent && getSelection()?.containsNode(node, true))
+      while (parent.childNodes[i] !== node) parent.childNodes[i]?.remove();
+    else if (parent.childNodes[i] !== node) parent.insertBefore(node, parent.childNodes[i] ?? null);
+  });
+}
+
 /** @type {(id: string, handle: (field: (name: string) => string, form: HTMLFormElement) => void) => void} */
 export function onSubmit(id, handle) {
   const form = /** @type {HTMLFormElement} */ (part(id));
@@ -51,14 +77,16 @@ export function bar(share) {
  */
 export function table(headings, rows, whenEmpty) {
   if (rows.length === 0) return element('p', 'muted', whenEmpty);
-  /** @type {(tag: string, cells: Child[]) => Node} */
-  const row = (tag, cells) =>
-    element(
-      'tr',
-      '',
-      ...cells.map((cell, i) => element(tag, headings[i]?.[0] === '#' ? 'number' : '', cell)),
-    );
   const titles = headings.map((heading) => heading.replace(/^#/, ''));
+  /** @type {(tag: string, contents: Child[]) => Node} */
+  const row = (tag, contents) => {
+    const cells = contents.map((content, i) => {
+      const cell = element(tag, headings[i]?.[0] === '#' ? 'number' : '', content);
+      cell.dataset.title = titles[i];
+      return cell;
+    });
+    return element('tr', '', ...cells);
+  };
   return element('table', '', row('th', titles), ...rows.map((cells) => row('td', cells)));
 }
 
