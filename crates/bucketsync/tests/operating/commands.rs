@@ -151,7 +151,9 @@ async fn explain_says_why_a_user_has_a_row_and_how_their_connections_ended() {
     assert_eq!(connections, [[&name(2), &Value::Null], [&name(1), &json!("client_left")]]);
 
     assert_has(&node.admin(&about("2")).await.unwrap(), "was sent a checkpoint after its last change");
-    assert_has(&node.admin(&about("1")).await.unwrap(), "The user has none of the row's buckets");
+    let denied = node.admin(&about("1")).await.unwrap();
+    assert_has(&denied, "The user has none of the row's buckets");
+    assert_has(&denied, "upload is stuck applies no new checkpoint, so it still shows the row");
     assert_has(&node.admin(&about("999")).await.unwrap(), "The row is in no bucket");
     assert_has(
         &refused(node, &["explain", "--table", "jobs; DROP TABLE jobs", "--key", "1"]).await,

@@ -132,7 +132,16 @@ impl Facts {
             };
             Some(format!("Device {} {what}.", client.escape_debug()))
         });
-        first_few(notes, "devices")
+        let mut notes = first_few(notes, "devices");
+        // The client applies no checkpoint while it has writes to upload, and tells the server nothing of that.
+        if !self.deliveries.is_empty() {
+            let effect = match self.through {
+                Some(_) => "may not show the row as it was sent",
+                None => "still shows the row if it ever had it",
+            };
+            notes.push(format!("A device whose upload is stuck applies no new checkpoint, so it {effect}."));
+        }
+        notes
     }
 }
 
