@@ -251,10 +251,14 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if std::thread::panicking()
-            && let Ok(kept) = self.keep_logs()
-        {
-            eprintln!("{}\nThe whole logs are in {}", self.log_tails(), kept.display());
+        if !std::thread::panicking() {
+            return;
+        }
+        eprintln!("{}", self.log_tails());
+        // A test's thread has the test's name, and the test of a known issue passes by panicking.
+        let is_expected = std::thread::current().name().is_some_and(|test| test.contains("known_issue_"));
+        if !is_expected && let Ok(kept) = self.keep_logs() {
+            eprintln!("The whole logs are in {}", kept.display());
         }
     }
 }
