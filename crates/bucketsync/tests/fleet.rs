@@ -34,6 +34,10 @@ async fn stage(writer: &Writer, fleet: &Fleet) {
     wait_for("changes to reach tablets", flowing).await.unwrap();
 }
 
+async fn wait_until_counted(node: &Node, metric: &str) {
+    wait_for(metric, async || node.metric(metric).await.ok().filter(|count| *count > 0.0)).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compaction_and_a_killed_leader() {
     let postgres = Postgres::start().unwrap();
@@ -56,12 +60,20 @@ async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compacti
     let story = async {
         stage(&writer, &fleet).await;
         let leader = cluster.leader().await.unwrap();
+        wait_until_counted(leader, "bucketsync_tablets").await;
         leader.kill();
         assert_ne!(cluster.leader().await.unwrap().index(), leader.index());
         stage(&writer, &fleet).await;
         leader.start().unwrap();
         leader.wait_ready().await.unwrap();
         stage(&writer, &fleet).await;
+        // Tablets drop out, and nodes compact, at moments of their own. The load goes on until they have.
+        let have_roamed = async || (fleet.tally().connections > 2 * TABLETS).then_some(());
+        wait_for("tablets to drop out and return", have_roamed).await.unwrap();
+        for node in cluster.nodes() {
+            wait_until_counted(node, "bucketsync_compaction_stripped_ops_total").await;
+        }
+        wait_until_counted(cluster.node(0), "bucketsync_compaction_folded_ops_total").await;
 
         let written = writer.stop().await.unwrap();
         fleet.judge(&database, PATIENCE).await.unwrap();

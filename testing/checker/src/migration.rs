@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::device::Checkpoint;
 use crate::source::{DEFINITIONS, ItemId, State, TEAMS, Tick};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -98,4 +99,10 @@ pub fn sync_config(other_definitions: &str, variant: u32) -> String {
       - SELECT * FROM checker_items WHERE {in_team} AND id > -1 - {variant}
       - SELECT * FROM checker_tallies WHERE {in_team}\n"
     )
+}
+
+/// What tells one of [`sync_config`]'s variants from another: the start of the names of the teams' buckets.
+pub(crate) fn config_of(checkpoint: &Checkpoint) -> Option<&str> {
+    let mut teams = checkpoint.listings.keys().filter(|name| name.contains("checker_team"));
+    teams.find_map(|name| Some(name.split_once('[')?.0))
 }

@@ -80,6 +80,8 @@ async fn restore_every_disk(voters: usize) {
     for _ in 0..2 {
         rig.cluster.nodes().iter().for_each(|node| rig.back_up(node).unwrap());
         run_for(&rig, 150).await;
+        // The tablet that got those commits first may be one that is then installed afresh.
+        rig.recorder.wait_until_residents_have(rig.recorder.seen()).await.unwrap();
         rig.cluster.nodes().iter().for_each(|node| rig.restore(node).unwrap());
         rig.heal().await.unwrap();
     }

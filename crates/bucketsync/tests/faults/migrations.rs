@@ -15,7 +15,11 @@ pub fn migrating() -> Setup {
 
 async fn migrate_under(faults: &[Fault]) {
     let mut rig = migrating().start().await.unwrap();
-    for &fault in faults.iter().chain(faults) {
+    // Each fault comes twice at least. Migrations and deploys come at random, so faults go on until enough have.
+    for (count, &fault) in faults.iter().cycle().take(10 * faults.len()).enumerate() {
+        if count >= 2 * faults.len() && rig.recorder.migrations() >= 3 && rig.recorder.configs() >= 2 {
+            break;
+        }
         rig.inflict(fault).await.unwrap();
         run_for(&rig, 150).await;
     }

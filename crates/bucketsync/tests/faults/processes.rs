@@ -2,7 +2,7 @@
 
 use bucketsync_checker::Fault::{ClockJump, CutOff, Drain, Kill, Pause, PowerLoss};
 use bucketsync_checker::Victims::{All, Leader, LeaderAndFollower};
-use bucketsync_checker::{Fault, Setup, Victims};
+use bucketsync_checker::{DiskTrouble, Fault, Part, Setup, Victims};
 use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
 use bucketsync_testkit::Postgres;
 
@@ -18,6 +18,8 @@ fn kills_and_pauses() -> impl Iterator<Item = Fault> {
 #[tokio::test(flavor = "multi_thread")]
 async fn without_folding_no_kill_or_pause_makes_a_tablet_download_anything_twice() {
     let mut rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
+    // Other tablets cut a download only by chance. These resume theirs after the first fault.
+    rig.recorder.strand_tablets().await.unwrap();
     inflict(&mut rig, kills_and_pauses().chain([Drain(Leader)])).await;
     let verdict = finish(rig).await;
     assert!(verdict.cut_downloads > 0 && verdict.write_checkpoints > 0);
@@ -35,8 +37,20 @@ async fn kills_and_pauses_under_the_fieldline_load_and_folding() {
         Fleet::start(Device::all(database.layout()), &service, Habits::flaky(), Arrival::now(Duration::ZERO));
     let writer = Writer::start(&database, Pace::steady(2000.0), 4).await.unwrap();
 
+    let (bucket, left_at) = rig.recorder.send_tablet_away().await.unwrap();
     rig.recorder.start_folding();
     inflict(&mut rig, kills_and_pauses()).await;
+    // The recorder folds at random, and the tablet may come back to any node.
+    for node in rig.cluster.nodes() {
+        let has_folded = async || {
+            node.admin(&["compact", "--fold-all"]).await.is_ok()
+                && node
+                    .admin(&["checksum", &bucket, "--at", &left_at.0.to_string()])
+                    .await
+                    .is_ok_and(|it| it.trim() == "folded")
+        };
+        wait_until("a fold past the tablet that is away", has_folded).await;
+    }
 
     writer.stop().await.unwrap();
     fleet.judge(&database, Duration::from_secs(120)).await.unwrap();
@@ -171,16 +185,22 @@ async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_die
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_copy_outlives_its_leader_and_then_every_node() {
-    let rig = Setup { items: 3 * MANY_ITEMS, ..setup() }.launch().await.unwrap();
-    let first = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
-    first.kill();
-    assert_eq!(rig.recorder.seen(), 0, "the copy was already over");
-    leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
-    rig.cluster.nodes().iter().for_each(Node::kill);
-    rig.heal().await.unwrap();
-    let copied = leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
-    assert!(copied > f64::from(MANY_ITEMS), "the copy was already over");
-    finish(rig).await;
+    // A kill may come too late. That run is judged too, and another begins, until both have landed inside the copy.
+    for _ in 0..5 {
+        let rig = Setup { items: 3 * MANY_ITEMS, ..setup() }.launch().await.unwrap();
+        let first = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
+        first.kill();
+        let seen = rig.recorder.seen();
+        leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
+        rig.cluster.nodes().iter().for_each(Node::kill);
+        rig.heal().await.unwrap();
+        let copied = leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
+        finish(rig).await;
+        if copied > f64::from(MANY_ITEMS) {
+            return assert_eq!(seen, 0, "tablets were served before the copy was over");
+        }
+    }
+    panic!("the copy was already over");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -189,10 +209,15 @@ async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
     let node = rig.cluster.node(0);
     rig.recorder.start_folding();
     let mut interrupted = 0;
-    for delay_ms in (0..12).map(|round| 10 + 15 * round) {
+    for round in 0..=12 {
         rig.recorder.wait_until_seen(rig.recorder.sweep(usize::MAX).await).await.unwrap();
+        // The other rounds race with the kill. In this one the command waits for a merge that never ends.
+        if round == 12 {
+            rig.trouble(&Part::Store.within(&node.data_dir()), DiskTrouble::EndlessMerge).unwrap();
+            wait_until("a merge to begin", async || node.log().contains("a merge is being held")).await;
+        }
         let kill = async {
-            sleep(Duration::from_millis(delay_ms)).await;
+            sleep(Duration::from_millis(10 + 15 * round)).await;
             node.kill();
         };
         interrupted += u32::from(tokio::join!(node.admin(&["compact", "--fold-all"]), kill).0.is_err());

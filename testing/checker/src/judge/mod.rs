@@ -23,6 +23,7 @@ use self::rows::Comparison;
 pub use self::verdict::{Period, Promise, Verdict, Violation};
 use self::writes::Writes;
 use crate::device::{Device, RowId};
+use crate::migration::config_of;
 use crate::protocol::Id;
 use crate::record::{self, Entry, Event, TabletId};
 use crate::source::{Change, Tick, User};
@@ -197,11 +198,7 @@ impl Judge {
         breaches.extend(self.published.complete(&history, checkpoint.id, tick));
         let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick).err();
         breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
-        if let Some((prefix, _)) = checkpoint
-            .listings
-            .keys()
-            .filter(|it| it.contains("checker_team"))
-            .find_map(|it| it.split_once('['))
+        if let Some(prefix) = config_of(checkpoint)
             && !self.team_prefixes.contains(prefix)
         {
             self.team_prefixes.insert(prefix.to_owned());

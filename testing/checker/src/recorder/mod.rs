@@ -5,7 +5,7 @@ mod tablet;
 mod transactions;
 mod writer;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,7 @@ use self::tablet::{Habit, Tablet};
 use self::transactions::UNTOUCHED_ITEMS;
 use self::writer::Writer;
 use crate::migration::{self, Migration};
+use crate::protocol::Id;
 use crate::record::{self, Event, TabletId};
 use crate::source::{self, Change, State, Tick};
 
@@ -69,6 +70,8 @@ struct Progress {
     committed: Tick,
     /// The newest tick that any tablet has seen.
     seen: Tick,
+    /// How many migrations Postgres has confirmed.
+    migrations: u64,
     is_writing: bool,
     is_folding: bool,
     /// How many tablets have been cut off, and wait to be released.
@@ -85,6 +88,10 @@ struct Run {
     writer: Mutex<Writer>,
     /// The tick of each tablet's last checkpoint.
     ticks: parking_lot::Mutex<HashMap<TabletId, Tick>>,
+    /// The sync configs that tablets have completed a checkpoint of.
+    configs: parking_lot::Mutex<HashSet<String>>,
+    /// The clock's bucket, and the last checkpoint, of the tablet that is away.
+    away: parking_lot::Mutex<Option<(Arc<str>, Id)>>,
 }
 
 impl Run {
@@ -124,6 +131,8 @@ impl Recorder {
             }),
             writer: Mutex::new(Writer::new(state, StdRng::from_rng(&mut seeds), workload.migrates)),
             ticks: Default::default(),
+            configs: Default::default(),
+            away: Default::default(),
             target,
         });
         let mut background = JoinSet::new();
@@ -182,6 +191,13 @@ impl Recorder {
         self.run.progress.send_modify(|progress| progress.stranded = 0);
     }
 
+    /// Has a new tablet sync, and stay away until the run ends. Returns a bucket of its that every commit changes, and
+    /// the checkpoint that it left at.
+    pub async fn send_tablet_away(&mut self) -> Result<(Arc<str>, Id)> {
+        self.add_tablet(Habit::Away);
+        wait_for("a tablet to sync and leave", async || self.run.away.lock().take()).await
+    }
+
     /// Commits one transaction that holds this migration. Returns its tick.
     pub async fn migrate(&self, migration: Migration) -> Tick {
         self.run.writer.lock().await.commit(&self.run, Some(Change::Migrate(migration))).await
@@ -189,6 +205,15 @@ impl Recorder {
 
     pub fn committed(&self) -> Tick {
         self.run.progress().committed
+    }
+
+    pub fn migrations(&self) -> u64 {
+        self.run.progress().migrations
+    }
+
+    /// How many sync configs tablets have completed a checkpoint of.
+    pub fn configs(&self) -> usize {
+        self.run.configs.lock().len()
     }
 
     /// The newest tick that any tablet has seen.
@@ -202,8 +227,17 @@ impl Recorder {
     }
 
     pub async fn wait_until_all_have(&self, tick: Tick) -> Result<()> {
-        let have = || self.run.ticks.lock().values().filter(|theirs| **theirs >= tick).count();
-        wait_for("every tablet to catch up", async || (have() == self.next_tablet).then_some(())).await
+        self.wait_until_first_have(self.next_tablet, tick).await
+    }
+
+    /// Waits only for the tablet that stays with each node.
+    pub async fn wait_until_residents_have(&self, tick: Tick) -> Result<()> {
+        self.wait_until_first_have(self.run.target.urls.len(), tick).await
+    }
+
+    async fn wait_until_first_have(&self, tablets: usize, tick: Tick) -> Result<()> {
+        let has = |tablet| self.run.ticks.lock().get(&tablet).is_some_and(|theirs| *theirs >= tick);
+        wait_for("tablets to catch up", async || (0..tablets).all(has).then_some(())).await
     }
 
     /// Waits until a commit that has not begun yet has reached a tablet.

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::Run;
 use super::http::{self, Lines};
 use crate::device::{Device, Effect};
+use crate::migration;
 use crate::protocol::Id;
 use crate::record::{Event, TabletId};
 use crate::source::{self, Tick, USERS, User};
@@ -27,6 +28,8 @@ pub enum Habit {
     Flaky,
     /// Syncs, and then stays away for seconds, which with folding is as good as months.
     Absent,
+    /// Syncs once, and then stays away until the run ends.
+    Away,
     /// Reads slowly, so that compaction overtakes it.
     Slow,
     /// Asks for write checkpoints, both while it is connected and just before it connects.
@@ -104,6 +107,12 @@ impl Tablet {
                 let absence = Duration::from_millis(self.random.random_range(1000..12_000));
                 let _ = timeout(absence, self.run.until(|progress| progress.last.is_some())).await;
             }
+            Habit::Away => {
+                if let (Some((_, bucket)), Some(checkpoint)) = (self.device.clock(), self.device.target()) {
+                    *self.run.away.lock() = Some((bucket, checkpoint.id));
+                    self.run.until(|progress| progress.last.is_some()).await;
+                }
+            }
             Habit::Writing => self.write().await,
             Habit::Stranded { data_lines: 0 } => {
                 self.run.progress.send_modify(|progress| progress.stranded += 1);
@@ -126,7 +135,7 @@ impl Tablet {
             Habit::Resident { .. } => (Duration::MAX, u32::MAX),
             Habit::Flaky => (SILENCE, self.random.random_range(1..30)),
             Habit::Slow | Habit::Writing => (SILENCE, self.random.random_range(10..300)),
-            Habit::Absent | Habit::Stranded { .. } => (SILENCE, u32::MAX),
+            Habit::Absent | Habit::Away | Habit::Stranded { .. } => (SILENCE, u32::MAX),
         };
         let token = self.token();
         let mut lines = timeout(silence, Lines::open(&url, &token, request, self.random.random())).await??;
@@ -145,7 +154,7 @@ impl Tablet {
                 _ if count >= lines_wanted => break,
                 // The others stay, and a node that referred them must serve them after all.
                 Habit::Flaky | Habit::Absent if renews_token && sends_streams => break,
-                Habit::Absent if is_complete => break,
+                Habit::Absent | Habit::Away if is_complete => break,
                 Habit::Stranded { ref mut data_lines } => {
                     *data_lines = if is_complete { 0 } else { *data_lines - usize::from(row_ops > 0) };
                     if *data_lines == 0 {
@@ -169,6 +178,10 @@ impl Tablet {
             self.seen_write = self.device.target().and_then(|target| target.write_checkpoint);
             let tick = self.tick.unwrap_or(0);
             self.run.ticks.lock().insert(self.id, tick);
+            self.run
+                .configs
+                .lock()
+                .extend(self.device.target().and_then(migration::config_of).map(str::to_owned));
             self.run.progress.send_if_modified(|progress| {
                 let is_newest = tick > progress.seen;
                 progress.seen = progress.seen.max(tick);

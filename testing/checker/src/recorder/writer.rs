@@ -63,12 +63,16 @@ impl Writer {
             let tick = self.state.tick;
             let changes = self.plan(change.clone());
             let sql = self.sql(&changes);
+            let migrations = changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
             run.record.enter(Event::Transaction { tick, changes });
             match self.send_until_known(&run.target.postgres, &sql).await {
                 Outcome::Committed => {
                     self.clock = tick;
                     run.record.enter(Event::Committed { tick });
-                    run.progress.send_modify(|progress| progress.committed = tick);
+                    run.progress.send_modify(|progress| {
+                        progress.committed = tick;
+                        progress.migrations += migrations;
+                    });
                     return tick;
                 }
                 Outcome::Rewound(state) => {

@@ -164,6 +164,16 @@ impl Bench {
         outcome
     }
 
+    /// Measures connected tablets under a writer for this long, and then until a change has reached one.
+    pub async fn hold(&mut self, phase: Phase, fleet: &Fleet, time: Duration) -> Result<()> {
+        let patience = self.patience;
+        let during = async {
+            sleep(time).await;
+            fleet.wait_for_change(patience).await
+        };
+        self.watch(phase, fleet, during).await
+    }
+
     /// Waits for the writer to finish and for its last change to reach every tablet, and judges their rows.
     pub async fn settle(&mut self, phase: Phase, fleet: &Fleet) -> Result<()> {
         let judged = fleet.judge(&self.database, self.patience).await;

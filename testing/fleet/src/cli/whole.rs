@@ -243,10 +243,10 @@ impl Whole {
         let writer =
             Writer::start(&database, Pace::steady(self.rate(database.layout())), self.connections).await?;
         bench.watch(Phase::Sync, &fleet, sleep(HEAD_START)).await;
-        bench.watch(Phase::Steady, &fleet, sleep(self.steady_seconds)).await;
+        bench.hold(Phase::Steady, &fleet, self.steady_seconds).await?;
         let compacted =
             step("compacting", bench.watch(Phase::Compacting, &fleet, launched.compact(&[]))).await;
-        bench.watch(Phase::Compacted, &fleet, sleep(self.steady_seconds)).await;
+        bench.hold(Phase::Compacted, &fleet, self.steady_seconds).await?;
         writer.stop().await.and(compacted)?;
         step("judging", bench.settle(Phase::Compacted, &fleet)).await
     }

@@ -170,6 +170,12 @@ impl Fleet {
         self.wait("verified no checkpoint", patience, || self.size() - self.arrived()).await
     }
 
+    /// Waits until the tally holds the wait for a live change.
+    pub async fn wait_for_change(&self, patience: Duration) -> Result<()> {
+        let has_any = || self.shared.tallies.iter().any(|tally| tally.lock().from_commit.count() > 0);
+        self.wait("got no change", patience, || if has_any() { 0 } else { self.size() }).await
+    }
+
     /// Waits until every tablet has verified `fence`, and returns when the last one did, in wall-clock microseconds.
     pub async fn wait_for_fence(&self, fence: u64, patience: Duration) -> Result<u64> {
         let mut behind: Vec<_> = self.devices.iter().collect();
