@@ -12,6 +12,7 @@ mod planner;
 mod refusals;
 mod repeats;
 mod review;
+mod rivals;
 mod robustness;
 mod streams;
 mod typed;

@@ -9,6 +9,7 @@ mod comparisons;
 mod differences;
 mod faults;
 mod missing_claims;
+mod rivals;
 mod synced;
 mod ties;
 mod types;
@@ -75,6 +76,7 @@ impl Queries {
             let queries = entry.iter().filter(|split| split.query.dialect != Dialect::Original);
             review_queries(queries, &tables, report);
         }
+        rivals::check(self.entries.iter().flatten(), &tables, report);
     }
 }
 

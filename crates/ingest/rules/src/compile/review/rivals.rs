@@ -1,0 +1,166 @@
+//! Warns where a user with two queries sees less of a row than with the first alone, since the last query's columns win.
+
+use std::collections::{BTreeSet, HashMap};
+
+use indexmap::IndexMap;
+
+use super::super::branch::Branch;
+use super::super::dialect::Dialect;
+use super::super::lower::Language;
+use super::super::output::Output;
+use super::super::query::{ItemKind, Query, Scalar, SourceId, Term};
+use super::super::report::{Problem, Report};
+use super::{SourceTable, Split};
+use crate::expr::{Expr, Function};
+use crate::selection::Field;
+
+/// These bound the work. A query is compared with this many before it, and past this many branches it may give any row.
+const MAX_RIVALS: usize = 64;
+const MAX_BRANCHES: usize = 16;
+const COLUMNS_NAMED: usize = 5;
+
+/// One query, as it reads one table.
+struct Reader<'q> {
+    query: &'q Query,
+    has_star: bool,
+    columns: IndexMap<String, Expr<Field>>,
+    branches: Vec<Conditions>,
+}
+
+/// A branch's tests, in a form that can be compared between queries.
+#[derive(Default)]
+struct Conditions {
+    tests: BTreeSet<String>,
+    /// Expressions of the row or of the token, each with the one value that it may have.
+    pinned: HashMap<String, String>,
+}
+
+/// With no `tables`, queries with `*` are passed over.
+pub fn check<'q>(queries: impl Iterator<Item = &'q Split>, tables: &[&SourceTable], report: &mut Report) {
+    // By the source's table and the client's.
+    let mut readers = IndexMap::<_, Vec<_>>::new();
+    for split in queries.filter(|it| it.query.language != Language::Parameters) {
+        let Ok(Output { table: id }) = Output::of(&split.query, report) else { continue };
+        let Some(source) = split.query.sources.table(id) else { continue };
+        let known = tables.iter().filter(|it| source.pattern.matches(&it.schema, &it.name));
+        let unknown = tables.is_empty().then_some((&source.pattern.schema, &source.pattern.table, None));
+        for (schema, name, table) in known.map(|it| (&it.schema, &it.name, Some(*it))).chain(unknown) {
+            let into = source.alias.as_ref().unwrap_or(name);
+            readers.entry((schema, name, into)).or_default().push((split, id, table));
+        }
+    }
+    for readers in readers.into_values().filter(|it| it.len() > 1) {
+        let readers = readers.into_iter().map(|(split, id, table)| Reader::new(split, id, table));
+        let readers = Vec::from_iter(readers.filter(|it| !it.has_star || !tables.is_empty()));
+        for (nth, later) in readers.iter().enumerate() {
+            for earlier in readers[..nth].iter().rev().take(MAX_RIVALS) {
+                if later.lacks_of(earlier).next().is_some() && may_win(later, earlier, &readers[nth + 1..]) {
+                    warn(later, earlier, report);
+                }
+            }
+        }
+    }
+}
+
+/// Whether a user may get a row from both, and from none of the `rest` that has the columns of both.
+fn may_win(later: &Reader, earlier: &Reader, rest: &[Reader]) -> bool {
+    let has_all = |it: &&Reader| it.lacks_of(later).chain(it.lacks_of(earlier)).next().is_none();
+    let covering = Vec::from_iter(rest.iter().take(MAX_RIVALS).filter(has_all).flat_map(|it| &it.branches));
+    let mut pairs = later.branches.iter().flat_map(|a| earlier.branches.iter().map(move |b| (a, b)));
+    pairs.any(|(a, b)| {
+        a.pinned.iter().all(|(expr, value)| b.pinned.get(expr).is_none_or(|other| other == value))
+            && !covering
+                .iter()
+                .any(|it| it.tests.iter().all(|it| a.tests.contains(it) || b.tests.contains(it)))
+    })
+}
+
+fn warn(later: &Reader, earlier: &Reader, report: &mut Report) {
+    let mut lost = Vec::from_iter(later.lacks_of(earlier).map(|name| format!("`{name}`")));
+    if lost.len() > COLUMNS_NAMED {
+        lost.splice(COLUMNS_NAMED.., ["and more".to_owned()]);
+    }
+    let message = format!(
+        "a user who gets a row from this query and from the one in line {} loses {}, since the last query's columns win",
+        report.place(&earlier.query.span).line,
+        lost.join(", ")
+    );
+    let fix = match earlier.lacks_of(later).next() {
+        None => "put this query before that one",
+        Some(_) => {
+            "after both, add a query with the columns of both and their conditions joined by AND; or sync one of them to a \
+             table of its own, with `FROM table AS other_name`"
+        }
+    };
+    report.warn(Problem::new(later.query.span.clone(), message, fix));
+}
+
+impl<'q> Reader<'q> {
+    fn new(Split { query, branches }: &'q Split, id: SourceId, table: Option<&SourceTable>) -> Self {
+        let (mut columns, mut has_star) = (IndexMap::new(), false);
+        for item in &query.items {
+            let ItemKind::Value { name, value, .. } = &item.kind else {
+                has_star = true;
+                for name in table.iter().flat_map(|it| &it.columns).map(|it| &it.name) {
+                    if query.dialect != Dialect::Classic
+                        || !(name.starts_with('_') || columns.contains_key(name))
+                    {
+                        columns.insert(name.clone(), Expr::Leaf(Field::Column(name.clone())));
+                    }
+                }
+                continue;
+            };
+            let value = value.map_leaves(&mut |term| match term {
+                Term::Field(_, field) => Expr::Leaf(field.clone()),
+                _ => Expr::NULL,
+            });
+            columns.insert(name.clone(), value);
+        }
+        let branches = match branches.len() {
+            ..=MAX_BRANCHES => branches.iter().map(|it| Conditions::new(query, id, it)).collect(),
+            _ => vec![Conditions { tests: [format!("{:?}", query.span)].into(), ..Conditions::default() }],
+        };
+        Self { query, has_star, columns, branches }
+    }
+
+    /// The other's columns that this one leaves out, or shows less of. A column as it is shows all that a mask of it does.
+    fn lacks_of<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
+        let is_lacking = |&(name, theirs): &(&String, &Expr<Field>)| match self.columns.get(name) {
+            None => true,
+            Some(Expr::Leaf(Field::Column(column))) if column == name => false,
+            Some(ours) => name != "id" && ours != theirs && theirs.as_literal().is_none(),
+        };
+        other.columns.iter().filter(is_lacking).map(|(name, _)| name)
+    }
+}
+
+impl Conditions {
+    fn new(query: &Query, synced: SourceId, branch: &Branch) -> Self {
+        let spell = |value: &Scalar| {
+            let named = value.map_leaves(&mut |term| {
+                Expr::Leaf(match term {
+                    Term::Field(id, field) if *id == synced => field.to_string(),
+                    Term::Field(id, field) if let Some(it) = query.sources.table(*id) => {
+                        format!("{}.{field}", it.pattern)
+                    }
+                    Term::Document(document) => document.to_string(),
+                    _ => "?".into(),
+                })
+            });
+            named.to_string()
+        };
+        let may_vary = |term: &Term| match term {
+            Term::Field(id, _) => *id != synced,
+            term => *term != Term::Document(crate::plan::Document::Claims),
+        };
+        let tests = || branch.tests.iter().map(|test| &test.value);
+        let pinned = tests().filter(|it| !it.any_leaf(may_vary)).flat_map(|test| match test {
+            Expr::Call(Function::Not | Function::SqlNot, inner) => vec![(spell(&inner[0]), "0".into())],
+            Expr::Call(Function::Equal, sides) if sides[1].as_literal().is_some() => {
+                vec![(spell(&sides[0]), spell(&sides[1])), (spell(test), "1".into())]
+            }
+            _ => vec![(spell(test), "1".into())],
+        });
+        Self { tests: tests().map(spell).collect(), pinned: pinned.collect() }
+    }
+}
