@@ -11,17 +11,29 @@ claim lost her own `email`.
 
 The first and third streams share a definition, and it took the place of its last use.
 
-## Fix
+## First fix
 
-It keeps its first place, as in release 0.2. It moves only if the later use goes to everyone who has the earlier ones. `validate`
-warns when a rival lies between two uses, and says how to separate them.
+It keeps its first place, as in release 0.2. It moves only if the later use goes to everyone who has the earlier ones. That left a
+user with only the second and third streams seeing the second's copy, and a warning. No order of two buckets' ops serves both users.
 
-## What is left
+## Second fix
 
-A user who has only the second and third streams sees the second's copy. No order of two buckets' ops serves both users, so the
-definition would have to be split. That changes a fingerprint, which needs a new revision of the language, and nodes of the last
-release cannot compile one. It was not tried.
+The later use gets a definition of its own, by a count in its canonical form. The config is assembled as before, and again only if
+a use turns out to lose to a rival before it.
+
+| Option | Cost |
+| --- | --- |
+| Set apart every repeat with a rival between, in one pass | Configs that were right already get new buckets at their next deploy |
+| Put the stream's name in the fingerprint | It does nothing for repeats within a stream, and a rename downloads again |
+| Set apart only those that lose (chosen) | Up to four passes. The rows of such a query are stored once more. |
+
+A wrong guess was that two passes would do. In A, B, A, B the second B is in order until the second A has moved.
+
+A changed fingerprint needs a new revision of the language. Raising it for every config would stop all deploys during a rolling
+upgrade, so a config gets revision 2 only if it needs it. Such a deploy is refused while a node that answers is older. A node of 0.3.0
+that was away refuses the stored config, and serves nobody. A config that is stored already keeps its buckets until it is deployed again.
 
 ## Tests
 
-`repeats::*` in the rules crate, of which `known_issue_a_repeated_query_loses_to_one_before_it` shows what is left.
+`repeats::the_last_query_that_a_user_has_wins_however_queries_repeat` tries all 243 configs of five queries in three forms, in one,
+three and five streams, for all 31 users.

@@ -52,11 +52,14 @@ sections! {
         "snapshot_socket_timeout" => "TCP keepalives detect a dead source",
         "heartbeat_interval_seconds" => "the interval is fixed",
         "reject_ip_ranges" => "only the source named in this file is contacted",
+        "slot_failover" => "from Postgres 17 on, the slot is always a failover slot",
         "debug_api" => "no route runs SQL",
         "vpc_endpoint_hostname" => "to connect through it, make it the `hostname`, and set `tls_servername`",
     }
 
-    SyncConfig { path: Scalar, content: Scalar, exit_on_error: Scalar }
+    SyncConfig { path: Scalar, content: Scalar, exit_on_error: Scalar } + unused {
+        "version_label" => "each deploy gets a number",
+    }
 
     ClientAuth {
         audience: OneOrMany,

@@ -28,6 +28,7 @@ pub struct DeployRequest {
 }
 
 pub async fn post(State(node): Shared, Json(request): Json<DeployRequest>) -> Answer<DeployReply> {
+    super::check_language(&node, request.config.clone()).await?;
     let request = match request.before_migration {
         true => Request::DeployBeforeMigration { config: request.config },
         false => Request::Deploy { config: request.config },
@@ -53,6 +54,7 @@ pub async fn client_schema(State(node): Shared) -> Answer<ClientSchema> {
 }
 
 pub async fn dry_run(State(node): Shared, Json(request): Json<DeployRequest>) -> Answer<Preview> {
+    super::check_language(&node, request.config.clone()).await?;
     let names = node.member_names().await;
     let answers = node.ask_each::<Sample>(&names, Question::Tablets, PEER_LIMIT).await;
     let silent = names.iter().zip(&answers).filter(|(_, answer)| answer.is_err());

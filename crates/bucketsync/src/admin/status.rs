@@ -46,6 +46,9 @@ pub struct Report {
     /// What will stop the node's store if it goes on.
     #[serde(default)]
     pub storage_problems: Vec<String>,
+    /// The newest revision of the sync config's language that it reads. A node of 0.3.0 does not say.
+    #[serde(default)]
+    pub language_revision: u32,
 }
 
 impl Report {
@@ -65,6 +68,7 @@ impl Report {
             settings: SharedSettings::of(node),
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
+            language_revision: bucketsync_rules::Revision::Current as u32,
         }
     }
 }

@@ -24,6 +24,7 @@ use super::{Node, repair, settings};
 
 /// How long a request looks for a leader: several elections' worth.
 const LEADER_SEARCH: Duration = Duration::from_secs(8);
+const UPGRADE_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The cluster's ingest, wherever it runs. Cheap to clone.
@@ -142,10 +143,14 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
 
 /// Offers the cluster this node's sync config file. The hash of the previous start's file goes with it, so
 /// that an edited file is deployed while an old one, on a node that merely restarts, is not.
-pub async fn offer_config(node: &Node) -> Result<()> {
+pub async fn offer_config(node: &Arc<Node>) -> Result<()> {
     let Some(file) = &node.config.sync_config else { return Ok(()) };
     let (previous, previous_version) = node.data_dir.offered_config();
     let request = Request::OfferConfig { config: file.text.clone(), previous, previous_version };
+    while let Err(why) = crate::admin::check_language(node, file.text.clone()).await {
+        info!("any edit of {} waits: {why}", file.origin);
+        sleep(UPGRADE_PAUSE).await;
+    }
     loop {
         match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
             Ok(Ok(Reply::Deploy(reply))) => {

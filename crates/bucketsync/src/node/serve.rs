@@ -124,7 +124,7 @@ fn check_sync_config(config: &mut Config) -> Result<()> {
 
 /// An earlier release took some configs that are now refused. A node has to start in order to hold their definitions.
 fn may_be_deployed_already(config: &str) -> bool {
-    let language_revision = Revision::Current as u32;
+    let language_revision = Revision::Editions as u32;
     Plan::compile_stored(&Catalog { config: config.into(), language_revision, ..Catalog::default() }).is_ok()
 }
 

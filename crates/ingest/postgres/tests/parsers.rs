@@ -78,6 +78,7 @@ const EDITION_3: ValueOptions = ValueOptions {
     timestamps_iso8601: true,
     timestamp_max_precision: Precision::Microseconds,
     custom_postgres_types: true,
+    fixed_booleans_in_json: false,
 };
 
 proptest! {
@@ -139,4 +140,22 @@ fn floats_that_json_lacks_are_written_as_sqlite_writes_them() {
     let ty = Type::Array { element: Box::new(Type::Float), delimiter: b',', built_in: true };
     let decoded = ty.decode("{Infinity,-Infinity,NaN,-0,1e+21}", EDITION_3);
     assert_eq!(decoded, Value::Text("[9e999,-9e999,null,0.0,1e+21]".into()));
+}
+
+#[test]
+fn booleans_within_json_can_be_true_and_false() {
+    let options = ValueOptions { fixed_booleans_in_json: true, ..EDITION_3 };
+    let array = Type::Array { element: Type::Bool.into(), delimiter: b',', built_in: true };
+    for (ty, text, json) in [
+        (array, "{t,f,NULL}", "[true,false,null]"),
+        (Type::Composite(vec![("lit".into(), Type::Domain(Type::Bool.into()))]), "(t)", r#"{"lit":true}"#),
+        (
+            Type::Range(Type::Integer.into()),
+            "[0,1)",
+            r#"{"lower":0,"upper":1,"lower_exclusive":false,"upper_exclusive":true}"#,
+        ),
+    ] {
+        assert_eq!(ty.decode(text, options), Value::Text(json.into()));
+    }
+    assert_eq!(Type::Bool.decode("t", options), Value::Integer(1));
 }

@@ -17,6 +17,7 @@ use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern};
 #[derive(Debug)]
 pub struct Plan {
     pub(crate) dialect: Dialect,
+    pub(crate) revision: Revision,
     pub(crate) options: ValueOptions,
     pub(crate) warnings: Vec<Diagnostic>,
     pub(crate) definitions: Vec<Definition>,
@@ -29,11 +30,16 @@ pub struct Plan {
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
 /// so an upgrade never changes its meaning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Revision {
     /// As in bucketsync 0.1.0.
     Original = 0,
-    Current = 1,
+    /// Follows PowerSync's editions.
+    Editions = 1,
+    /// Adds `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
+    /// as [`Revision::Editions`], which nodes of 0.3.0 can read.
+    #[default]
+    Current = 2,
 }
 
 impl Plan {
@@ -45,7 +51,7 @@ impl Plan {
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
     /// [`Plan::faults`].
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
-        let mut revisions = [Revision::Original, Revision::Current].into_iter();
+        let mut revisions = [Revision::Original, Revision::Editions, Revision::Current].into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
             Some(revision) => crate::compile::compile(&catalog.config, Some(revision)),
             None => Err(Diagnostics(vec![Diagnostic {
@@ -64,8 +70,9 @@ impl Plan {
         found
     }
 
+    /// The revision to store it with.
     pub fn revision(&self) -> Revision {
-        if self.dialect == Dialect::Original { Revision::Original } else { Revision::Current }
+        self.revision
     }
 
     pub fn warnings(&self) -> &[Diagnostic] {
@@ -90,6 +97,7 @@ pub struct ValueOptions {
     /// `timestamp_max_precision` as digits after the second: 0, 3, 6 or 9. `None` if the config has no such key.
     pub max_subsecond_digits: Option<u8>,
     pub custom_postgres_types: bool,
+    pub fixed_booleans_in_json: bool,
 }
 
 impl ValueOptions {

@@ -67,8 +67,10 @@ pub struct Selection {
     pub shape: Shape,
     /// Where the config first names each column of the table.
     pub mentions: Vec<(String, Place)>,
-    /// Greater for one that the config gives later. One that it repeats has a single place.
+    /// Greater for one that the config gives later. Those that share buckets have a single place.
     pub order: usize,
+    /// Above 0 for a repeat of an earlier selection that needs a place, and so buckets, of its own.
+    pub repeat: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -117,8 +119,9 @@ impl Selection {
     pub fn canonical(&self) -> String {
         let mut filters = texts(&self.filters);
         filters.sort();
+        let repeat = if self.repeat > 0 { format!(" REPEAT {}", self.repeat) } else { String::new() };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {};",
+            "{} FROM {}.{} EACH {} WHERE {} KEY {}{repeat};",
             self.shape.canonical(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),
@@ -151,9 +154,16 @@ impl Shape {
 
 /// `canonical` is the canonical forms of a definition's selections, in sorted order.
 pub fn fingerprint(options: ValueOptions, canonical: &str) -> Fingerprint {
-    let ValueOptions { timestamps_iso8601, max_subsecond_digits, custom_postgres_types } = options;
+    let ValueOptions {
+        timestamps_iso8601,
+        max_subsecond_digits,
+        custom_postgres_types,
+        fixed_booleans_in_json,
+    } = options;
     let digits = max_subsecond_digits.map_or(-1, i16::from);
-    let text = format!("{SEMANTICS} {timestamps_iso8601} {digits} {custom_postgres_types} {canonical}");
+    let booleans = if fixed_booleans_in_json { " booleans" } else { "" };
+    let text =
+        format!("{SEMANTICS} {timestamps_iso8601} {digits} {custom_postgres_types}{booleans} {canonical}");
     Fingerprint(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
 }
 

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::selection::Shape;
+use crate::selection::{Selection, Shape};
 use crate::{Definition, TablePattern};
 
 /// A query whose rows tablets get.
@@ -31,5 +31,21 @@ impl Definition {
                 columns: xxh3_64(selection.shape.canonical().as_bytes()),
             })
         })
+    }
+}
+
+impl Selection {
+    /// Whether the two may put one source row into one table of the client, in different forms.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        let (Shape::Object { rename: ours, .. }, Shape::Object { rename: theirs, .. }) =
+            (&self.shape, &other.shape)
+        else {
+            return false;
+        };
+        let reads = |a: &Self, b: &Self| a.table.matches(&b.table.schema, &b.table.table);
+        let name = if reads(self, other) { &other.table.table } else { &self.table.table };
+        (reads(self, other) || reads(other, self))
+            && ours.as_ref().unwrap_or(name) == theirs.as_ref().unwrap_or(name)
+            && self.shape.canonical() != other.shape.canonical()
     }
 }

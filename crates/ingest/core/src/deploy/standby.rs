@@ -23,7 +23,7 @@ pub fn deadline(writer: &Writer, standby_time: Duration) -> Option<u64> {
     let state = writer.state();
     let (active, pending) = (state.configs.active.as_ref()?, state.configs.pending.as_ref()?);
     let is_worth_it = active.config != pending.config
-        && active.language_revision == Revision::Current as u32
+        && active.language_revision != Revision::Original as u32
         && !state.configs.active_definitions().into_keys().any(|id| state.awaits_operator(id))
         && !standby_time.is_zero();
     is_worth_it.then(|| writer.now.unix_ms() + standby_time.as_millis() as u64)

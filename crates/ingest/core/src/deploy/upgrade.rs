@@ -48,7 +48,7 @@ pub fn hold_changed_definitions(writer: &mut Writer, rules: &Rules) -> bool {
     if let (Some(upgrade), Some(active), []) = (upgrade, &mut state.configs.active, &changes[..])
         && upgrade.has_same_buckets()
     {
-        active.language_revision = Revision::Current as u32;
+        active.language_revision = Revision::Editions as u32;
         return true;
     }
     false

@@ -433,5 +433,6 @@ pub fn value_options(plan: &Plan) -> ValueOptions {
             _ => Precision::Microseconds,
         },
         custom_postgres_types: options.custom_postgres_types,
+        fixed_booleans_in_json: options.fixed_booleans_in_json,
     }
 }

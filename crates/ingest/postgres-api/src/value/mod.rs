@@ -48,6 +48,8 @@ pub struct ValueOptions {
     /// Has an effect only with `timestamps_iso8601`.
     pub timestamp_max_precision: Precision,
     pub custom_postgres_types: bool,
+    /// Whether a boolean within an array, a composite or a range is `true` or `false`, and not 1 or 0.
+    pub fixed_booleans_in_json: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

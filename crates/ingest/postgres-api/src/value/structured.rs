@@ -40,6 +40,7 @@ impl Json {
         let mut literal = Literal(text);
         match ty {
             Type::Domain(base) => return self.value(base, Some(text)),
+            Type::Bool if matches!(text, "t" | "f") => return self.boolean(text == "t"),
             Type::Json => return serde_json::from_str::<IgnoredAny>(text).ok().and_then(|_| self.raw(text)),
             Type::Array { element, delimiter, .. } if is_structured(ty, self.options) => {
                 // Bounds, as in `[0:1]={1,2}`, are dropped.
@@ -138,8 +139,16 @@ impl Json {
         self.raw(r#","upper":"#)?;
         self.value(bound, literal.item(&[']', ')'], "")?.as_deref())?;
         let closing = literal.take(&[']', ')'])?;
-        self.raw(if opening == '(' { r#","lower_exclusive":1"# } else { r#","lower_exclusive":0"# })?;
-        self.raw(if closing == ')' { r#","upper_exclusive":1}"# } else { r#","upper_exclusive":0}"# })
+        self.raw(r#","lower_exclusive":"#)?;
+        self.boolean(opening == '(')?;
+        self.raw(r#","upper_exclusive":"#)?;
+        self.boolean(closing == ')')?;
+        self.raw("}")
+    }
+
+    fn boolean(&mut self, holds: bool) -> Option<()> {
+        let spellings = if self.options.fixed_booleans_in_json { ["false", "true"] } else { ["0", "1"] };
+        self.raw(spellings[usize::from(holds)])
     }
 
     fn raw(&mut self, json: &str) -> Option<()> {

@@ -11,6 +11,7 @@ const EDITION_3: ValueOptions = ValueOptions {
     timestamps_iso8601: true,
     timestamp_max_precision: Precision::Microseconds,
     custom_postgres_types: true,
+    fixed_booleans_in_json: false,
 };
 
 #[derive(Deserialize)]

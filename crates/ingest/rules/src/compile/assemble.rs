@@ -29,7 +29,22 @@ const MAX_NAME_BYTES: usize = 48;
 
 /// The plan is only fit for use if `report` has no errors.
 pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Plan {
-    let (mut shared, mut streams) = (Shared::default(), IndexMap::new());
+    let (before, mut repeats) = (report.clone(), Repeats::default());
+    loop {
+        let plan = attempt(config, planning, &mut repeats, report);
+        if config.revision != Revision::Current
+            || report.has_errors()
+            || !repeats.set_apart(&plan.definitions)
+        {
+            return plan;
+        }
+        *report = before.clone();
+    }
+}
+
+fn attempt(config: &Config, planning: Revision, repeats: &mut Repeats, report: &mut Report) -> Plan {
+    let mut shared = Shared { repeats: std::mem::take(repeats), ..Shared::default() };
+    let mut streams = IndexMap::new();
     let mut queries = Queries::new(report.text);
     check_named_queries(config, &[&config.with], report);
     for entry in &config.entries {
@@ -54,8 +69,12 @@ pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Pla
     }
     queries.review_offline(report);
     let definitions = Vec::from_iter(shared.definitions.into_values());
-    shared.repeats.check(&definitions, report);
+    *repeats = shared.repeats;
     Plan {
+        revision: match config.revision {
+            Revision::Current if !report.needs_current_revision => Revision::Editions,
+            revision => revision,
+        },
         queries,
         dialect: config.dialect,
         options: config.options,
@@ -108,9 +127,11 @@ struct Shared {
 }
 
 impl Shared {
-    fn numbered(&mut self, selection: Selection) -> Selection {
+    fn numbered(&mut self, selection: Selection, report: &mut Report) -> Selection {
         self.selected += 1;
-        Selection { order: self.selected, ..selection }
+        let repeat = self.repeats.count(&selection);
+        report.needs_current_revision |= repeat > 0;
+        Selection { order: self.selected, repeat, ..selection }
     }
 }
 
@@ -171,7 +192,7 @@ impl Builder<'_> {
         let orders = selections.values().map(|selection| selection.order).collect();
         let definition = self.define(&self.entry.name, DefinitionKind::Data, selections);
         let is_automatic = self.is_default() && self.subscription_inputs.is_empty();
-        let used = Use { definition, orders, routes, is_automatic, span: &self.entry.span };
+        let used = Use { definition, orders, routes, is_automatic };
         self.shared.repeats.add(&mut self.shared.definitions[definition], used);
         definition
     }
@@ -217,12 +238,12 @@ impl Builder<'_> {
                     let output = Output::of(query, report)?;
                     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
                     part.merge_keys(&mut branch);
-                    let selection = self.shared.numbered(output.selection(&part, query));
+                    let selection = self.shared.numbered(output.selection(&part, query), report);
                     let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
                     self.check_trust(query, &branch, &parameters, report);
                     let bridged = match self.planning {
                         Revision::Original => None,
-                        Revision::Current => bridge(&part, &mut branch, &query.sources),
+                        _ => bridge(&part, &mut branch, &query.sources),
                     };
                     let route = routes.entry(self.route(
                         bridged.as_ref().unwrap_or(&query.sources),
@@ -252,7 +273,7 @@ impl Builder<'_> {
             let last = Vec::from_iter(selections.values().map(|selection| last[&selection.order]));
             let definition = self.define_data(selections, reached_by.iter().map(|it| it.0.clone()).collect());
             for (query, order) in last.into_iter().enumerate() {
-                self.shared.repeats.displace(definition, query, order, &self.entry.span);
+                self.shared.repeats.displace(definition, query, order);
             }
             for (route, origin) in reached_by {
                 let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
@@ -303,7 +324,8 @@ impl Builder<'_> {
                 self.context(Language::Data, &with),
                 report,
                 |query, branch, report| {
-                    let selection = self.shared.numbered(data_selection(query, branch, &names, report)?);
+                    let selection =
+                        self.shared.numbered(data_selection(query, branch, &names, report)?, report);
                     let order = selection.order;
                     selections.entry(selection.canonical()).or_insert(selection).order = order;
                     Ok(())

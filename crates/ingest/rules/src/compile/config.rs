@@ -12,6 +12,7 @@ pub const LOWEST_PRIORITY: u32 = 3;
 
 #[derive(Default)]
 pub struct Config {
+    pub revision: Revision,
     pub options: ValueOptions,
     pub dialect: Dialect,
     pub fixed_json_extract: bool,
@@ -53,6 +54,7 @@ pub fn read(root: &Node, revision: Revision, report: &mut Report) -> Config {
     let [options, buckets, streams, with, events] =
         reader.fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions"]);
     let (edition, mut config) = reader.options(options);
+    config.revision = revision;
     config.with = reader.named_queries(with);
 
     if let Some((key, node)) = buckets {
@@ -156,24 +158,37 @@ impl Reader<'_, '_> {
         let Some((_, node)) = field else {
             return (1, Config { dialect: Dialect::of(self.revision, 1, false), ..Config::default() });
         };
-        let [edition, iso8601, precision, custom_types, fixed_json, versioned_ids, storage, engine] = self
-            .fields(
-                node,
-                [
-                    "edition",
-                    "timestamps_iso8601",
-                    "timestamp_max_precision",
-                    "custom_postgres_types",
-                    "fixed_json_extract",
-                    "versioned_bucket_ids",
-                    "storage_version",
-                    "unstable_sqlite_expression_engine",
-                ],
-            );
+        let [
+            edition,
+            iso8601,
+            precision,
+            custom_types,
+            fixed_json,
+            versioned_ids,
+            storage,
+            engine,
+            booleans,
+            tables,
+        ] = self.fields(
+            node,
+            [
+                "edition",
+                "timestamps_iso8601",
+                "timestamp_max_precision",
+                "custom_postgres_types",
+                "fixed_json_extract",
+                "versioned_bucket_ids",
+                "storage_version",
+                "unstable_sqlite_expression_engine",
+                "fixed_booleans_in_json",
+                "source_table_options",
+            ],
+        );
         let edition = edition.map_or(1, |edition| self.integer(Some(edition), 1, 3).unwrap_or(2));
         let options = ValueOptions {
             timestamps_iso8601: self.flag(iso8601).unwrap_or(edition > 1),
             custom_postgres_types: self.flag(custom_types).unwrap_or(edition > 1),
+            fixed_booleans_in_json: self.flag(booleans).unwrap_or(false),
             max_subsecond_digits: self.scalar(
                 precision,
                 &format!("one of: {}", PRECISIONS.join(", ")),
@@ -187,6 +202,8 @@ impl Reader<'_, '_> {
         if let Some((key, _)) = precision.filter(|_| !options.timestamps_iso8601) {
             self.error(&key.span, "a precision needs ISO 8601 timestamps", "add `timestamps_iso8601: true`");
         }
+        self.source_table_options(tables);
+        self.report.needs_current_revision |= booleans.or(tables).is_some();
         // Bucket names always carry their version, and there is one storage format.
         self.flag(versioned_ids);
         self.integer(storage, 1, 9);
@@ -198,6 +215,18 @@ impl Reader<'_, '_> {
         }
         let dialect = Dialect::of(self.revision, edition, has_sqlite_engine);
         (edition, Config { options, dialect, fixed_json_extract, ..Config::default() })
+    }
+
+    /// The only option of a table is a filter for MongoDB. It is refused, since to ignore it would sync more rows.
+    fn source_table_options(&mut self, field: Field) {
+        for (_, options) in field.map_or(&[][..], |(_, node)| self.entries(node)) {
+            if let [Some((key, filter))] = self.fields(options, ["mongodb_filter_expression"])
+                && !matches!(&filter.value, Yaml::Text(text) if text == "disabled")
+            {
+                let fix = "remove it, and put the condition in each query's WHERE";
+                self.error(&key.span, "this filter is for a MongoDB source", fix);
+            }
+        }
     }
 
     fn query(&mut self, key: &Key, node: &Node) -> Option<Sql> {

@@ -104,6 +104,7 @@ impl Part {
             shape,
             mentions: table.mentions.clone().into_iter().collect(),
             order: 0,
+            repeat: 0,
         }
     }
 }

@@ -1,34 +1,60 @@
 //! Ranks a query that a config gives more than once.
 //!
-//! Its uses share buckets, so it has one place among the queries that give a row in other forms. That is the place of
-//! its first use, unless a later one goes to everyone who has the earlier ones.
+//! Its uses share buckets, so it has one place among the queries that give a row in other forms, its *rivals*. That is the
+//! place of its first use, unless a later one goes to everyone who has the earlier ones. Where a use would then lose to a rival
+//! before it, the config is assembled again with that query's uses set apart, in buckets of their own.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::report::{Problem, Report, Span};
+use crate::Definition;
 use crate::plan::Route;
-use crate::{Definition, SyncedQuery};
+use crate::selection::Selection;
+
+/// Setting one query apart can displace the next. After this many attempts, all are set apart.
+const MAX_ATTEMPTS: usize = 3;
 
 #[derive(Default)]
 pub struct Repeats {
+    attempts: usize,
+    /// The canonical forms of the selections that are set apart.
+    apart: HashSet<String>,
+    /// The selections so far, if any is set apart.
+    given: Vec<Selection>,
+    /// For each that is set apart: where it is last in `given`, and its [`Selection::repeat`] there.
+    latest: HashMap<String, (usize, usize)>,
     /// Each data definition's routes so far.
     routes: HashMap<usize, HashSet<Route>>,
-    /// Uses that do not have their own place: the definition, its query, that place, and the stream's name.
-    displaced: Vec<(usize, usize, usize, Span)>,
+    /// Uses that do not have their own place: the definition, its query, and that place.
+    displaced: Vec<(usize, usize, usize)>,
 }
 
 /// One stream's use of a data definition.
-pub struct Use<'a> {
+pub struct Use {
     pub definition: usize,
     /// Where it gives each of the definition's selections.
     pub orders: Vec<usize>,
     pub routes: HashSet<Route>,
     /// Whether it depends on no subscription.
     pub is_automatic: bool,
-    pub span: &'a Span,
 }
 
 impl Repeats {
+    /// The [`Selection::repeat`] of the config's next selection. Uses with no rival between them still share buckets.
+    pub fn count(&mut self, selection: &Selection) -> usize {
+        if self.attempts == 0 {
+            return 0;
+        }
+        let (canonical, here) = (selection.canonical(), self.given.len());
+        self.given.push(selection.clone());
+        if self.attempts < MAX_ATTEMPTS && !self.apart.contains(&canonical) {
+            return 0;
+        }
+        let (last, repeat) = self.latest.entry(canonical).or_insert((here, 0));
+        let between = &self.given[std::mem::replace(last, here)..here];
+        *repeat += usize::from(between.iter().any(|other| selection.is_rival_of(other)));
+        *repeat
+    }
+
     pub fn add(&mut self, definition: &mut Definition, used: Use) {
         let earlier = self.routes.entry(used.definition).or_default();
         let covers =
@@ -37,38 +63,29 @@ impl Repeats {
         for (query, (selection, order)) in definition.selections.iter_mut().zip(used.orders).enumerate() {
             match covers {
                 true => selection.order = order,
-                false => self.displace(used.definition, query, order, used.span),
+                false => self.displace(used.definition, query, order),
             }
         }
     }
 
-    pub fn displace(&mut self, definition: usize, query: usize, order: usize, span: &Span) {
-        self.displaced.push((definition, query, order, span.clone()));
+    pub fn displace(&mut self, definition: usize, query: usize, order: usize) {
+        self.displaced.push((definition, query, order));
     }
 
-    /// Warns of each use that would have come after a rival, and does not.
-    pub fn check(&self, definitions: &[Definition], report: &mut Report) {
-        let queries = Vec::from_iter(definitions.iter().map(|it| Vec::from_iter(it.synced_queries())));
-        let ranked = BTreeMap::from_iter(queries.iter().flatten().map(|it| (it.order, it)));
-        for (definition, query, order, span) in &self.displaced {
-            let own = &queries[*definition][*query];
-            let mut passed = ranked.range(own.order..own.order.max(*order));
-            if let Some((_, rival)) = passed.find(|(_, other)| are_rivals(own, other)) {
-                let message = format!(
-                    "this repeats an earlier query of {} and counts in that one's place, so a user who also has the \
-                     query in line {} sees that query's columns",
-                    own.table, rival.table.place.line
-                );
-                let fix = "to give it its own place, list its columns in another order";
-                report.warn(Problem::new(span.clone(), message, fix));
+    /// Sets apart each query with a use that should come after a rival, and does not. Returns whether there is one, and so
+    /// whether to assemble the config again.
+    pub fn set_apart(&mut self, definitions: &[Definition]) -> bool {
+        let Self { attempts, mut apart, displaced, .. } = std::mem::take(self);
+        let ranked =
+            BTreeMap::from_iter(definitions.iter().flat_map(|it| &it.selections).map(|it| (it.order, it)));
+        let known = apart.len();
+        for (definition, query, order) in displaced {
+            let own = &definitions[definition].selections[query];
+            if ranked.range(own.order..own.order.max(order)).any(|(_, other)| own.is_rival_of(other)) {
+                apart.insert(own.canonical());
             }
         }
+        *self = Self { attempts: attempts + 1, apart, ..Self::default() };
+        self.apart.len() > known && attempts < MAX_ATTEMPTS
     }
-}
-
-fn are_rivals(a: &SyncedQuery, b: &SyncedQuery) -> bool {
-    let reads = |a: &SyncedQuery, b: &SyncedQuery| a.table.matches(&b.table.schema, &b.table.table);
-    (reads(a, b) || reads(b, a))
-        && a.alias.unwrap_or(&a.table.table) == b.alias.unwrap_or(&b.table.table)
-        && a.columns != b.columns
 }

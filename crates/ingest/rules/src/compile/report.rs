@@ -41,10 +41,13 @@ pub fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> Stri
     }
 }
 
+#[derive(Clone)]
 pub struct Report<'a> {
     pub text: &'a str,
     /// Whether the config has been deployed already.
     pub is_stored: bool,
+    /// Whether it has a form that only [`Revision::Current`](crate::Revision::Current) reads in this way.
+    pub needs_current_revision: bool,
     line_starts: Vec<usize>,
     /// Sets, because a `with` entry is checked at each use.
     errors: IndexSet<Problem>,
@@ -61,6 +64,7 @@ impl<'a> Report<'a> {
         Self {
             text,
             is_stored: false,
+            needs_current_revision: false,
             line_starts,
             errors: IndexSet::new(),
             warnings: IndexSet::new(),

@@ -7,7 +7,7 @@ use super::cut::Part;
 use super::order::Order;
 use super::query::{Dependency, Owners, Scalar, SourceId, Sources, Term};
 use crate::Revision;
-use crate::expr::Expr;
+use crate::expr::{Expr, Function};
 use crate::plan::{Document, Input, Route, Slot, Step};
 use crate::selection::{Selection, Shape};
 
@@ -47,7 +47,14 @@ pub fn route(
                 (Step::Lookup { definition: usize::MAX, key }, Some(part))
             }
         };
-        router.stops.push(Producer { source, step: router.steps.len(), part, results: IndexSet::new() });
+        let is_of_claims = sources.array(source).is_some_and(|array| router.reads_claims(array));
+        router.stops.push(Producer {
+            source,
+            is_of_claims,
+            step: router.steps.len(),
+            part,
+            results: IndexSet::new(),
+        });
         router.steps.push(step);
     }
     assert!(branch.tests.is_empty() && branch.sources.is_empty(), "a route must cover its whole branch");
@@ -73,6 +80,8 @@ struct Router<'a, R> {
 /// A step that produces values.
 struct Producer {
     source: SourceId,
+    /// Whether it gives the elements of a claim.
+    is_of_claims: bool,
     step: usize,
     /// The part of the branch that is looked up, if this is a lookup.
     part: Option<Part>,
@@ -80,8 +89,32 @@ struct Producer {
 }
 
 impl<R: Registry> Router<'_, R> {
-    /// Replaces the largest parts that need only a lookup's row, or only the request, by their stored values.
     fn on_route(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
+        self.with_slots(&self.with_numeric_claims(value), is_expanded)
+    }
+
+    /// An issuer may send `"1"` for 1, and as text that would sort above every number.
+    fn with_numeric_claims(&self, value: &Scalar) -> Scalar {
+        use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+        let Expr::Call(function, arguments) = value else { return value.clone() };
+        let call = Expr::Call(*function, arguments.iter().map(|it| self.with_numeric_claims(it)).collect());
+        match function {
+            Less | LessOrEqual | Greater | GreaterOrEqual if self.reads_claims(value) => {
+                Expr::Call(Function::Numerically, vec![call])
+            }
+            _ => call,
+        }
+    }
+
+    fn reads_claims(&self, value: &Scalar) -> bool {
+        value.any_leaf(|term| match term {
+            Term::Element(id) => self.stops.iter().any(|stop| stop.source == *id && stop.is_of_claims),
+            term => *term == Term::Document(Document::Claims),
+        })
+    }
+
+    /// Replaces the largest parts that need only a lookup's row, or only the request, by their stored values.
+    fn with_slots(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
         let owners = self.sources.owners(value);
         let reads = |wanted: bool| {
             value.any_leaf(
@@ -103,7 +136,7 @@ impl<R: Registry> Router<'_, R> {
             (None, Expr::Call(function, arguments)) => {
                 return Expr::Call(
                     *function,
-                    arguments.iter().map(|each| self.on_route(each, false)).collect(),
+                    arguments.iter().map(|each| self.with_slots(each, false)).collect(),
                 );
             }
         };

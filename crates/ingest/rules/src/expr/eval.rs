@@ -59,6 +59,15 @@ fn call<'a, Leaf>(
                 (json, selector) => json::extract(json, &selector, how).and_then(text::within_limit),
             }
         }
+        Function::Numerically => {
+            let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
+            let (a, b) = match (sides[0].eval(read)?, sides[1].eval(read)?) {
+                (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => (scalar::parse_number(&a)?, b),
+                (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => (a, scalar::parse_number(&b)?),
+                sides => sides,
+            };
+            apply(*order, a, Some(b), None)
+        }
         Function::Case => {
             let (arms, otherwise) = arguments.as_chunks();
             for [condition, result] in arms {
@@ -167,7 +176,15 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::StAsText => Value::Text(geometry::parse(a)?.wkt().into()),
         F::StX => geometry::parse(a)?.coordinate(0),
         F::StY => geometry::parse(a)?.coordinate(1),
-        F::And | F::Or | F::SqlAnd | F::SqlOr | F::Coalesce | F::Case | F::InList | F::Respelt => {
+        F::And
+        | F::Or
+        | F::SqlAnd
+        | F::SqlOr
+        | F::Coalesce
+        | F::Case
+        | F::InList
+        | F::Respelt
+        | F::Numerically => {
             unreachable!("`call` evaluates these lazily")
         }
     })

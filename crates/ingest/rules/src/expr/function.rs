@@ -82,6 +82,8 @@ functions! {
     Respelt = "respelt", Syntax;
     /// Its argument, or an infinity if that is the text of a `numeric` that is no finite number.
     NonFinite = "non_finite", Syntax;
+    /// Its argument, which orders two values. Against a number, text is read as the number that it spells, or else fails.
+    Numerically = "numerically", Syntax;
     /// Text, pattern and escape character.
     Like = "like", Syntax;
     /// Conditions and results in turn, and then the result for when none holds.

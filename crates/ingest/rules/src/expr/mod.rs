@@ -132,6 +132,8 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 f.write_str(&json)
             }
             Self::Leaf(leaf) => leaf.fmt(f),
+            // It is only on routes, which have no fingerprint.
+            Self::Call(Function::Numerically, comparison) => comparison[0].fmt(f),
             Self::Call(function, arguments) => {
                 let (name, notation) = function.spelling();
                 let infix = notation == Notation::Infix && arguments.len() > 1;

@@ -103,6 +103,17 @@ fn as_number(value: &Value) -> Value<'static> {
     }
 }
 
+/// The number that all of the text spells.
+pub fn parse_number(text: &str) -> Outcome<'static> {
+    let text = text.trim_ascii();
+    let real = || text.parse().ok().filter(|real: &f64| real.is_finite()).map(Value::Real);
+    text.parse()
+        .ok()
+        .map(Value::Integer)
+        .or_else(real)
+        .ok_or("text that is no number is compared with a number")
+}
+
 pub fn as_real(value: &Value) -> f64 {
     match *value {
         Value::Null => 0.0,

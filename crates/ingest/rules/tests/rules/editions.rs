@@ -94,3 +94,13 @@ fn json_that_a_column_extracts_is_written_as_javascript_writes_it() {
     let world = World::of(&stream("SELECT 1 AS id, doc -> 0 AS v FROM t"), json!({"t": [{"doc": deep}]}));
     assert_eq!(world.ids(&json!({})), "1");
 }
+
+#[test]
+fn options_of_source_tables_are_taken_unless_they_filter() {
+    let compile = |options: &str| {
+        let config = format!("config: {{edition: 3, source_table_options: {{t: {options}}}}}\nstreams: {{}}");
+        bucketsync_rules::Plan::compile(&config).map(drop).map_err(|errors| errors.to_string())
+    };
+    assert_eq!(["{}", "{mongodb_filter_expression: disabled}"].map(compile), [Ok(()), Ok(())]);
+    assert!(compile("{mongodb_filter_expression: {$eq: [$a, 1]}}").unwrap_err().contains("MongoDB"));
+}

@@ -82,6 +82,7 @@ fn every_edit_to_the_contents_changes_the_fingerprint() {
         ("list IN", "parent IN"),
         ("list IN", "list &&"),
         ("\"edition\":3", "\"edition\":3,\"timestamps_iso8601\":false"),
+        ("\"edition\":3", "\"edition\":3,\"fixed_booleans_in_json\":true"),
         ("\"edition\":3", "\"edition\":3,\"custom_postgres_types\":false"),
         ("\"edition\":3", "\"edition\":3,\"timestamp_max_precision\":\"seconds\""),
     ];

@@ -110,7 +110,7 @@ impl Generator {
             json!(1.0),
             json!(2.5),
             json!("1"),
-            json!("x"),
+            json!("3.5"),
         ])
     }
 
@@ -176,17 +176,21 @@ impl Generator {
         match self.below(7) {
             0 => Self::member(&constant, &same(format!("{table}.list"))),
             1 => both("$0 IS NOT NULL", &[&column]),
-            2 => both("$0 IN (2, 'x')", &[&column]),
+            2 => both("$0 IN (2, '3.5')", &[&column]),
             3 => both("$0 = $1", &[&column, &self.column(table)]),
             4 => fill("NOT ($0 = $1)", "NOT coalesce($0 = $1, 0)", &[&column, &constant]),
             _ => self.comparison(&["$0 = $1", "$0 >= $1", "$0 != $1"], &column, &constant),
         }
     }
 
-    /// In edition 3, `!=` holds for a NULL.
+    /// In edition 3, `!=` holds for a NULL. Where a claim is ordered, text against a number counts as a number.
     fn comparison(&mut self, forms: &[&str], a: &Sql, b: &Sql) -> Sql {
         match self.pick(forms) {
             form @ "$0 != $1" if !self.legacy => fill(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
+            form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains(":claims")) => {
+                let numerically = form.replace("$0", "$0 + 0").replace("$1", "$1 + 0");
+                fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {numerically})"), &[a, b])
+            }
             form => both(form, &[a, b]),
         }
     }
@@ -244,10 +248,10 @@ impl Generator {
                 fill("$0 && $1", sqlite, &[&list, &self.input("list")])
             }
             8 => both("$0 IN ($1, 2)", &[&column, &other]),
-            9 => both(
-                self.pick(&["$0 = 1", "$0 IS NOT NULL", "$0 < $1"]),
-                &[&self.input("a"), &self.input("b")],
-            ),
+            9 => {
+                let (a, b) = (self.input("a"), self.input("b"));
+                self.comparison(&["$0 = 1", "$0 IS NOT NULL", "$0 < $1"], &a, &b)
+            }
             10..=16 => {
                 let (left, right) = (self.filter(scope, depth - 1), self.filter(scope, depth - 1));
                 match self.below(5) {

@@ -260,10 +260,21 @@ fn a_request_that_multiplies_out_is_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a claim that is text counts as higher than any number")]
-fn known_issue_a_claim_that_is_text_passes_a_numeric_threshold() {
-    let world = World::of(&stream("SELECT * FROM items WHERE auth.parameter('level') >= 3"), tables());
-    let ids = |level: Json| world.ids(&json!({"claims": {"sub": "ada", "level": level}}));
-    assert_eq!([ids(json!(1)), ids(json!(3))], ["", "a b c d"]);
-    assert!(ids(json!("1")).is_empty(), "known issue: a claim that is text counts as higher than any number");
+fn a_claim_that_is_text_is_ordered_as_the_number_that_it_spells() {
+    for condition in [
+        "auth.parameter('level') >= 3",
+        "2.5 < auth.parameter('level')",
+        "auth.parameter('level') BETWEEN 3 AND 99",
+        "(auth.parameter('level') < 3) IS NOT TRUE",
+        "EXISTS (SELECT 1 FROM bars WHERE height <= auth.parameter('level'))",
+        "EXISTS (SELECT 1 FROM json_each(auth.parameter('roles')) WHERE value ->> 'level' >= 3)",
+    ] {
+        let config = stream(&format!("SELECT * FROM items WHERE {condition}"));
+        let world = World::of(&config, json!({"items": [{"id": "a"}], "bars": [{"height": 3}]}));
+        let ids = |level: Json| world.ids(&json!({"claims": {"level": level, "roles": [{"level": level}]}}));
+        assert_eq!([json!(3), json!("3"), json!("10"), json!("3.5")].map(ids), ["a"; 4], "{condition}");
+        let too_low =
+            [json!(1), json!("1"), json!("guest"), json!("5x"), json!("inf"), json!(""), json!([9])];
+        assert_eq!(too_low.map(ids), [""; 7], "{condition}");
+    }
 }

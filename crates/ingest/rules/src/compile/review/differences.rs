@@ -107,6 +107,14 @@ impl Walk<'_, '_> {
         if let Some((there, fix)) = by_engine.or_else(|| with_either(typed, role, self.query)) {
             self.report.differs(self.span, there, fix);
         }
+        if may_order_a_claim_as_text(typed) {
+            let there = "text sorts above every number, and here it counts as the number that it spells";
+            self.report.differs(
+                self.span,
+                there,
+                "cast the claim, as in `CAST(auth.parameter('level') AS integer)`",
+            );
+        }
         let is_lazy = matches!(typed.function(), Some(F::And | F::Or | F::Coalesce | F::Case));
         for (nth, argument) in typed.arguments.iter().enumerate() {
             self.visit(argument, Role::of_argument(typed, nth, role), is_optional || is_lazy && nth > 0);
@@ -412,4 +420,15 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
         }
         _ => return None,
     })
+}
+
+fn may_order_a_claim_as_text(typed: &Typed) -> bool {
+    use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+    let (Some(Less | LessOrEqual | Greater | GreaterOrEqual), [a, b]) =
+        (typed.function(), &typed.arguments[..])
+    else {
+        return false;
+    };
+    typed.expr.any_leaf(|term| *term == Term::Document(Document::Claims))
+        && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
 }

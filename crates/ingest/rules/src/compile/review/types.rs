@@ -294,7 +294,9 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::Equal | F::NotEqual | F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual => {
             return Type::of_class(&ColumnType::Boolean, null != 0);
         }
-        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::Respelt | F::NonFinite => return first,
+        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::Respelt | F::NonFinite | F::Numerically => {
+            return first;
+        }
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
             let either = one_of(arguments.iter());
