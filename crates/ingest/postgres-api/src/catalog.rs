@@ -41,8 +41,9 @@ pub struct CatalogVersion {
     /// If two versions from one connection agree on it, no table has joined or left a wanted parent in between, and, if
     /// the scope has open names, none has been created and dropped. The fingerprint changes with it.
     pub passing_tables: u64,
-    /// It leaves out the commits that a synchronous standby may still lack.
     pub visibility: Visibility,
+    /// The synchronous standbys have every commit that starts before this. It is [`Position::MAX`] if none is waited for.
+    pub replicated: Position,
     /// How long the server worked on it.
     pub cost: Duration,
 }

@@ -40,7 +40,13 @@ pub trait Connection: Send + Sync + 'static {
 
     /// Covers which tables exist and are published, and what `scope` adds. It is cheap, and waits for no lock on a table.
     /// From the first call on, this and `describe` fail if they have relied on dead rows after the slot was lost.
-    async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion>;
+    ///
+    /// It first asks the synchronous standbys whether they have the `awaited` commit, and gives them a moment to answer.
+    async fn catalog_version(
+        &self,
+        scope: &CatalogScope,
+        awaited: Option<Position>,
+    ) -> Result<CatalogVersion>;
 
     /// Fails if the publication is missing, or leaves out some kind of change.
     async fn describe(&self, wanted: Wanted<'_>) -> Result<Publication>;
@@ -72,6 +78,12 @@ pub trait Connection: Send + Sync + 'static {
     /// Drops any history's slot, ending its reader first. It is no error if there is none. One that belongs to another
     /// database is left alone.
     async fn drop_slot(&self, history: u64) -> Result<()>;
+
+    /// Drops the slot on former primaries that are standbys now. The slot here reached `long_confirmed` so long ago that
+    /// any copy of it that is kept up has followed. A source need do nothing.
+    async fn drop_stranded_slots(&self, _long_confirmed: Position) -> Result<()> {
+        Ok(())
+    }
 
     /// Describes the open transactions that a new slot has to wait for, oldest first.
     async fn blockers(&self) -> Result<Vec<String>>;

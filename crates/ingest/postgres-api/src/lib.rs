@@ -35,7 +35,7 @@ pub use catalog::{
 };
 pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};
 pub use error::{Error, Result};
-pub use message::{CommitId, Message, OldTuple, Relation, RelationColumn};
+pub use message::{BARRIER_PREFIX, CommitId, Message, OldTuple, Relation, RelationColumn};
 pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
 pub use position::Position;
 pub use snapshot::{Copier, RowScope, Selection, Snapshot, WhenAwaited};

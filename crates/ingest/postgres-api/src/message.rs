@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ObjectId, Position, TableName, Tuple};
 
+/// Of the marker in a barrier: a commit that a cluster makes only to learn what the synchronous standbys have.
+pub const BARRIER_PREFIX: &str = "bucketsync_barrier";
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
     /// `commit_lsn` is where the commit record starts. It identifies the transaction, and orders it among others.
@@ -62,6 +65,13 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether these start with the whole of a barrier, which changes nothing.
+    pub fn starts_with_barrier<'a>(mut messages: impl Iterator<Item = &'a Self>) -> bool {
+        matches!(messages.next(), Some(Self::Begin { .. }))
+            && matches!(messages.next(), Some(Self::Marker { prefix, .. }) if prefix == BARRIER_PREFIX)
+            && matches!(messages.next(), Some(Self::Commit { .. }))
+    }
+
     /// Whether the stream is between transactions after it.
     pub fn ends_transaction(&self) -> bool {
         matches!(self, Self::Commit { .. } | Self::Idle { .. })

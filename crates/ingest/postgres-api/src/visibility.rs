@@ -27,18 +27,6 @@ impl Visibility {
         (xid.wrapping_sub(self.first_unfinished) as i32) < 0 && self.running.binary_search(&xid).is_err()
     }
 
-    /// One that also sees this transaction, which began just after it.
-    pub fn with(self, xid: u32) -> Self {
-        let between =
-            (0..xid.wrapping_sub(self.first_unfinished)).map(|it| self.first_unfinished.wrapping_add(it));
-        Self::new(xid.wrapping_add(1), self.running.iter().copied().chain(between).collect())
-    }
-
-    /// One that sees none of the last billion transactions.
-    pub fn long_before(&self) -> Self {
-        Self::new(self.first_unfinished.wrapping_sub(1 << 30), Vec::new())
-    }
-
     /// Whether it sees every transaction that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         let lead = (other.first_unfinished.wrapping_sub(self.first_unfinished) as i32).max(0) as u32;

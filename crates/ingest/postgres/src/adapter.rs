@@ -8,9 +8,9 @@ use bucketsync_postgres_api::{self as source, Error::Lasting, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde_json::Value;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::{Mutex, OnceCell, watch};
 
-use crate::standbys::Standbys;
+use crate::standbys::{FeedbackLimit, Standbys, stranded};
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
     ConnectOptions, Continuity, Copier, CrashWatch, Error, Fence, Finding, Lsn, Message, Needs, Oid,
@@ -68,6 +68,7 @@ impl source::Source for Database {
         let (slot, sql) =
             (SlotName::new(&self.slot_prefix, history)?, Source::connect(&self.connection).await?);
         let catalog = Mutex::new(CatalogReader::new(sql.clone(), &self.publication));
+        let standbys = Standbys::new(&self.connection, &self.slot_prefix);
         Ok(Arc::new(Connection {
             database: self.clone(),
             slot,
@@ -75,15 +76,21 @@ impl source::Source for Database {
             catalog,
             restart_point: Mutex::default(),
             probe: OnceCell::new(),
-            standbys: Mutex::default(),
+            feedback_limit: standbys.feedback_limit(),
+            standbys: Mutex::new(standbys),
         }))
     }
 
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)> {
         let sql = Source::connect(&self.connection).await?;
         let mut found = sql.validate(&self.publication, wanted).await?;
-        match sql.check_capacity(NEEDS, &self.slot_prefix).await {
-            Ok(lacking) => found.extend(lacking),
+        let rest = async {
+            found.extend(sql.check_capacity(NEEDS, &self.slot_prefix).await?);
+            found.extend(sql.check_standbys(&self.connection, &self.slot_prefix).await?);
+            Ok(())
+        };
+        match rest.await {
+            Ok(()) => {}
             // A revoked view, which is among the findings.
             Err(Error::Config(_)) if found.iter().any(|it| it.severity == Severity::Error) => {}
             Err(error) => return Err(error.into()),
@@ -100,6 +107,7 @@ struct Connection {
     restart_point: Mutex<RestartPoint>,
     probe: OnceCell<Mutex<CatalogProbe>>,
     standbys: Mutex<Standbys>,
+    feedback_limit: watch::Receiver<FeedbackLimit>,
 }
 
 impl Connection {
@@ -129,15 +137,17 @@ impl source::Connection for Connection {
         self.database.connection.pass_over(self.sql.place);
     }
 
-    async fn catalog_version(&self, scope: &CatalogScope) -> Result<CatalogVersion> {
+    async fn catalog_version(&self, scope: &CatalogScope, awaited: Option<Lsn>) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
         let (mut probe, mut standbys) = (probe.lock().await, self.standbys.lock().await);
-        standbys.confirm(&self.database.connection).await?;
+        if let Some(commit) = awaited {
+            standbys.confirm(commit).await?;
+        }
         let mut catalog = self.catalog.lock().await;
         let kept = self.check_dead_rows_kept(catalog.needs_dead_rows() || scope.has_open_names);
         // They share a round trip, and are sent in this order.
         let (version, ()) = futures::future::try_join(probe.version(scope, &mut catalog), kept).await?;
-        Ok(CatalogVersion { visibility: standbys.limit(version.visibility, &probe.standby_names), ..version })
+        Ok(CatalogVersion { replicated: standbys.note_probe(&probe.standby_names, probe.wal_end), ..version })
     }
 
     /// A publication that leaves changes out would have us publish states that the source never had.
@@ -159,10 +169,12 @@ impl source::Connection for Connection {
     }
 
     async fn claim(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<Claim> {
-        Ok(self
-            .sql
-            .claim(Claimant { slot_prefix: &self.database.slot_prefix, incarnation, rank, is_owner })
-            .await?)
+        let slot_prefix = &self.database.slot_prefix;
+        let claim = self.sql.claim(Claimant { slot_prefix, incarnation, rank, is_owner }).await?;
+        if claim == Claim::Held {
+            self.sql.end_earlier_barriers(slot_prefix).await?;
+        }
+        Ok(claim)
     }
 
     async fn record(&self) -> Result<source::Record> {
@@ -195,6 +207,15 @@ impl source::Connection for Connection {
         Ok(self.sql.drop_slot(&SlotName::new(&self.database.slot_prefix, history)?).await?)
     }
 
+    async fn drop_stranded_slots(&self, long_confirmed: Lsn) -> Result<()> {
+        for found in stranded::find(&self.database.connection, &self.database.slot_prefix).await {
+            if found.promoted_at < long_confirmed {
+                found.drop_slot(&self.slot.to_string()).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn blockers(&self) -> Result<Vec<String>> {
         Ok(self.sql.blockers().await?.into_iter().map(|blocker| blocker.description).collect())
     }
@@ -210,6 +231,7 @@ impl source::Connection for Connection {
     async fn subscribe(&self, rank: u64) -> Result<Box<dyn source::Subscription>> {
         let mut replication = Replication::connect(&self.database.connection, rank).await?;
         replication.print_money_as(&self.sql).await?;
+        replication.feedback_limit = self.feedback_limit.clone();
         let (database, slot, sql) = (self.database.clone(), self.slot.clone(), self.sql.clone());
         Ok(Box::new(Subscription { database, slot, sql, replication }))
     }

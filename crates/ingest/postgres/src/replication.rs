@@ -2,14 +2,17 @@
 //!
 //! Continuity is judged on the same connection that then streams, so a failover cannot slip in between.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use postgres_protocol::escape::escape_identifier;
+use tokio::sync::watch;
 
 use crate::crashes::Attempt;
 use crate::encoding::Encoding;
 use crate::net::{self, Connection, Row};
 use crate::sql::{as_json, from_json};
+use crate::standbys::FeedbackLimit;
 use crate::{
     ConnectOptions, Continuity, Error, Lsn, Result, Server, SlotName, SlotStatus, Source, Stream,
     StreamOptions, WalId,
@@ -20,6 +23,7 @@ pub struct Replication {
     pub(crate) connection: Connection,
     pub(crate) options: ConnectOptions,
     pub(crate) attempt: Option<Arc<Attempt>>,
+    pub(crate) feedback_limit: watch::Receiver<FeedbackLimit>,
     wal_id: WalId,
 }
 
@@ -30,7 +34,8 @@ impl Replication {
             Connection::connect(options, &crate::slot::application_name(term), net::Purpose::Replication)
                 .await?;
         let (wal_id, _) = net::within(options.query_timeout, identify(&mut connection)).await?;
-        Ok(Self { connection, options: options.clone(), attempt: None, wal_id })
+        let (_, feedback_limit) = watch::channel(FeedbackLimit::NONE);
+        Ok(Self { connection, options: options.clone(), attempt: None, feedback_limit, wal_id })
     }
 
     /// Has the stream print `money` as `source` does. They differ if the role's setting has changed since that connected.
@@ -80,10 +85,7 @@ impl Replication {
         let end = match now.timeline.cmp(&earlier.timeline) {
             std::cmp::Ordering::Less => None,
             std::cmp::Ordering::Equal => Some(flushed),
-            std::cmp::Ordering::Greater => {
-                let rows = self.query(&format!("TIMELINE_HISTORY {}", now.timeline)).await?;
-                branch_point(&Row::first(&rows)?.get::<String>(1)?, earlier.timeline)
-            }
+            std::cmp::Ordering::Greater => self.ancestors(now.timeline).await?.remove(&earlier.timeline),
         };
         Ok(match end {
             Some(end) if position <= end => Continuity::Proven,
@@ -96,6 +98,26 @@ impl Replication {
                 now.timeline, earlier.timeline
             )),
         })
+    }
+
+    /// Where the server was last promoted, or zero.
+    pub(crate) async fn timeline_start(&mut self) -> Result<Lsn> {
+        Ok(self.ancestors(self.wal_id.timeline).await?.into_values().max().unwrap_or_default())
+    }
+
+    /// Where each timeline that this one descends from ended.
+    async fn ancestors(&mut self, timeline: u32) -> Result<BTreeMap<u32, Lsn>> {
+        if timeline == 1 {
+            return Ok(BTreeMap::new());
+        }
+        let history: String =
+            Row::first(&self.query(&format!("TIMELINE_HISTORY {timeline}")).await?)?.get(1)?;
+        // A line has a number, an end and a reason.
+        let ancestors = history.lines().filter_map(|line| {
+            let mut words = line.split_whitespace();
+            Some((words.next()?.parse().ok()?, words.next()?.parse().ok()?))
+        });
+        Ok(ancestors.collect())
     }
 
     /// Creates the slot, and returns its position. Any later snapshot sees every transaction that commits before that.
@@ -186,12 +208,4 @@ async fn identify(connection: &mut Connection) -> Result<(WalId, Lsn)> {
     }?;
     let row = Row::first(&rows)?;
     Ok((WalId { system_id: row.get(0)?, timeline: row.get(1)? }, row.get(2)?))
-}
-
-/// Where `timeline` ended, by a history file: a line for each ancestor, with its number, its end and a reason.
-fn branch_point(history: &str, timeline: u32) -> Option<Lsn> {
-    history.lines().find_map(|line| {
-        let mut words = line.split_whitespace();
-        (words.next()?.parse() == Ok(timeline)).then(|| words.next()?.parse().ok())?
-    })
 }

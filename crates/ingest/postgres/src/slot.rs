@@ -13,7 +13,7 @@ use crate::{Error, Result, SlotStatus, Source, claim};
 /// Slot names have 63 bytes. Ours add 27 to the prefix, and a suffix of up to 12.
 const MAX_PREFIX_BYTES: usize = 24;
 const STEM: &str = "bucketsync_";
-const TERM_LABEL: &str = "bucketsync term ";
+pub(crate) const TERM_LABEL: &str = "bucketsync term ";
 /// How long a holder that was told to end is waited for.
 const RELEASE_WAIT: Duration = Duration::from_secs(2);
 
@@ -48,6 +48,11 @@ impl fmt::Display for SlotName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
+}
+
+/// A regular expression for the name of any history's slot.
+pub(crate) fn name_pattern(prefix: &str) -> Result<String> {
+    SlotName::new(prefix, 0).map(|_| format!("{prefix}{STEM}[0-9a-f]{{16}}"))
 }
 
 pub(crate) fn application_name(term: u64) -> String {
@@ -93,10 +98,10 @@ impl Source {
     /// Every history that has a slot in this database, or an era mark and no slot, under `prefix`. Other deployments
     /// may share the prefix, so these are not the caller's to drop unasked.
     pub async fn slots(&self, prefix: &str) -> Result<Vec<SlotName>> {
-        SlotName::new(prefix, 0)?;
+        let pattern = name_pattern(prefix)?;
         let sql = format!(
             "SELECT stem FROM pg_replication_slots,
-                              substring(slot_name::text, '^({prefix}{STEM}[0-9a-f]{{16}})(?:_e[0-9]+)?$') stem
+                              substring(slot_name::text, '^({pattern})(?:_e[0-9]+)?$') stem
              WHERE stem IS NOT NULL GROUP BY stem
              HAVING bool_and({IS_HERE}) ORDER BY stem"
         );

@@ -3,20 +3,21 @@
 //! - Memory is bounded. When the caller stops taking batches the thread stops reading, and TCP holds Postgres back.
 //! - Status updates go out on a timer even then, and however busy the caller's runtime is, so a slow caller
 //!   is never taken for a dead one.
-//! - Postgres is told that a position is flushed only once the caller has acknowledged it.
+//! - Postgres is told that a position is flushed only once the caller has acknowledged it, and [`Feedback`] allows.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BufMut, Bytes};
 use postgres_protocol::message::frontend::CopyData;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::crashes::Attempt;
 use crate::net::{self, Connection, Frame, Row};
 use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
+use crate::standbys::{Feedback, FeedbackLimit};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
 const QUEUED_BATCHES: usize = 8;
@@ -95,11 +96,11 @@ impl Stream {
             options,
             slot,
             acknowledger: acknowledger.clone(),
-            start,
+            feedback: Feedback::new(start, Instant::now()),
+            feedback_limit: replication.feedback_limit,
             delivered: start,
             transaction: None,
             reply_due: true,
-            reported: Lsn(0),
             reported_at: Instant::now(),
             heard_at: Instant::now(),
         };
@@ -138,7 +139,8 @@ struct Reader {
     sender_pid: i32,
     attempt: Option<Arc<Attempt>>,
     acknowledger: Acknowledger,
-    start: Lsn,
+    feedback: Feedback,
+    feedback_limit: watch::Receiver<FeedbackLimit>,
     /// Every transaction that committed before this has been put in a batch.
     delivered: Lsn,
     /// When the transaction that is being received committed.
@@ -148,7 +150,6 @@ struct Reader {
     receive_buffer: Option<usize>,
     /// Postgres has asked for a status update.
     reply_due: bool,
-    reported: Lsn,
     reported_at: Instant,
     /// When bytes last came, or when we last were not listening.
     heard_at: Instant,
@@ -307,25 +308,27 @@ impl Reader {
 
     /// Sends a status update if one is due. After a quiet spell it asks for an answer, to show that the link works.
     async fn report(&mut self) -> Result<()> {
-        // Postgres ignores zero, whereas a position before `start` could move the slot backwards.
-        let acknowledged = self.acknowledger.acknowledged();
-        let flushed = if acknowledged >= self.start { acknowledged } else { Lsn(0) };
         let interval = self.options.status_interval.min(self.options.silence_limit / 4);
-        if !self.reply_due && flushed == self.reported && self.reported_at.elapsed() < interval {
+        let is_due = self.reply_due || self.reported_at.elapsed() >= interval;
+        let (acknowledged, limit) = (self.acknowledger.acknowledged(), *self.feedback_limit.borrow());
+        let updates = self.feedback.updates(self.delivered, acknowledged, limit, is_due, Instant::now());
+        if updates.is_empty() {
             return Ok(());
         }
         let now =
             SystemTime::now().duration_since(SystemTime::UNIX_EPOCH + POSTGRES_EPOCH).unwrap_or_default();
-        let mut status = vec![b'r'];
-        // Written, flushed and applied.
-        for position in [self.delivered, flushed, flushed] {
-            status.put_u64(position.0);
-        }
-        status.put_u64(now.as_micros() as u64);
-        status.put_u8((self.heard_at.elapsed() >= interval / 2).into());
-        let send = self.connection.send(|out| CopyData::new(&status[..]).map(|message| message.write(out)));
+        let wants_answer = self.heard_at.elapsed() >= interval / 2;
+        let send = self.connection.send(|out| {
+            updates.iter().try_for_each(|positions| {
+                let mut status = vec![b'r'];
+                positions.iter().for_each(|position| status.put_u64(position.0));
+                status.put_u64(now.as_micros() as u64);
+                status.put_u8(wants_answer.into());
+                CopyData::new(&status[..]).map(|message| message.write(out))
+            })
+        });
         net::within(self.options.silence_limit, send).await?;
-        (self.reply_due, self.reported, self.reported_at) = (false, flushed, Instant::now());
+        (self.reply_due, self.reported_at) = (false, Instant::now());
         Ok(())
     }
 

@@ -280,7 +280,11 @@ impl Connection for Wire {
         "fake".into()
     }
 
-    async fn catalog_version(&self, _scope: &CatalogScope) -> Result<CatalogVersion> {
+    async fn catalog_version(
+        &self,
+        _scope: &CatalogScope,
+        _awaited: Option<Position>,
+    ) -> Result<CatalogVersion> {
         self.has_probed.store(true, Ordering::Relaxed);
         self.call(|server| {
             server.check_dead_entries_kept()?;
@@ -289,6 +293,7 @@ impl Connection for Wire {
                 fingerprint: server.dead_version(None).unwrap_or(0) << 32 | i64::from(state.catalog_version),
                 passing_tables: 0,
                 visibility,
+                replicated: Position::MAX,
                 cost: Duration::ZERO,
             })
         })

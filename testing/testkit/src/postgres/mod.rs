@@ -240,6 +240,20 @@ impl Postgres {
         Ok(copy)
     }
 
+    /// Restarts the server as if all transaction ids below this one had been used. It must be a multiple of 2²⁰.
+    pub fn skip_to_transaction(&mut self, next: u32) -> Result<()> {
+        self.stop()?;
+        run(self.installation.command("pg_resetwal").args(["-x", &next.to_string()]).arg(self.data_dir()))?;
+        self.restart()
+    }
+
+    /// Starts a former primary again, as a standby of its successor.
+    pub fn rejoin(&mut self, primary: &Self) -> Result<()> {
+        File::create(self.data_dir().join("standby.signal"))?;
+        self.configure([("primary_conninfo", &*primary.url())])?;
+        self.restart()
+    }
+
     /// Turns a standby into a primary, and returns once it takes writes.
     pub fn promote(&self) -> Result<()> {
         // A query that waited for this could be cancelled by the recovery that it waits for.

@@ -66,6 +66,15 @@ impl Chunks {
         if self.arrived.len() < CHUNK_MESSAGES && !self.arrived.iter().any(Message::ends_transaction) {
             self.arrived.extend(self.stream.next().await?);
         }
+        // A barrier is known only if it is whole.
+        while self.arrived.len() <= 2
+            && matches!(
+                self.arrived.make_contiguous(),
+                [Message::Begin { .. }] | [Message::Begin { .. }, Message::Marker { .. }]
+            )
+        {
+            self.arrived.extend(self.stream.next().await?);
+        }
         let most = self.arrived.len().min(CHUNK_MESSAGES);
         let len =
             self.arrived.range(..most).rposition(Message::ends_transaction).map_or(most, |last| last + 1);

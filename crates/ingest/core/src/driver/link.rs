@@ -172,8 +172,8 @@ impl SourceLink {
             }
             Action::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
             Action::UseRules(rules) => _ = self.rules.send_replace(rules),
-            Action::ReadCatalog { scope, unless, wanted } => self.call(async move {
-                let version = connection.catalog_version(&scope).await?;
+            Action::ReadCatalog { scope, awaited, unless, wanted } => self.call(async move {
+                let version = connection.catalog_version(&scope, awaited).await?;
                 if unless == Some(version.fingerprint) {
                     return Ok(Event::Catalog(version, None));
                 }

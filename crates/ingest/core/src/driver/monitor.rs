@@ -18,6 +18,8 @@ const SLOT_INTERVAL: Duration = Duration::from_millis(500);
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(15);
 /// Postgres decodes this much WAL in about a tenth of a second.
 const RESTART_BYTES: u64 = 8 << 20;
+/// A tool that keeps a copy of the slot on a standby moves it more often than this: Patroni, every 10 s by default.
+const STRANDED_AFTER: Duration = Duration::from_secs(45);
 
 pub async fn run(
     source: Arc<dyn Source>,
@@ -46,6 +48,15 @@ pub async fn run(
             has_moved_far.notified().await;
             if let Err(error) = connection.shorten_restart().await {
                 tracing::debug!(%error, "cannot move the slot's restart point");
+            }
+        }
+    };
+    let drop_stranded_slots = async {
+        loop {
+            let confirmed = connection.slot().await?.and_then(|slot| slot.confirmed_flush);
+            tokio::time::sleep(STRANDED_AFTER).await;
+            if let Err(error) = connection.drop_stranded_slots(confirmed.unwrap_or_default()).await {
+                tracing::warn!(%error, "cannot drop our slot on a former primary");
             }
         }
     };
@@ -78,6 +89,7 @@ pub async fn run(
     tokio::select! {
         failed = watch_slot => failed,
         failed = watch_record => failed,
+        failed = drop_stranded_slots => failed,
         never = shorten_restart => never,
         never = check => never,
     }

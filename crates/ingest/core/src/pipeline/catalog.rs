@@ -4,9 +4,7 @@
 //! been reviewed. So no checkpoint holds a commit without the DDL that came before it, or in it. One read sees all that
 //! had committed by then, so a backlog needs none, and a stream that keeps up waits for one round trip.
 //!
-//! A commit can stay invisible because it is waiting for our own acknowledgement, if the source has taken us for a
-//! synchronous standby. So after a while transactions are let in unseen. They are recorded in
-//! [`SchemaState::unseen`](crate::schema::SchemaState::unseen), which holds checkpoints back under any leader until a read sees them.
+//! The same read says how far the synchronous standbys have got. No commit beyond that is applied, and no snapshot is read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,10 +27,10 @@ use crate::{ProblemKind, Refusal};
 /// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
 const SPACING: Duration = Duration::from_millis(2);
 const COSTS_APART: u32 = 4;
-/// How long a commit may stay invisible before it is let in unseen, which is longer than an acknowledgement takes. It
-/// doubles while what was let in stays unseen, so that a slow standby catches up in the end and a checkpoint can go.
-const FIRST_PATIENCE: Duration = Duration::from_millis(100);
-const ADMISSION: Duration = Duration::from_millis(20);
+/// While a commit stays invisible, reads are further apart by this fraction of its wait, up to [`POLL_INTERVAL`].
+const BACKOFF_DIVISOR: u32 = 8;
+/// A commit that has waited this long is shown in `status`. A slow standby takes less.
+const STALL: Duration = Duration::from_secs(2);
 /// A read that is this much later than it was due may have missed a table's whole life.
 const MAX_LATENESS: Duration = Duration::from_secs(4);
 /// How soon to read for what no commit in the stream will ask about: an idle position, or the end of the writers that a
@@ -49,6 +47,7 @@ pub struct CatalogWatch {
     interval: Duration,
     scope: Arc<CatalogScope>,
     last: Option<CatalogVersion>,
+    last_began: Instant,
     /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
     reviewed: Option<i64>,
     /// Whether every read since the last description has been on time, and has found that no table passed.
@@ -67,9 +66,15 @@ pub struct CatalogWatch {
     latest: Instant,
     /// Configs that wait for their tables to be described.
     proposals: Vec<(Proposal, Option<Arc<ReaderIndex>>)>,
-    waiting_since: Option<Instant>,
-    patience: Duration,
-    admits_until: Instant,
+    waiting: Option<WaitingCommit>,
+}
+
+/// The transaction that the stream waits at.
+struct WaitingCommit {
+    xid: u32,
+    position: Position,
+    is_barrier: bool,
+    since: Instant,
 }
 
 struct Reading {
@@ -89,6 +94,7 @@ impl CatalogWatch {
             interval,
             scope: Arc::default(),
             last: None,
+            last_began: now,
             reviewed: None,
             is_continuous: false,
             passing_tables: 0,
@@ -100,9 +106,7 @@ impl CatalogWatch {
             earliest: now,
             latest: now,
             proposals: Vec::new(),
-            waiting_since: None,
-            patience: FIRST_PATIENCE,
-            admits_until: now,
+            waiting: None,
         }
     }
 
@@ -134,25 +138,51 @@ impl CatalogWatch {
     }
 
     /// Whether the stream may go on into this transaction. If not, a read is on its way.
-    pub fn admits(&mut self, writer: &mut Writer, xid: u32) -> bool {
-        let is_seen = self.last.as_ref().is_some_and(|version| version.visibility.sees(xid));
+    pub fn admits(&mut self, writer: &Writer, xid: u32, position: Position, is_barrier: bool) -> bool {
+        let is_ready = self.has_seen(xid, position) || is_barrier && self.may_pass_barrier();
         let is_resumed = writer.progress.transaction.is_some();
-        if is_resumed || is_seen && writer.state().schema.unseen().is_empty() {
-            self.waiting_since = None;
-        } else if writer.now.instant >= self.admits_until {
-            self.waiting_since.get_or_insert(writer.now.instant);
-            self.latest = self.earliest;
-            return false;
-        } else if !is_seen {
-            writer.state_mut().schema.note_unseen(xid);
+        if is_resumed || is_ready && writer.state().schema.unseen().is_empty() {
+            self.waiting = None;
+            return true;
         }
-        true
+        let now = writer.now.instant;
+        let waited =
+            now - self.waiting.get_or_insert(WaitingCommit { xid, position, is_barrier, since: now }).since;
+        self.latest = self.latest.min(self.earliest + POLL_INTERVAL.min(waited / BACKOFF_DIVISOR));
+        false
+    }
+
+    /// A barrier is like an [idle position](Self::reach_idle). It needs no standby, or each would call for the next, from
+    /// this cluster or another.
+    fn may_pass_barrier(&self) -> bool {
+        !self.needs_dead_rows() || self.waiting.as_ref().is_some_and(|it| it.since <= self.last_began)
+    }
+
+    fn needs_dead_rows(&self) -> bool {
+        self.publication.as_ref().is_some_and(|it| it.needs_dead_rows)
+    }
+
+    /// As [`CatalogVersion::replicated`].
+    pub fn replicated(&self) -> Position {
+        self.last.as_ref().map_or(Position(0), |version| version.replicated)
+    }
+
+    /// The transaction that the stream has long been waiting at.
+    pub fn stalled_at(&self) -> Option<u32> {
+        let &WaitingCommit { xid, position, since, .. } = self.waiting.as_ref()?;
+        (!self.has_seen(xid, position) && self.answered_at >= since + STALL).then_some(xid)
+    }
+
+    fn has_seen(&self, xid: u32, position: Position) -> bool {
+        self.last
+            .as_ref()
+            .is_some_and(|version| version.visibility.sees(xid) && position < version.replicated)
     }
 
     /// The stream has no more transactions below `position`. The progress moves there at once or, if acknowledging it could
     /// let the source discard the only trace of some DDL, after the next read.
     pub fn reach_idle(&mut self, writer: &mut Writer, position: Position) {
-        if self.publication.as_ref().is_some_and(|it| it.needs_dead_rows) {
+        if self.needs_dead_rows() {
             self.idle = Some(position);
             self.latest = self.latest.min(self.earliest.max(writer.now.instant + POLL_INTERVAL));
         } else {
@@ -162,7 +192,8 @@ impl CatalogWatch {
 
     /// Asks for a read if one is due, or if a copy waits for one.
     pub fn tend(&mut self, writer: &Writer, copies: &mut Copies, actions: &mut Vec<Action>) {
-        if copies.awaits_catalog() || !writer.state().schema.unseen().is_empty() {
+        let has_unseen = !writer.state().schema.unseen().is_empty();
+        if copies.awaits_catalog() || has_unseen {
             self.latest = self.earliest;
         }
         let must_describe = !writer.is_reviewed || !self.proposals.is_empty();
@@ -174,9 +205,11 @@ impl CatalogWatch {
                 idle: self.idle.take(),
             });
             let proposed = self.proposals.iter().flat_map(|(_, readers)| readers.clone()).collect();
+            let awaited = self.waiting.as_ref().filter(|it| !it.is_barrier).map(|it| it.position);
             copies.note_catalog_read_begun();
             actions.push(Action::ReadCatalog {
                 scope: self.scope.clone(),
+                awaited: awaited.or(has_unseen.then(|| logged_through(writer))),
                 unless: self.reviewed.filter(|_| !must_describe),
                 wanted: WantedTables { rules: self.rules.clone(), proposed },
             });
@@ -232,22 +265,16 @@ impl CatalogWatch {
             writer.progress.position = writer.progress.position.max(idle);
         }
         copies.note_catalog_checked();
-        self.note_visibility(writer, began, version);
+        self.note_visibility(writer, version);
+        self.last_began = began;
         Ok(self.proposals.drain(..proposals).map(|(proposal, _)| proposal).collect())
     }
 
-    fn note_visibility(&mut self, writer: &mut Writer, began: Instant, version: CatalogVersion) {
-        if writer.state().schema.unseen().iter().any(|&xid| version.visibility.sees(xid)) {
+    fn note_visibility(&mut self, writer: &mut Writer, version: CatalogVersion) {
+        if logged_through(writer) < version.replicated
+            && writer.state().schema.unseen().iter().any(|&xid| version.visibility.sees(xid))
+        {
             writer.state_mut().schema.note_seen(&version.visibility);
-            if writer.state().schema.unseen().is_empty() {
-                (self.waiting_since, self.patience) = (None, FIRST_PATIENCE);
-            }
-        }
-        if self.waiting_since.take_if(|since| began >= *since + self.patience).is_some() {
-            self.admits_until = writer.now.instant + ADMISSION;
-            if !writer.state().schema.unseen().is_empty() {
-                self.patience *= 2;
-            }
         }
         self.last = Some(version);
     }
@@ -281,6 +308,11 @@ impl CatalogWatch {
         (self.publication, writer.is_reviewed, self.is_continuous) = (Some(publication.into()), true, true);
         Ok(())
     }
+}
+
+/// No commit that the log has any part of starts after this.
+fn logged_through(writer: &Writer) -> Position {
+    writer.progress.last_commit.map_or(writer.progress.position, |commit| commit.lsn)
 }
 
 /// Has the description cover them for the tables that may name one. Returns whether there is such a table.

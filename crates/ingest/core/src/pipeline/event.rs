@@ -64,6 +64,8 @@ pub enum Action {
     /// Read the catalog's version, and then describe the wanted tables unless it has this fingerprint.
     ReadCatalog {
         scope: Arc<CatalogScope>,
+        /// The commit that the stream waits at.
+        awaited: Option<Position>,
         unless: Option<i64>,
         wanted: WantedTables,
     },

@@ -325,7 +325,8 @@ impl Pipeline {
     fn show_status(&mut self) {
         let (writer, failures) = (&mut self.writer, self.copies.failures().collect_vec());
         let stalled_rebuild = self.deploys.stalled_rebuild(writer.state(), &failures);
-        self.waits.show(writer, &self.status, &failures, stalled_rebuild);
+        let invisible = self.session.as_ref().and_then(|session| session.catalog.stalled_at());
+        self.waits.show(writer, &self.status, &failures, stalled_rebuild, invisible);
         self.status.update(|status| {
             status.copy = self.copies.status();
             status.leftovers =

@@ -106,13 +106,15 @@ impl StreamReader {
             if next == 0 && is_long && writer.clearance() == Clearance::Publish {
                 writer.seal();
             }
-            while let Some((message, prepared)) = messages.get_mut(next) {
+            while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
                     _ if !writer.pace() => Outcome::Later,
                     &Message::Begin { xid, commit_lsn, .. } => {
-                        match copies.arrive_at(writer, commit_lsn)?
+                        let messages =
+                            std::iter::once(&*message).chain(rest.iter().map(|(message, _)| message));
+                        match copies.arrive_at(writer, commit_lsn.min(catalog.replicated()))?
                             && !copies.holds_stream()
-                            && catalog.admits(writer, xid)
+                            && catalog.admits(writer, xid, commit_lsn, Message::starts_with_barrier(messages))
                         {
                             true => self.apply(writer, copies, message, actions)?,
                             false => Outcome::Later,
@@ -155,7 +157,7 @@ impl StreamReader {
             actions.extend(self.relations.take_new_layouts().map(Action::UseLayouts));
         }
         if self.unread.is_none() {
-            copies.arrive_at(writer, writer.progress.position)?;
+            copies.arrive_at(writer, writer.progress.position.min(catalog.replicated()))?;
         }
         Ok(())
     }

@@ -46,12 +46,14 @@ impl Waits {
     }
 
     /// `failures` are the tables whose copies fail, and `stalled_rebuild` what tablets lack for one of those.
+    /// `invisible` is a transaction that the stream has long been waiting at.
     pub fn show(
         &mut self,
         writer: &mut Writer,
         status: &SharedStatus,
         failures: &[(TableId, &str)],
         stalled_rebuild: Option<(String, &str)>,
+        invisible: Option<u32>,
     ) {
         let clearance = writer.clearance();
         let failure =
@@ -90,9 +92,9 @@ impl Waits {
         ];
 
         let hold = failed.or(holds.first()).map(|(hold, _, failure)| with_failure(hold.why(), *failure));
-        let (stopped_because, held_because) = match clearance {
-            Clearance::AwaitRepair => (hold, None),
-            Clearance::AwaitVisibility(xid) => (Some(describe_invisible(xid)), hold),
+        let (stopped_because, held_because) = match (clearance, invisible) {
+            (Clearance::AwaitVisibility(xid), _) | (_, Some(xid)) => (Some(describe_invisible(xid)), hold),
+            (Clearance::AwaitRepair, _) => (hold, None),
             _ => (None, hold),
         };
         let is_copying = clearance == Clearance::AwaitRepair || writer.state().configs.active.is_none();

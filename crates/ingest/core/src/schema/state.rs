@@ -46,14 +46,10 @@ pub struct UnresolvedDefinition {
 }
 
 impl SchemaState {
-    /// The transactions in the log that Postgres had not made visible, so that their DDL is still unknown. Nothing is
-    /// published while there are any.
+    /// The transactions that an earlier release put in the log before Postgres had made them visible, so that their DDL
+    /// is still unknown. Nothing is published while there are any.
     pub fn unseen(&self) -> &[u32] {
         &self.unseen
-    }
-
-    pub fn note_unseen(&mut self, xid: u32) {
-        self.unseen.push(xid);
     }
 
     /// A read of the catalog with this visibility has been reviewed.

@@ -282,7 +282,7 @@ async fn a_dropped_column_is_not_served_beside_a_namesake_that_has_come_and_gone
 async fn a_value_that_its_own_transaction_dropped_is_never_served() {
     let rig = start(&format!("{PEOPLE} {LARGE}"), &config("id, nick")).await;
     rig.at_every_checkpoint(|it| assert!(it.served("people").all(|(_, row)| row["nick"] != "passing")));
-    // The commit stays invisible for want of a standby, so it is applied before its DDL is known.
+    // The commit stays invisible for want of a standby, so it arrives before its DDL is known.
     rig.sql(
         "ALTER SYSTEM SET synchronous_commit = local; ALTER SYSTEM SET synchronous_standby_names = 'absent';
          SELECT pg_reload_conf()",
@@ -294,11 +294,10 @@ async fn a_value_that_its_own_transaction_dropped_is_never_served() {
         () = async { while probe.batch_execute(commit).await.is_ok() {} } => unreachable!(),
         () = rig.until("the setting", async || (rig.sql(is_in_force) == "1").then_some(())) => {}
     }
-    let ops = rig.ops();
     let script =
         "SET synchronous_commit = on; UPDATE people SET nick = 'passing'; ALTER TABLE people DROP nick";
     let release = async {
-        rig.until("its changes", async || (rig.ops() > ops).then_some(())).await;
+        rig.stopped_because("synchronous standby").await;
         rig.sql("ALTER SYSTEM RESET synchronous_standby_names; SELECT pg_reload_conf()");
     };
     tokio::join!(migration.batch_execute(script), release).0.unwrap();

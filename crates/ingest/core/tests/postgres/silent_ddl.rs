@@ -105,14 +105,13 @@ impl Trial {
         }
     }
 
-    /// With any name but `*`, no standby ever answers. Commits then stay invisible, unless they ask not to wait.
-    async fn wait_for_standbys(&self, names: &str) {
-        self.rig.sql(&format!(
+    /// No standby ever answers. Commits then stay invisible, unless they ask not to wait.
+    async fn wait_for_absent_standby(&self) {
+        self.rig.sql(
             "ALTER SYSTEM SET synchronous_commit = local;
-             ALTER SYSTEM SET synchronous_standby_names = '{names}'; SELECT pg_reload_conf()"
-        ));
-        let is_in_force = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'
-                           UNION SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'";
+             ALTER SYSTEM SET synchronous_standby_names = 'absent'; SELECT pg_reload_conf()",
+        );
+        let is_in_force = "SELECT DISTINCT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
         let client = self.rig.postgres.client().await.unwrap();
         let _probe = AbortOnDropHandle::new(tokio::spawn(async move {
             let commit = "SET synchronous_commit = on; SELECT pg_logical_emit_message(true, 'probe', '')";
@@ -202,33 +201,20 @@ async fn no_checkpoint_has_later_commits_beside_old_partitions() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_commit_is_not_published_while_its_ddl_is_invisible_even_by_the_next_leader() {
     let mut trial = Trial::start(&format!("{PLAIN} {BY_NAME}")).await;
-    trial.wait_for_standbys("absent").await;
+    trial.wait_for_absent_standby().await;
     let client = trial.rig.postgres.client().await.unwrap();
     let ddl = tokio::spawn(async move {
         let ddl = format!("SET synchronous_commit = on; {SHOUT}; {NEXT_PHASE}; {NEXT_PHASE}");
         client.batch_execute(&ddl).await.unwrap();
     });
     let rig = &mut trial.rig;
-    rig.until("its changes", async || (rig.disks.model.lock().unpublished_ops() > 0).then_some(())).await;
-    rig.change_leader().await;
     // Later versions of Postgres cannot even list a publication's tables while one is locked.
     let is_held = |why: &String| why.contains("synchronous standby") || why.contains("lock timeout");
+    rig.status_until("the commit", |status| status.stopped_because.iter().any(is_held)).await;
+    rig.change_leader().await;
     rig.status_until("it to hold back", |status| status.stopped_because.iter().any(is_held)).await;
 
     rig.sql("ALTER SYSTEM RESET synchronous_standby_names; SELECT pg_reload_conf()");
-    ddl.await.unwrap();
-    trial.note_truth(ITEMS);
-    trial.judge(SHOUT).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn commits_that_wait_for_us_as_their_standby_are_not_kept_waiting() {
-    let mut trial = Trial::start(&format!("{PLAIN} {BY_NAME}")).await;
-    trial.wait_for_standbys("*").await;
-    let client = trial.rig.postgres.client().await.unwrap();
-    let ddl = format!("SET synchronous_commit = on; {SHOUT}; {NEXT_PHASE}; {NEXT_PHASE}");
-    let ddl = tokio::spawn(async move { client.batch_execute(&ddl).await.unwrap() });
-    trial.rig.until("the commit", async || ddl.is_finished().then_some(())).await;
     ddl.await.unwrap();
     trial.note_truth(ITEMS);
     trial.judge(SHOUT).await;

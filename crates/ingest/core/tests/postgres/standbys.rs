@@ -1,8 +1,11 @@
 //! What is published while a standby lacks commits, which a failover would take back.
 
+use std::time::{Duration, Instant};
+
+use bucketsync_postgres::Severity;
 use bucketsync_testkit::{Postgres, PostgresBuilder};
 
-use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const CANCEL_WAITS: &str = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name";
 
@@ -13,25 +16,40 @@ async fn start(postgres: PostgresBuilder) -> (Rig, Postgres) {
     (rig, standby)
 }
 
+async fn until_sql(rig: &Rig, query: &str, wanted: &str) {
+    rig.until(query, async || (rig.sql(query) == wanted).then_some(())).await;
+}
+
+/// Returns once the real standby is the one that commits wait for.
+async fn await_standbys(rig: &Rig, names: &str) {
+    // The checkpointer is what tells commits to wait.
+    rig.sql(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'; SELECT pg_reload_conf()"));
+    until_sql(rig, "SHOW synchronous_standby_names; CHECKPOINT", names).await;
+    let state =
+        "SELECT sync_state IN ('sync', 'quorum') FROM pg_stat_replication WHERE application_name = 'second'";
+    until_sql(rig, state, "t").await;
+}
+
+fn next_transaction(rig: &Rig) -> u64 {
+    rig.sql("SELECT pg_snapshot_xmax(pg_current_snapshot())").parse().unwrap()
+}
+
 fn served(rig: &Rig) -> usize {
     rig.disks.model.lock().published.served("by_list").count()
 }
 
-/// Returns once ingest has stored a change and holds it back, or has published it.
+/// Returns once ingest holds a change back, or has published it.
 async fn assert_holds_back(rig: &Rig) {
     let is_waiting =
         || rig.handle().status().stopped_because.is_some_and(|why| why.contains("synchronous standby"));
-    let is_stored = || rig.disks.model.lock().unpublished_ops() > 0;
-    rig.until("the change", async || (served(rig) > 2 || is_waiting() && is_stored()).then_some(())).await;
+    rig.until("the change", async || (served(rig) > 2 || is_waiting()).then_some(())).await;
     assert_eq!(served(rig), 2, "a commit that the standby lacks was published");
 }
 
 async fn assert_visible_commits_wait_for_the_standby(postgres: fn() -> PostgresBuilder) {
     for is_cancelled in [true, false] {
         let (mut rig, mut standby) = start(postgres()).await;
-        rig.sql("ALTER SYSTEM SET synchronous_standby_names = 'second'; SELECT pg_reload_conf()");
-        let is_synchronous = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'";
-        rig.until("the standby", async || (rig.sql(is_synchronous) == "1").then_some(())).await;
+        await_standbys(&rig, "second").await;
         rig.sql(&insert_items(2, 2));
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 
@@ -67,8 +85,167 @@ async fn a_commit_that_postgres_shows_is_not_published_until_the_synchronous_sta
 #[tokio::test]
 #[ignore = "needs Postgres 14 and 18"]
 async fn postgres_14_and_18_also_wait_for_the_synchronous_standby() {
-    assert_visible_commits_wait_for_the_standby(|| Postgres::builder().version(14)).await;
-    assert_visible_commits_wait_for_the_standby(|| Postgres::builder().version(18)).await;
+    for postgres in [|| Postgres::builder().version(14), || Postgres::builder().version(18)] {
+        assert_visible_commits_wait_for_the_standby(postgres).await;
+    }
+}
+
+/// `names` needs one more real standby than there will be.
+async fn assert_we_stand_in_for_no_standby(postgres: PostgresBuilder, names: &str) {
+    let (rig, mut standby) = start(postgres).await;
+    await_standbys(&rig, "second").await;
+    rig.catch_up().await;
+    match names {
+        "*" => standby.stop().unwrap(),
+        _ => await_standbys(&rig, names).await,
+    }
+    // Postgres streams nothing of the first, so our position can pass it.
+    let writes = [
+        ("on", "CREATE ROLE unpublished".into()),
+        ("on", insert_items(2, 2)),
+        ("remote_write", insert_items(3, 3)),
+        ("remote_apply", insert_items(4, 4)),
+    ];
+    let waiting =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'app'";
+    let mut commits = Vec::new();
+    for (level, write) in writes {
+        let client = rig.postgres.client().await.unwrap();
+        let write = format!("SET application_name = app; SET synchronous_commit = {level}; {write}");
+        commits.push(tokio::spawn(async move { client.batch_execute(&write).await.unwrap() }));
+        let has_arrived =
+            || commits.iter().any(|it| it.is_finished()) || rig.sql(waiting) == commits.len().to_string();
+        rig.until("the commit", async || has_arrived().then_some(())).await;
+    }
+    // As Patroni's strict mode does when the last standby has gone.
+    rig.sql(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'; SELECT pg_reload_conf()"));
+    let later = rig.sql("SELECT now() + '2 s'");
+    let has_replied =
+        format!("SELECT reply_time > '{later}' FROM pg_stat_replication WHERE application_name <> 'second'");
+    until_sql(&rig, &has_replied, "t").await;
+    assert_eq!(rig.sql(waiting), "4", "commits returned without their standby");
+    assert_eq!(served(&rig), 1);
+    let findings = bucketsync_ingest::validate(&rig.source, None).await.unwrap();
+    assert!(findings.iter().any(|it| it.problem.contains("that it needs are connected")), "{findings:?}");
+
+    standby.restart().unwrap();
+    await_standbys(&rig, "*").await;
+    for commit in commits {
+        commit.await.unwrap();
+    }
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn beside_a_wildcard_commits_wait_for_a_real_standby() {
+    assert_we_stand_in_for_no_standby(Postgres::builder(), "*").await;
+}
+
+#[tokio::test]
+async fn we_do_not_make_up_the_number_of_standbys() {
+    for names in ["FIRST 2 (*)", "ANY 2 (*)"] {
+        assert_we_stand_in_for_no_standby(Postgres::builder(), names).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Postgres 14 and 18"]
+async fn postgres_14_and_18_do_not_take_us_for_a_standby_either() {
+    for version in [14, 18] {
+        assert_we_stand_in_for_no_standby(Postgres::builder().version(version), "*").await;
+    }
+}
+
+#[tokio::test]
+async fn beside_a_wildcard_the_slot_moves_and_commits_do_not_wait_for_us() {
+    let check = async |level| {
+        let (rig, mut standby) = start(Postgres::builder().setting("synchronous_commit", level)).await;
+        // Of two senders, Postgres prefers the one that came first.
+        standby.restart().unwrap();
+        await_standbys(&rig, "*").await;
+        rig.catch_up().await;
+        let end = rig.sql("SELECT pg_current_wal_lsn()");
+        until_sql(&rig, &format!("SELECT confirmed_flush_lsn > '{end}' FROM pg_replication_slots"), "t")
+            .await;
+        rig.stall_when(|_| true);
+        rig.sql(&format!("SET synchronous_commit = on; {}", insert_items(2, 2)));
+        rig.unstall();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    };
+    tokio::join!(check("on"), check("local"));
+}
+
+#[tokio::test]
+async fn a_warning_of_wraparound_is_not_taken_for_a_cancelled_wait() {
+    let mut postgres = Postgres::start().unwrap();
+    postgres.sql("SELECT pg_create_logical_replication_slot('forgotten', 'pgoutput')").unwrap();
+    postgres.skip_to_transaction((1 << 31) - (20 << 20)).unwrap();
+    let rig = Rig::on(postgres, ITEMS);
+    let _standby = rig.postgres.standby_with(&[("cluster_name", "second")]).unwrap();
+    await_standbys(&rig, "second").await;
+    rig.deploy(BY_LIST).await;
+    rig.sql(&insert_items(1, 1));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(rig.postgres.log().contains("must be vacuumed within"));
+}
+
+#[tokio::test]
+async fn no_barrier_calls_for_another_even_from_a_second_cluster() {
+    for options in ["", "WITH (publish_via_partition_root)"] {
+        let rig = Rig::new(&format!("{ITEMS} CREATE PUBLICATION powersync FOR TABLE items {options}"));
+        let _standby = rig.postgres.standby_with(&[("cluster_name", "second")]).unwrap();
+        rig.deploy(BY_LIST).await;
+        let mut other = rig.beside(Disks::holding(&[]));
+        other.source.slot_prefix = "other_".into();
+        other.lead();
+        other.deploy(BY_LIST).await;
+        await_standbys(&rig, "second").await;
+        tokio::join!(rig.catch_up(), other.catch_up());
+        let (began, first) = (Instant::now(), next_transaction(&rig));
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let rate = (next_transaction(&rig) - first) as f64 / began.elapsed().as_secs_f64();
+        // Each cluster has a heartbeat a second, and a barrier for either's.
+        assert!(rate < 12.0, "the idle database has {rate} commits a second");
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_ends_the_barrier_that_the_last_one_left_waiting() {
+    let (mut rig, mut standby) = start(Postgres::builder()).await;
+    await_standbys(&rig, "second").await;
+    let is_fit = async |rig: &Rig| {
+        let findings = bucketsync_ingest::validate(&rig.source, None).await.unwrap();
+        findings.iter().all(|it| it.severity != Severity::Error)
+    };
+    assert!(is_fit(&rig).await);
+    rig.stop().await;
+    standby.stop().unwrap();
+    // A node that is killed cannot cancel its barrier, as one that is stopped does. The second is another cluster's.
+    let mut sessions = Vec::new();
+    for name in ["bucketsync barrier", "bucketsync barrier other_"] {
+        let client = rig.postgres.client().await.unwrap();
+        let sql =
+            format!("SET application_name = '{name}'; SELECT pg_logical_emit_message(true, 'left', '')");
+        sessions.push(tokio::spawn(async move { client.batch_execute(&sql).await }));
+    }
+    let left = "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'left' ORDER BY 1";
+    until_sql(&rig, left, "bucketsync barrier\nbucketsync barrier other_").await;
+    rig.lead();
+    until_sql(&rig, left, "bucketsync barrier other_").await;
+    assert!(!is_fit(&rig).await, "validation missed the absent standby");
+}
+
+#[tokio::test]
+async fn checkpoints_go_on_once_commits_are_told_not_to_wait() {
+    for names in ["second", "*"] {
+        let (rig, mut standby) = start(Postgres::builder()).await;
+        await_standbys(&rig, names).await;
+        standby.stop().unwrap();
+        rig.stopped_because("synchronous standby").await;
+        rig.sql("ALTER SYSTEM SET synchronous_commit = local; SELECT pg_reload_conf()");
+        rig.sql(&format!("SET synchronous_commit = local; {}", insert_items(2, 2)));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use tokio_postgres::Statement;
 use super::hierarchy::Hierarchies;
 use super::passing_tables::{self, PassingTables};
 use super::{CatalogReader, named_objects, unsettled};
-use crate::{CatalogScope, CatalogVersion, Result, Source, Visibility, net};
+use crate::{CatalogScope, CatalogVersion, Lsn, Result, Source, Visibility, net};
 
 /// The hash is of the `xmin` of every catalog row that `describe.sql` and `types.rs` read, bar those that cannot
 /// change. A row that is written brings an `xmin` that was not there before, and one that is deleted takes one away.
@@ -27,7 +27,8 @@ const PROBE: &str = "
            pg_snapshot_xmax(pg_current_snapshot())::text::int8,
            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
            extract(epoch FROM clock_timestamp() - statement_timestamp())::float8,
-           current_setting('synchronous_standby_names'), current_setting('lc_monetary')";
+           current_setting('synchronous_standby_names'), current_setting('lc_monetary'),
+           (pg_current_wal_insert_lsn() - '0/0')::int8";
 
 /// Planning would take longer than the query, and rows that came in another order would look like a change.
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET jit = off;
@@ -41,6 +42,7 @@ pub struct CatalogProbe {
     passing_tables: PassingTables,
     /// As of the last version.
     pub(crate) standby_names: String,
+    pub(crate) wal_end: Lsn,
 }
 
 impl Source {
@@ -51,8 +53,15 @@ impl Source {
         let sql = PROBE.replace("$schemas", schemas).replace("$unsettled", &unsettled);
         let prepare = net::within(self.timeout, async { Ok(self.client.prepare(&sql).await?) });
         let (_, statement) = tokio::try_join!(self.query(SETTINGS), prepare)?;
-        let (hierarchies, passing_tables, standby_names) = Default::default();
-        Ok(CatalogProbe { source: self.clone(), statement, hierarchies, passing_tables, standby_names })
+        let (hierarchies, passing_tables, standby_names, wal_end) = Default::default();
+        Ok(CatalogProbe {
+            source: self.clone(),
+            statement,
+            hierarchies,
+            passing_tables,
+            standby_names,
+            wal_end,
+        })
     }
 }
 
@@ -63,7 +72,7 @@ impl CatalogProbe {
         scope: &CatalogScope,
         catalog: &mut CatalogReader,
     ) -> Result<CatalogVersion> {
-        let Self { source, statement, hierarchies, passing_tables, standby_names } = self;
+        let Self { source, statement, hierarchies, passing_tables, standby_names, wal_end } = self;
         let listed = catalog.objects(scope.has_transient_objects);
         let queries = async {
             hierarchies.watch(source, catalog.hierarchies()).await?;
@@ -86,7 +95,7 @@ impl CatalogProbe {
             net::within(source.timeout, queries).await?;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
-        *standby_names = row.try_get(4)?;
+        (*standby_names, *wal_end) = (row.try_get(4)?, Lsn(row.try_get::<_, i64>(6)? as u64));
         // The stream gives transaction ids without their epoch.
         let running = row.try_get::<_, Vec<i64>>(2)?.into_iter().map(|xid| xid as u32).collect();
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);
@@ -100,6 +109,7 @@ impl CatalogProbe {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
             passing_tables,
             visibility,
+            replicated: Lsn::MAX,
             cost,
         })
     }

@@ -91,7 +91,7 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
     standby.filter(|_| options.other_hosts.is_empty()).ok_or_else(|| Error::Connection(failures.join("; ")))
 }
 
-async fn resolve(HostAddress { name, port, address }: &HostAddress) -> Result<Vec<Endpoint>> {
+pub(super) async fn resolve(HostAddress { name, port, address }: &HostAddress) -> Result<Vec<Endpoint>> {
     let tcp = |address| Endpoint::Tcp { host: name.clone(), address };
     Ok(match address {
         Some(address) => vec![tcp((*address, *port).into())],

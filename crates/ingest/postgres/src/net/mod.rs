@@ -47,14 +47,14 @@ const SESSION_OPTIONS: &str = concat!(
 pub(crate) enum Purpose {
     Queries,
     Replication,
-    /// Its commits wait for standbys as the application's do.
+    /// It keeps the role's `synchronous_commit`.
     Barrier,
 }
 
 impl Purpose {
     fn session_options(self) -> String {
         let limit = ABANDONED_AFTER.as_millis();
-        // A marker must be flushed to be streamed, but must not wait for a standby, which might be us.
+        // A marker must be flushed to be streamed, but must not wait for a standby.
         let commit = if self == Self::Barrier { "" } else { "-c synchronous_commit=local" };
         // Keepalives do not run while Postgres has rows to send, and a frozen process's kernel answers them. The stream
         // may be left unread for any time, and has a timeout of its own.

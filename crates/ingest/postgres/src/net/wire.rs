@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::socket::{Endpoint, Socket};
 use super::{Purpose, SESSION_CHECK, SESSION_OPTIONS, ServerInfo, hosts, login};
-use crate::{ConnectOptions, Error, Field, Result, Tuple};
+use crate::{ConnectOptions, Error, Field, HostAddress, Result, Tuple};
 
 /// A tag and a length.
 const HEADER_BYTES: usize = 5;
@@ -25,8 +25,8 @@ pub(crate) struct Connection {
     pub(super) socket: Box<dyn Socket>,
     endpoint: Endpoint,
     pub server: ServerInfo,
-    /// How many warnings and notices its queries have had.
-    pub notices: u64,
+    /// How many of its commits have returned without the standbys that they waited for.
+    pub cancelled_waits: u64,
     received: BytesMut,
     /// The process id and secret that a cancel request must quote.
     cancel_key: (i32, i32),
@@ -57,6 +57,18 @@ impl Connection {
             .await
     }
 
+    /// Connects to this host, be it a primary or a standby.
+    pub async fn connect_to(host: &HostAddress, options: &ConnectOptions) -> Result<Self> {
+        let mut failure = Error::Connection(format!("{} has no address", host.name));
+        for endpoint in hosts::resolve(host).await? {
+            match Self::open(endpoint, options, "bucketsync", Purpose::Queries).await {
+                Ok(connection) => return Ok(connection),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
     async fn open(
         endpoint: Endpoint,
         options: &ConnectOptions,
@@ -70,7 +82,7 @@ impl Connection {
             server: ServerInfo::default(),
             received: BytesMut::new(),
             cancel_key: (0, 0),
-            notices: 0,
+            cancelled_waits: 0,
         };
         let settings = format!("{} {SESSION_OPTIONS} {}", options.server_options, purpose.session_options());
         let parameters = [
@@ -181,7 +193,7 @@ impl Connection {
                 Frame::CANCEL_KEY => self.cancel_key = (body.try_get_i32()?, body.try_get_i32()?),
                 Frame::DATA_ROW => rows.push(Row(Tuple::queried(body))),
                 Frame::ERROR => return Err(server_error(&body)),
-                Frame::NOTICE => self.notices += 1,
+                Frame::NOTICE => self.cancelled_waits += u64::from(is_cancelled_wait(&body)),
                 Frame::READY => return Ok(rows),
                 _ => {}
             }
@@ -238,6 +250,13 @@ pub(crate) fn server_error(body: &[u8]) -> Error {
     let body = String::from_utf8_lossy(body);
     let field = |kind| body.split('\0').find_map(|field| field.strip_prefix(kind));
     Error::server(field('C').unwrap_or_default(), field('M').unwrap_or_default(), field('D'), field('H'))
+}
+
+/// Postgres only warns of it, in the server's language and with the code that most warnings have. So it is told by the
+/// routine that reports it. A notice that names none might be it too.
+fn is_cancelled_wait(notice: &[u8]) -> bool {
+    let routine = notice.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"R"));
+    routine.is_none_or(|routine| routine.starts_with(b"SyncRep"))
 }
 
 /// A row of a small result, read as text.

@@ -6,6 +6,7 @@ mod built_ins;
 mod capacity;
 mod identity;
 mod server;
+mod standbys;
 mod tables;
 
 use postgres_protocol::escape::escape_identifier;

@@ -73,7 +73,7 @@ impl Report {
         if server.synchronous_standby_names.contains('*') {
             self.warn(
                 None,
-                "synchronous_standby_names contains *, so the application's commits may wait for bucketsync",
+                "synchronous_standby_names contains *, so another replication client may stand in for a standby",
                 "list the real standbys by name in synchronous_standby_names",
             );
         }

@@ -272,9 +272,9 @@ async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
     let database = Database { slot_prefix: "test_".into(), ..Database::new(db.options.clone()) };
     let connection = database.connect(7).await.unwrap();
     let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
-    connection.catalog_version(&scope).await.unwrap();
+    connection.catalog_version(&scope, None).await.unwrap();
     assert!(connection.describe(&|_| true).await.unwrap().needs_dead_rows);
     connection.drop_slot(7).await.unwrap();
-    assert!(connection.catalog_version(&scope).await.is_err_and(|error| error.is_transient()));
+    assert!(connection.catalog_version(&scope, None).await.is_err_and(|error| error.is_transient()));
     assert!(connection.describe(&|_| true).await.is_err_and(|error| error.is_transient()));
 }

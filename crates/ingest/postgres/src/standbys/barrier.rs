@@ -1,0 +1,76 @@
+//! A barrier is a commit of our own that waits for the synchronous standbys. Once it returns, they have all earlier WAL.
+
+use bucketsync_postgres_api::BARRIER_PREFIX;
+use postgres_protocol::escape::escape_literal;
+
+use crate::net::{self, Connection, Row};
+use crate::{ConnectOptions, Lsn, Result, Source};
+
+/// What a commit waits for the standbys to do.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CommitLevel {
+    Nothing,
+    Write,
+    /// It stands for `remote_apply` too, since a standby applies all that it has flushed before it is promoted.
+    Flush,
+}
+
+impl CommitLevel {
+    pub fn waits(self) -> bool {
+        self != Self::Nothing
+    }
+}
+
+/// The connection that barriers are committed on.
+pub(crate) struct Barrier {
+    connection: Connection,
+    options: ConnectOptions,
+}
+
+fn application_name(slot_prefix: &str) -> String {
+    format!("bucketsync barrier {slot_prefix}").trim_end().into()
+}
+
+impl Barrier {
+    pub async fn connect(options: &ConnectOptions, slot_prefix: &str) -> Result<Self> {
+        let connection =
+            Connection::connect(options, &application_name(slot_prefix), net::Purpose::Barrier).await?;
+        Ok(Self { connection, options: options.clone() })
+    }
+
+    /// By our role's `synchronous_commit`.
+    pub async fn commit_level(&mut self) -> Result<CommitLevel> {
+        let rows =
+            net::within(self.options.query_timeout, self.connection.query("SHOW synchronous_commit")).await?;
+        Ok(match Row::first(&rows)?.get::<String>(0)?.as_str() {
+            "off" | "local" => CommitLevel::Nothing,
+            "remote_write" => CommitLevel::Write,
+            _ => CommitLevel::Flush,
+        })
+    }
+
+    /// Returns a position that the standbys have reached, or `None` if someone has cancelled the wait.
+    pub async fn pass(&mut self, level: CommitLevel) -> Result<Option<Lsn>> {
+        let level = if level == CommitLevel::Write { "remote_write" } else { "on" };
+        let sql = format!(
+            "BEGIN; SET LOCAL synchronous_commit = {level}; SET LOCAL client_min_messages = warning;
+             SELECT pg_logical_emit_message(true, '{BARRIER_PREFIX}', ''); COMMIT"
+        );
+        let cancelled = self.connection.cancelled_waits;
+        let position = Row::first(&self.connection.query_or_cancel(&sql, &self.options).await?)?.get(0)?;
+        Ok((self.connection.cancelled_waits == cancelled).then_some(position))
+    }
+}
+
+impl Source {
+    /// Call it on taking the claim. A session that waits for a standby notices neither a closed socket nor any timeout.
+    pub(crate) async fn end_earlier_barriers(&self, slot_prefix: &str) -> Result<()> {
+        let sql = format!(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+             WHERE application_name = {} AND datname = current_database() AND usename = current_user
+               AND wait_event = 'SyncRep'",
+            escape_literal(&application_name(slot_prefix))
+        );
+        self.query(&sql).await.map(drop)
+    }
+}

@@ -1,0 +1,135 @@
+//! Keeps a commit from being published before the synchronous standbys have it.
+//!
+//! A commit that waits for them is invisible, and ingest applies none that is. But a commit is visible without them if
+//! its wait was cancelled, if Postgres has restarted since, or if it asked not to wait. A failover could take any of those
+//! back. An ordinary role may not read how far a standby has got, so a [barrier] finds that out.
+//!
+//! | File | Job |
+//! | --- | --- |
+//! | `names` | Reads `synchronous_standby_names` |
+//! | `barrier` | Our own commit, which waits for the standbys |
+//! | `feedback` | Keeps our acknowledgements from standing in for theirs |
+//! | `stranded` | Our slot on a former primary |
+
+pub(crate) mod barrier;
+mod feedback;
+mod names;
+pub(crate) mod stranded;
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::barrier::Barrier;
+pub(crate) use self::feedback::{Feedback, FeedbackLimit};
+pub(crate) use self::names::StandbyNames;
+use crate::{ConnectOptions, Error, Lsn, Result};
+
+/// How long a probe waits for the standbys. After that it goes ahead, with what they had confirmed before.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// Each barrier takes a transaction id, so there are at most 20 a second.
+const SPACING: Duration = Duration::from_millis(50);
+/// How often to ask, while a barrier waits, whether an operator has meanwhile told commits not to.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Standbys {
+    options: ConnectOptions,
+    slot_prefix: String,
+    /// As of the last probe.
+    names: StandbyNames,
+    /// Whether our role's commits wait for them.
+    are_awaited: bool,
+    /// No commit that starts before this needs a standby any more.
+    confirmed: Lsn,
+    limit: watch::Sender<FeedbackLimit>,
+    idle: Option<Barrier>,
+    waiting: Option<AbortOnDropHandle<Result<Passed>>>,
+    /// When `are_awaited` was last asked, which is also done just before each barrier.
+    asked_at: Instant,
+}
+
+/// The connection, and what its barrier has confirmed.
+type Passed = (Barrier, Option<Lsn>);
+
+impl Standbys {
+    pub fn new(options: &ConnectOptions, slot_prefix: &str) -> Self {
+        Self {
+            options: options.clone(),
+            slot_prefix: slot_prefix.into(),
+            names: StandbyNames::default(),
+            are_awaited: true,
+            confirmed: Lsn(0),
+            limit: watch::Sender::new(FeedbackLimit { position: Lsn(0), has_wildcard: false }),
+            idle: None,
+            waiting: None,
+            asked_at: Instant::now(),
+        }
+    }
+
+    pub fn feedback_limit(&self) -> watch::Receiver<FeedbackLimit> {
+        self.limit.subscribe()
+    }
+
+    /// Has the standbys confirm the commit that starts at this position, and waits a little for that.
+    pub async fn confirm(&mut self, commit: Lsn) -> Result<()> {
+        if self.names.is_empty() || commit < self.confirmed {
+            return Ok(());
+        }
+        if self.waiting.is_none() {
+            self.begin_barrier().await?;
+        } else if self.asked_at.elapsed() >= RECHECK_INTERVAL {
+            let mut other = Barrier::connect(&self.options, &self.slot_prefix).await?;
+            (self.are_awaited, self.asked_at) = (other.commit_level().await?.waits(), Instant::now());
+            // The application then goes on writing, and our open transaction would hold back its vacuums.
+            self.waiting.take_if(|it| !self.are_awaited && !it.is_finished());
+        }
+        if let Some(waiting) = self.waiting.as_mut().filter(|it| self.are_awaited || it.is_finished())
+            && let Ok(ended) = tokio::time::timeout(PATIENCE, waiting).await
+        {
+            self.waiting = None;
+            let (barrier, confirmed) = ended.map_err(|why| Error::Connection(why.to_string()))??;
+            (self.idle, self.confirmed) = (Some(barrier), self.confirmed.max(confirmed.unwrap_or_default()));
+        }
+        Ok(())
+    }
+
+    /// If commits do not wait by default, nor do checkpoints. Beside a wildcard, acknowledgements still must.
+    async fn begin_barrier(&mut self) -> Result<()> {
+        let due = self.asked_at + SPACING;
+        if self.are_awaited {
+            tokio::time::sleep_until(due).await;
+        } else if Instant::now() < due {
+            return Ok(());
+        }
+        let mut barrier = match self.idle.take() {
+            Some(barrier) => barrier,
+            None => Barrier::connect(&self.options, &self.slot_prefix).await?,
+        };
+        let (level, has_wildcard) = (barrier.commit_level().await?, self.names.has_wildcard());
+        (self.are_awaited, self.asked_at) = (level.waits(), Instant::now());
+        if self.are_awaited || has_wildcard {
+            let level = if has_wildcard { barrier::CommitLevel::Flush } else { level };
+            self.waiting = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                barrier.pass(level).await.map(|confirmed| (barrier, confirmed))
+            })));
+        }
+        Ok(())
+    }
+
+    /// Takes what a probe has read. Returns [`CatalogVersion::replicated`](crate::CatalogVersion::replicated).
+    pub fn note_probe(&mut self, names: &str, wal_end: Lsn) -> Lsn {
+        self.names = StandbyNames::parse(names);
+        if self.names.is_empty() {
+            (self.are_awaited, self.idle, self.waiting) = (true, None, None);
+        }
+        let (are_awaited, has_wildcard) =
+            (self.are_awaited && !self.names.is_empty(), self.names.has_wildcard());
+        if !are_awaited && !has_wildcard {
+            (self.confirmed, self.waiting) = (self.confirmed.max(wal_end), None);
+        }
+        self.limit.send_replace(FeedbackLimit { position: self.confirmed, has_wildcard });
+        if are_awaited { self.confirmed } else { Lsn::MAX }
+    }
+}

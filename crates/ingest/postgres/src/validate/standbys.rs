@@ -1,0 +1,71 @@
+//! The synchronous standbys, and our slots on former primaries.
+
+use super::Report;
+use crate::net::Row;
+use crate::slot::TERM_LABEL;
+use crate::standbys::barrier::Barrier;
+use crate::standbys::{StandbyNames, stranded};
+use crate::{ConnectOptions, Finding, Result, Source};
+
+impl Source {
+    /// Unlike [`Self::validate`], it opens further connections.
+    pub(crate) async fn check_standbys(
+        &self,
+        options: &ConnectOptions,
+        slot_prefix: &str,
+    ) -> Result<Vec<Finding>> {
+        let mut report = Report::default();
+        self.check_connected(options, slot_prefix, &mut report).await?;
+        for found in stranded::find(options, slot_prefix).await {
+            let host = format!("{}:{}", found.host.name, found.host.port);
+            for slot in &found.names {
+                report.warn(
+                    None,
+                    format!("slot {slot} on standby {host} has not moved since the last failover, and holds WAL there"),
+                    format!(
+                        "a running leader drops its own within two minutes; otherwise run SELECT \
+                         pg_drop_replication_slot('{slot}'); on that standby"
+                    ),
+                );
+            }
+        }
+        Ok(report.findings)
+    }
+
+    async fn check_connected(
+        &self,
+        options: &ConnectOptions,
+        slot_prefix: &str,
+        report: &mut Report,
+    ) -> Result<()> {
+        let setting: String = Row::first(&self.query("SHOW synchronous_standby_names").await?)?.get(0)?;
+        let names = StandbyNames::parse(&setting);
+        if names.is_empty() {
+            return Ok(());
+        }
+        // Any role may read the senders' names, though not their states.
+        let senders = format!(
+            "SELECT application_name FROM pg_stat_replication WHERE application_name !~ '^({TERM_LABEL}|pg_basebackup$)'"
+        );
+        let mut connected = 0;
+        for sender in self.query(&senders).await? {
+            connected += usize::from(names.matches(&sender.get::<String>(0)?));
+        }
+        if connected >= names.needed {
+            return Ok(());
+        }
+        let lack = format!(
+            "synchronous_standby_names is {setting}, and {connected} of the {} that it needs are connected",
+            names.needed
+        );
+        let fix = "start the standby, or change synchronous_standby_names";
+        if Barrier::connect(options, slot_prefix).await?.commit_level().await?.waits() {
+            report.error(None, format!("{lack}, so no commit is published"), fix);
+        } else if names.has_wildcard() {
+            report.warn(None, format!("{lack}, so the slot cannot move and holds WAL"), fix);
+        } else {
+            report.warn(None, format!("{lack}, so a commit that waits for one holds up all later ones"), fix);
+        }
+        Ok(())
+    }
+}
