@@ -263,7 +263,7 @@ async fn a_dry_run_calls_a_deploy_harmless_only_if_the_queries_prove_it() {
 
     node.deploy(&config(3, &["*, NULL AS ssn FROM staff"])).await.unwrap();
     postgres.sql("ALTER TABLE staff RENAME ssn TO tax_id").unwrap();
-    let is_seen = async || node.status().await.ok()?.to_string().contains("is now tax_id").then_some(());
+    let is_seen = async || node.status().await.ok()?.to_string().contains("leaves out tax_id").then_some(());
     wait_for("the rename to be seen", is_seen).await.unwrap();
     assert_eq!(verdict(&config(3, &["id, name FROM staff"])).await[0], false);
     for wider in [config(3, &["* FROM staff"]), config(3, &["id, tax_id FROM staff"])] {

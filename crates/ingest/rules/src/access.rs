@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use crate::expr::Expr;
 use crate::plan::Step;
-use crate::selection::{Field, Member, Selection, Shape, mask};
-use crate::{Plan, SourceTable};
+use crate::selection::{Field, Member, Selection, Shape};
+use crate::{Plan, SourceTable, StarLimit};
 
 /// Stands for any column that a table may gain. No name in a query is empty.
 const FUTURE_COLUMN: &str = "";
@@ -31,8 +31,7 @@ pub struct Excess {
 #[derive(Clone, Copy)]
 pub struct Schema<'a> {
     pub tables: &'a [SourceTable],
-    /// The name under which each renamed column was masked, and its name now.
-    pub masked: &'a [(String, String)],
+    pub limits: &'a [StarLimit],
 }
 
 /// One query of a definition, and one way in which that is given out.
@@ -125,7 +124,14 @@ fn unmatched_columns(ours: &Selection, theirs: &[&Offer], schema: Schema) -> Vec
     let is_unmatched = |name: &&str| {
         let is_in_all =
             !tables.is_empty() && tables.iter().all(|it| it.columns.iter().any(|it| it.name == *name));
-        let sources = |members| sources(members, name, is_in_all, schema.masked);
+        // Each table has a limit of its own.
+        let is_hidden = |members| {
+            let mut limits = schema.limits.iter().filter(|it| it.hides(&ours.table, members, name));
+            limits.any(|limit| {
+                schema.limits.iter().all(|it| it.mask != limit.mask || !it.columns.contains(*name))
+            })
+        };
+        let sources = |members| sources(members, name, is_in_all, is_hidden(members));
         let ours = sources(members);
         ours.iter().any(|it| it.any_leaf(|_| true)) && theirs.iter().all(|it| sources(it) != ours)
     };
@@ -139,8 +145,7 @@ fn named(members: &[Member]) -> impl Iterator<Item = &str> {
 }
 
 /// What may be sent under a name. `is_column` is whether every table that is read has a column of that name.
-fn sources(members: &[Member], name: &str, is_column: bool, masked: &[(String, String)]) -> Vec<Expr<Field>> {
-    let is_hidden = masked.iter().any(|(former, now)| now == name && mask(members, former).is_some());
+fn sources(members: &[Member], name: &str, is_column: bool, is_hidden: bool) -> Vec<Expr<Field>> {
     let (column, mut sources) = (Expr::Leaf(Field::Column(name.to_owned())), Vec::new());
     for member in members {
         match member {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::selection::{Member, Selection, Shape, mask};
+use crate::selection::Selection;
 use crate::{Definition, DefinitionKind, Plan, TablePattern};
 
 impl Definition {
@@ -25,17 +25,6 @@ impl Definition {
         let (found, most) =
             namesakes.map(|(tag, it)| (tag, likeness(it))).max_by_key(|(_, likeness)| *likeness)?;
         (most != (0, 0)).then_some(found)
-    }
-
-    /// Each name under which a query would mask a column beside `*`, after the tables that it reads.
-    pub fn masked_names(&self) -> impl Iterator<Item = (&TablePattern, &str)> {
-        self.selections.iter().flat_map(|Selection { table, shape, .. }| {
-            let members = if let Shape::Object { members, .. } = shape { &members[..] } else { &[] };
-            members.iter().filter_map(move |member| match member {
-                Member::Named(name, _) => mask(members, name).map(|_| (table, name.as_str())),
-                _ => None,
-            })
-        })
     }
 
     fn queries(&self) -> BTreeSet<String> {

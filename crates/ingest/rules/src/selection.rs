@@ -21,10 +21,6 @@ pub struct TablePattern {
 
 impl TablePattern {
     pub fn matches(&self, schema: &str, table: &str) -> bool {
-        let fits = |pattern: &str, name: &str| match pattern.strip_suffix('%') {
-            Some(prefix) => name.starts_with(prefix),
-            None => name == pattern,
-        };
         fits(&self.schema, schema) && fits(&self.table, table)
     }
 
@@ -36,6 +32,10 @@ impl TablePattern {
     pub(crate) fn suffix<'a>(&self, table: &'a str) -> &'a str {
         self.table.strip_suffix('%').and_then(|prefix| table.strip_prefix(prefix)).unwrap_or_default()
     }
+}
+
+pub fn fits(pattern: &str, name: &str) -> bool {
+    pattern.strip_suffix('%').map_or(name == pattern, |prefix| name.starts_with(prefix))
 }
 
 impl fmt::Display for TablePattern {

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::Watermarks;
 use crate::recorder::OWNER_FIELD;
-use crate::schema::MaskedColumn;
+use crate::schema::masks::{MaskedColumn, Pin};
 use crate::stop::{Result, Stop};
 
 const WATERMARKS_FIELD: &str = "watermarks";
+const PINS_FIELD: &str = "pins";
+/// Only earlier releases write it.
 const MASKS_FIELD: &str = "masks";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
 
@@ -38,16 +40,16 @@ pub fn write_ceiling(record: &Record) -> Result<u64> {
 }
 
 /// A record travels with a dump, so its masks are of the database that its watermarks name.
-pub fn masks(record: &Record) -> Result<Vec<MaskedColumn>> {
+pub fn masks(record: &Record) -> Result<(Vec<Pin>, Vec<MaskedColumn>)> {
     let mut masks: Vec<MaskedColumn> = record.get(MASKS_FIELD)?.unwrap_or_default();
     if let Some(found) = watermarks(record)? {
         masks.iter_mut().for_each(|mask| mask.locate(found.origin.database));
     }
-    Ok(masks)
+    Ok((record.get(PINS_FIELD)?.unwrap_or_default(), masks))
 }
 
-pub async fn write_masks(connection: &dyn Connection, incarnation: u64, masks: &[MaskedColumn]) -> Result {
-    update(connection, incarnation, MASKS_FIELD, |_| Ok(masks)).await.map(drop)
+pub async fn write_masks(connection: &dyn Connection, incarnation: u64, pins: &[Pin]) -> Result {
+    update(connection, incarnation, PINS_FIELD, |_| Ok(pins)).await.map(drop)
 }
 
 /// Fails if the watermarks are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.

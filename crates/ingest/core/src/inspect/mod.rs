@@ -82,7 +82,7 @@ struct Queries {
 impl Queries {
     fn new(plan: &Plan, readers: &ReaderIndex, table: &Table, is_wanted: impl Fn(usize) -> bool) -> Self {
         let wanted = readers.of(table.names()).into_iter().filter(|&it| is_wanted(it));
-        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), &[], wanted));
+        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), &[], &[], wanted));
         Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: value_options(plan) }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
 use bucketsync_postgres_api::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
-use bucketsync_rules::{Asker, Limits, Output, Plan, Schema, Scratch};
+use bucketsync_rules::{Asker, Limits, Output, Plan, Schema, Scratch, StarLimit};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -18,8 +18,9 @@ use super::gains::stranger;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::rows::rules::ReaderIndex;
+use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::source_tables::source_tables;
+use crate::state::State;
 use crate::validate::admission::{self, IfMissing};
 
 /// One for each bit of a set of tablets, but the stranger's.
@@ -67,10 +68,9 @@ impl Inspector {
         let comparison = Comparison { plans, publication, snapshot };
 
         let (readers, refused) = comparison.resolve(&request).await?;
-        let renames = state.schema.masked_columns().iter().filter_map(|it| it.rename()).flat_map(|it| it.1);
-        let masked = renames.map(|it| (it.from, it.to)).collect_vec();
+        let limits = star_limits(&state, &comparison)?;
         let tables = source_tables(&comparison.publication.tables);
-        let mut tally = Tally::new(old.as_ref(), &new, readers, Schema { tables: &tables, masked: &masked });
+        let mut tally = Tally::new(old.as_ref(), &new, readers, Schema { tables: &tables, limits: &limits });
         for table in &comparison.publication.tables {
             let differs = comparison.plans.iter().any(|(_, plan, readers)| {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
@@ -84,6 +84,20 @@ impl Inspector {
         let new_columns = schema(&new).columns_added_to(&old.as_ref().map(schema).unwrap_or_default());
         Ok(tally.finish(&request, refused, new_columns, warnings))
     }
+}
+
+/// Those of both configs, as the deploy would set them.
+fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>, Refusal> {
+    let Some(watermarks) = &state.identity.recorded.watermarks else { return Ok(Vec::new()) };
+    let served = (&state.tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
+    let definitions = comparison.plans.iter().flat_map(|(_, plan, _)| plan.definitions());
+    let limits = state.schema.masks.clone().limits(
+        definitions,
+        served,
+        &comparison.publication,
+        watermarks.origin.database,
+    );
+    Ok(limits.into_iter().map(|(_, limit)| limit).dedup().collect())
 }
 
 impl Comparison<'_> {

@@ -10,7 +10,7 @@ use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
 use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
-use crate::schema::MaskedColumn;
+use crate::schema::masks::{MaskedColumn, Pin};
 use crate::stop::Result;
 
 impl Pipeline {
@@ -93,7 +93,7 @@ impl Pipeline {
         self.write_checkpoints.note_raised(ceiling);
     }
 
-    pub fn take_up_masks(&mut self, recorded: Vec<MaskedColumn>) {
+    pub fn take_up_masks(&mut self, recorded: (Vec<Pin>, Vec<MaskedColumn>)) {
         self.masks.take_up(&mut self.writer, recorded);
     }
 

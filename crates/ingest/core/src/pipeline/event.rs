@@ -17,7 +17,7 @@ use crate::recorder::WatermarkWrite;
 use crate::rows::census::{Census, Count};
 use crate::rows::prepare::{Changes, Layouts};
 use crate::rows::rules::{ReaderIndex, Rules};
-use crate::schema::MaskedColumn;
+use crate::schema::masks::Pin;
 use crate::tidy::Scan;
 
 pub enum Event {
@@ -73,8 +73,8 @@ pub enum Action {
     WriteWatermarks(Box<WatermarkWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
-    /// Replace the masked columns in the source's record.
-    WriteMasks(Vec<MaskedColumn>),
+    /// Replace the masks' pins in the source's record.
+    WriteMasks(Vec<Pin>),
     StartReconciliation(Start),
     /// End any scan of the row index that is under way, and start this one.
     Scan(Option<Scan>),

@@ -1,47 +1,47 @@
-//! Keeps a copy of the [masked columns](MaskedColumn) in the source's record.
+//! Keeps a copy of the masks' [pins](Pin) in the source's record.
 //!
-//! Postgres keeps no former name of a column. Nodes that have lost their disks would take `'***' AS ssn` for a constant, and
-//! send the renamed column through `*`. So a definition is held until the record has each column that it masks.
+//! Nodes that have lost their disks would otherwise pin whatever columns a table has by then. So a definition is held until the
+//! record has the pin of each of its masks.
 
 use std::collections::BTreeSet;
 
 use crate::rows::rules::Rules;
-use crate::schema::MaskedColumn;
+use crate::schema::masks::{MaskedColumn, Pin};
 use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct RecordedMasks {
     /// What the record is known to have.
-    recorded: Vec<MaskedColumn>,
+    recorded: Vec<Pin>,
     /// What it is being given.
-    writing: Option<Vec<MaskedColumn>>,
+    writing: Option<Vec<Pin>>,
 }
 
 impl RecordedMasks {
-    /// At each connect, before any table is reviewed: adds to the state the masks that only the record has.
-    pub fn take_up(&mut self, writer: &mut Writer, recorded: Vec<MaskedColumn>) {
-        for column in &recorded {
-            if !writer.state().schema.masked_columns().iter().any(|known| known.covers(column)) {
-                writer.state_mut().schema.add_masked_column(column.clone());
-            }
+    /// At each connect, before any table is reviewed: adds to the state what only the record has.
+    pub fn take_up(&mut self, writer: &mut Writer, (recorded, earlier): (Vec<Pin>, Vec<MaskedColumn>)) {
+        let mut masks = writer.state().schema.masks.clone();
+        masks.merge(&recorded, earlier);
+        if masks != writer.state().schema.masks {
+            writer.state_mut().schema.masks = masks;
         }
         *self = Self { recorded, writing: None };
     }
 
-    /// Holds and releases definitions, and must come between a review and the next entry. Returns the masks to write to the
+    /// Holds and releases definitions, and must come between a review and the next entry. Returns the pins to write to the
     /// record, if it has others and no write is under way.
-    pub fn tend(&mut self, writer: &mut Writer, rules: &Rules) -> Option<Vec<MaskedColumn>> {
-        let known = writer.state().schema.masked_columns();
+    pub fn tend(&mut self, writer: &mut Writer, rules: &Rules) -> Option<Vec<Pin>> {
+        let pins = writer.state().schema.masks.pins();
         let (mut waiting, mut write) = (BTreeSet::new(), None);
-        if self.recorded != known {
-            let recorded: BTreeSet<_> = self.recorded.iter().flat_map(MaskedColumn::keys).collect();
-            let unrecorded = known.iter().filter(|it| !recorded.contains(&it.key()));
-            let names: BTreeSet<_> = unrecorded.map(MaskedColumn::masked_as).collect();
-            let masking =
-                rules.definitions().filter(|(it, _)| it.masked_names().any(|(_, it)| names.contains(it)));
-            waiting.extend(masking.map(|(_, target)| target.id));
+        if self.recorded != pins {
+            let tables = &writer.state().tables;
+            let is_recorded = |pin| self.recorded.iter().any(|it| it == pin || it.stands_for(pin, tables));
+            for pin in pins.iter().filter(|it| !is_recorded(*it)) {
+                let masking = rules.definitions().filter(|(it, _)| it.masks().any(|it| it.id() == pin.mask));
+                waiting.extend(masking.map(|(_, target)| target.id));
+            }
             if self.writing.is_none() {
-                write = Some(known.to_vec());
+                write = Some(pins.to_vec());
                 self.writing.clone_from(&write);
             }
         }

@@ -57,8 +57,8 @@ pub struct Usage {
     pub definitions: BTreeSet<DefinitionId>,
     /// The names that they pass through and it lacks, each with the number of the column that stands in for it.
     pub missing: BTreeMap<String, Option<i16>>,
-    /// The numbers of the columns that a `*` leaves out because they were masked under another name.
-    pub hidden: BTreeSet<i16>,
+    /// The number of each column that `*` leaves out beside a mask, once for each query.
+    pub hidden: Vec<i16>,
     is_read: Vec<bool>,
 }
 
@@ -273,7 +273,9 @@ impl Rules {
             if definitions.is_empty() {
                 continue;
             }
-            let bind = |them: &[usize]| layer.plan.bind_views(&views, &renamed, them.to_vec());
+            let bind = |them: &[usize]| {
+                layer.plan.bind_views(&views, &renamed, &evolution.star_limits, them.to_vec())
+            };
             let mut table = bind(&definitions);
             if !table.is_sound() {
                 let resolves = |&definition: &usize| bind(&[definition]).is_sound();
@@ -295,11 +297,9 @@ impl Rules {
     ) -> impl Iterator<Item = (&Target, BoundTable)> + use<'_> {
         let (mut all, renamed, views) = (Vec::new(), evolution.renamed(table), views_for(table, evolution));
         for (layer, _) in self.layers() {
-            all.extend(
-                layer.readers_of(table).map(|(definition, target)| {
-                    (target, layer.plan.bind_views(&views, &renamed, [definition]))
-                }),
-            );
+            all.extend(layer.readers_of(table).map(|(definition, target)| {
+                (target, layer.plan.bind_views(&views, &renamed, &evolution.star_limits, [definition]))
+            }));
         }
         all.into_iter()
     }

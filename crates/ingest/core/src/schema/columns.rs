@@ -112,7 +112,9 @@ impl Comparison<'_> {
             let was = source(self.then, before, name).filter(|&number| self.remains(number));
             require(was == source(self.now, after, name), "another column has a name that a query reads")?;
         }
-        require(before.hidden == after.hidden, "a column that a query masks was renamed")
+        let is_kept = |number: &&i16| self.remains(**number) && **number <= self.then.last_column;
+        let hides_alike = before.hidden.iter().filter(is_kept).eq(after.hidden.iter().filter(is_kept));
+        require(hides_alike, "a column beside a mask was renamed")
     }
 
     fn remains(&self, number: i16) -> bool {

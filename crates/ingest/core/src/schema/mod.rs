@@ -10,13 +10,13 @@
 //! The catalog is read ahead of the stream, so a question that it leaves open is noted in the table's [`Evolution`](crate::table::Evolution)
 //! until the stream has caught up. [`names`] finds what queries name and the source lacks, [`faults`] what a
 //! deploy would refuse, [`renames`] remembers what
-//! columns were called, [`transient`] covers tables that neither witness shows, a [`Changeover`](crate::table::Changeover) covers writes that were
+//! columns were called, [`masks`] limits `*`, [`transient`] covers tables that neither witness shows, a [`Changeover`](crate::table::Changeover) covers writes that were
 //! open during a change, and [`Review`] puts it all into the [`SchemaState`] and the tables.
 
 mod columns;
 mod drift;
 mod faults;
-mod masks;
+pub mod masks;
 pub mod names;
 pub mod partition_names;
 mod renames;
@@ -28,7 +28,6 @@ mod successors;
 pub mod tables;
 mod transient;
 
-pub use masks::MaskedColumn;
 pub use review::Review;
 pub use state::SchemaState;
 pub use transient::has_open_names;

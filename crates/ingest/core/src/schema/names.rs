@@ -81,7 +81,7 @@ fn missing_columns(plan: &Plan, readers: &ReaderIndex, table: &Table) -> Vec<Unr
     let mut found = Vec::new();
     let views = views(table, |_| Star::Never);
     for definition in readers.of(table.names()) {
-        let bound = plan.bind_views(&views, &[], [definition]);
+        let bound = plan.bind_views(&views, &[], &[], [definition]);
         found.extend(bound.missing_columns().iter().map(|column| {
             let decides = column.remedy == Remedy::None;
             let subject = if decides { Subject::Column } else { Subject::Output(table.name.clone()) };

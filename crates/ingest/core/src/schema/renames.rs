@@ -1,8 +1,7 @@
 //! What a table's columns were called when the queries on it were deployed.
 //!
-//! A query that only passes a column through follows it under its former name, until another column takes that name. A
-//! query that masks a column beside `*` goes on hiding it whatever it is called. Both last until a deploy changes the
-//! query, and both are a problem in `status` meanwhile.
+//! A query that only passes a column through follows it under its former name, until another column takes that name. That
+//! lasts until a deploy changes the query, and is a problem in `status` meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +10,6 @@ use bucketsync_row_index::TableId;
 use bucketsync_rules::Remedy;
 use itertools::Itertools;
 
-use super::masks::MaskedColumn;
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
@@ -24,17 +22,15 @@ pub fn by_table(tables: &Tables, abandoned: &[(TableName, Vec<Rename>)]) -> Vec<
     tracked.chain(abandoned.iter().cloned()).dedup().collect()
 }
 
-/// Forgets the renames that no query needs, and gives a table those of its relatives and its masks. Returns the tables that
+/// Forgets the renames that no query needs, and gives a table those of its relatives. Returns the tables that
 /// are read otherwise as a result.
 pub(super) fn review(
     tables: &mut Tables,
     rules: &Rules,
     changed: &[TableId],
     abandoned: &[(TableName, Vec<Rename>)],
-    masked: &[MaskedColumn],
 ) -> Vec<TableId> {
-    let mut donors = by_table(tables, abandoned);
-    donors.extend(masked.iter().filter_map(MaskedColumn::rename));
+    let donors = by_table(tables, abandoned);
     let mut affected = Vec::new();
     for (id, table) in tables.iter_mut().filter(|_| !donors.is_empty()) {
         let own = table.evolution.renames.clone();
@@ -67,7 +63,6 @@ fn forget_unused(table: &mut Tracked, rules: &Rules) {
         let followed =
             bound.missing_columns().iter().filter(|it| it.remedy != Remedy::None || it.name == "id");
         used.extend(followed.map(|it| it.name.clone()));
-        used.extend(bound.hidden_columns().iter().map(|it| it.former_name.clone()));
     }
     let is_unstreamed = |name: &String| description.unstreamed.iter().any(|(it, _)| it == name);
     table.evolution.renames.retain(|rename| used.contains(&rename.from) || is_unstreamed(&rename.to));
@@ -114,15 +109,6 @@ pub(super) fn problems(tables: &Tables, rules: &Rules, is_lacking: impl Fn(&Trac
                     ),
                 });
             }
-            messages.extend(bound.hidden_columns().iter().map(|column| {
-                format!(
-                    "line {}: column {} of {name}, which the query masks, is now {now}, so `*` leaves it out. \
-                     Fix: deploy a sync config that masks or selects `{now}`",
-                    column.place.line,
-                    column.former_name,
-                    now = name_of(column.column)
-                )
-            }));
         }
     }
     messages.into_iter().unique().collect()

@@ -11,11 +11,10 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 
 use super::drift::{self, Comparison, Upkeep};
-use super::masks::MaskReview;
 use super::names::{Subject, Unresolved, unresolved};
 use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
-use super::{faults, partition_names, renames, transient};
+use super::{faults, masks, partition_names, renames, transient};
 use crate::identity::Database;
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
@@ -56,6 +55,7 @@ pub struct Outcome {
 impl Review<'_> {
     pub fn apply(&self, state: &mut SchemaState, tables: &mut Tables) -> Result<Outcome> {
         let rules = self.rules;
+        state.masks.upgrade(tables, rules, self.database);
         state.transient_hold = transient::hold(
             state.transient_hold.as_ref(),
             tables,
@@ -111,7 +111,7 @@ impl Review<'_> {
             }
             outcome.changed.push(id);
         }
-        MaskReview::new(self, tables, &departed).apply(&mut state.masked_columns);
+        self.limit_stars(state, tables, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.end_changeovers(state, tables);
@@ -126,6 +126,13 @@ impl Review<'_> {
         Ok(outcome)
     }
 
+    fn limit_stars(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
+        let affected = state.masks.review(tables, self.rules, self.publication, self.database);
+        outcome.changed.extend(&affected);
+        outcome.outdated.extend(affected);
+        outcome.missing_tables.extend(masks::problems(tables, self.rules));
+    }
+
     /// Deals with the columns that queries can do without.
     fn follow_columns(
         &self,
@@ -138,13 +145,7 @@ impl Review<'_> {
         if self.rules.active_plan().is_some() {
             state.abandoned_renames.clear();
         }
-        let mut affected = renames::review(
-            tables,
-            self.rules,
-            &outcome.changed,
-            &state.abandoned_renames,
-            &state.masked_columns,
-        );
+        let mut affected = renames::review(tables, self.rules, &outcome.changed, &state.abandoned_renames);
         for (id, why) in renames::without_id(tables, self.rules) {
             state.hold(id, why);
         }

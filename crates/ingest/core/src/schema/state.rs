@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_postgres_api::{Position, TableName, Visibility};
 use serde::{Deserialize, Serialize};
 
-use super::masks::MaskedColumn;
+use super::masks::Masks;
 use super::renames;
 use super::successors::SeenRenames;
 use super::transient::TransientHold;
@@ -20,9 +20,9 @@ pub struct SchemaState {
     /// What the columns of abandoned tables were called, until a config is active again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) abandoned_renames: Vec<(TableName, Vec<Rename>)>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(super) masked_columns: Vec<MaskedColumn>,
-    /// The definitions that mask a column which the source's record does not list yet.
+    #[serde(flatten)]
+    pub masks: Masks,
+    /// The definitions with a mask whose pin is not in the source's record yet.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unrecorded_masks: BTreeSet<DefinitionId>,
     unseen: Vec<u32>,
@@ -115,19 +115,8 @@ impl SchemaState {
         }
     }
 
-    /// Every column that a query has masked beside `*`, and that has not been dropped since.
-    pub fn masked_columns(&self) -> &[MaskedColumn] {
-        &self.masked_columns
-    }
-
-    /// The next review finds out what the column is called by now.
-    pub fn add_masked_column(&mut self, column: MaskedColumn) {
-        self.masked_columns.push(column);
-    }
-
     /// The source does not simply continue the one that the tables were described in.
     pub fn note_break(&mut self, tables: &mut Tables, then: Database, now: Database) {
-        self.masked_columns.iter_mut().for_each(|column| column.locate(then));
         let is_related = (then.wal_id.system_id, then.oid) == (now.wal_id.system_id, now.oid);
         let lineage = if is_related { Lineage::Branched } else { Lineage::Unrelated };
         for (_, table) in tables.with_parked_mut() {

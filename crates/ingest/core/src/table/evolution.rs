@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_postgres_api::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
-use bucketsync_rules::Renamed;
+use bucketsync_rules::{Renamed, StarLimit};
 use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
@@ -22,6 +22,9 @@ pub struct Evolution {
     /// The former names that a query still uses, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub renames: Vec<Rename>,
+    /// What `*` gives beside each mask of its readers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub star_limits: Vec<StarLimit>,
     /// The definitions with a query that does not fit the table's columns. Their rows of it are not kept up.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub faulty_readers: BTreeSet<DefinitionId>,

@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use crate::api::finding::Finding;
 use crate::rows::rules::ReaderIndex;
+use crate::schema::masks;
 use crate::schema::names::unresolved;
 use crate::schema::source_tables::source_tables;
 
@@ -42,7 +43,8 @@ pub async fn validate(
 pub fn check_plan(plan: &Plan, publication: &Publication) -> Vec<Finding> {
     let names = unresolved(plan, publication).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
     let review = plan.review(&source_tables(&publication.tables)).into_iter().map(Finding::from);
-    names.chain(review).chain(bypassed_row_security(plan, publication)).collect()
+    let warnings = [bypassed_row_security(plan, publication), masks::warnings(plan, publication)];
+    names.chain(review).chain(warnings.into_iter().flatten()).collect()
 }
 
 /// Policies do not apply to what is synced. A table that has them, and that everyone is sent whole, is probably a leak.

@@ -154,7 +154,7 @@ async fn a_masked_column_stays_out_of_the_star_under_any_name() {
         let expected = format!("id, name, nick, {mask}");
         rig.sql("ALTER TABLE people RENAME ssn TO tax_id; UPDATE people SET name = 'a'");
         assert_serves(&rig, &expected).await;
-        rig.has_problem("which the query masks, is now tax_id").await;
+        rig.has_problem("masks ssn, so `*` leaves out tax_id of").await;
         rig.stop().await;
         rig.sql("ALTER TABLE people RENAME tax_id TO old; ALTER TABLE people ADD ssn text DEFAULT 'second'");
         rig.lead();
@@ -174,7 +174,7 @@ async fn a_new_partition_knows_the_former_names_of_its_columns() {
     rig.sql("ALTER TABLE people RENAME nick TO alias; ALTER TABLE people RENAME ssn TO tax_id");
     rig.catch_up().await;
     rig.sql("CREATE TABLE high PARTITION OF people DEFAULT; INSERT INTO people VALUES (11, 'b', 'secret')");
-    assert_serves(&rig, "id, alias, alias AS short, '***' AS ssn").await;
+    assert_serves(&rig, "id, alias AS short, '***' AS ssn").await;
 }
 
 #[tokio::test]
@@ -328,7 +328,7 @@ async fn a_rollback_does_not_unmask_a_renamed_column() {
         rig.change_leader().await;
         rig.deploy(&masked).await;
         assert_serves(&rig, "id, name, nick, '***' AS ssn").await;
-        rig.has_problem("which the query masks").await;
+        rig.has_problem("masks ssn, so `*` leaves out").await;
     }
 }
 
@@ -352,6 +352,6 @@ async fn nodes_that_have_lost_their_disks_do_not_unmask_a_renamed_column() {
         rig.lead();
         rig.deploy(&masked).await;
         assert_serves(&rig, "id, name, nick, '***' AS ssn").await;
-        rig.has_problem("which the query masks, is now tax_id").await;
+        rig.has_problem("masks ssn, so `*` leaves out tax_id of").await;
     }
 }

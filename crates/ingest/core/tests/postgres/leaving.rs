@@ -30,9 +30,8 @@ async fn a_cluster_that_starts_after_a_teardown_refuses_a_file_that_a_deploy_ove
 async fn a_masked_column_that_was_renamed_stays_hidden_after_a_teardown() {
     const MASKING: &str = "bucket_definitions: {masked: {data: [\"SELECT *, '***' AS body FROM items\"]}}";
     let mut rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 10)), MASKING).await;
-    let is_recorded = "SELECT count(*) FROM pg_largeobject WHERE encode(data, 'escape') ~ 'secret'";
+    rig.catch_up().await;
     rig.sql("ALTER TABLE items RENAME body TO secret");
-    rig.until("the mask", async || (rig.sql(is_recorded) != "0").then_some(())).await;
     tear_down(&mut rig).await;
     start_on(&mut rig, &Vec::new());
     rig.deploy(MASKING).await;

@@ -22,6 +22,7 @@ mod passing;
 mod positions;
 mod random;
 mod random_copies;
+mod random_masks;
 mod random_migrations;
 mod replays;
 mod restarts;

@@ -1,9 +1,11 @@
 //! A masked column stays hidden, and a renamed one is not taken for another, wherever its table goes.
 
 use bucketsync_ingest::Request;
+use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
+use serde_json::{Value, json};
 
-use crate::support::Rig;
+use crate::support::{Disks, Rig};
 
 const PEOPLE: &str = "
     CREATE TABLE people (id int PRIMARY KEY, legacy text, name text, ssn text, nick text);
@@ -52,7 +54,7 @@ async fn a_mask_follows_its_table_to_another_name() {
         migrate(&rig, steps).await;
         rig.deploy(&config(MASKED, table)).await;
         assert_serves(&rig, SERVED, table).await;
-        rig.has_problem("which the query masks, is now tax_id").await;
+        rig.has_problem("masks ssn, so `*` leaves out tax_id of").await;
     }
 }
 
@@ -64,11 +66,11 @@ async fn former_names_hold_in_every_table_of_a_wildcard() {
         &[RENAME, "ALTER TABLE people RENAME nick TO alias", "ALTER TABLE people RENAME TO people_1"],
     )
     .await;
-    assert_serves(&rig, "id, name, alias, alias AS short, '***' AS ssn", "people_1").await;
+    assert_serves(&rig, "id, name, alias AS short, '***' AS ssn", "people_1").await;
 
     let next = "CREATE TABLE people_2 (LIKE people_1 INCLUDING ALL); INSERT INTO people_2 TABLE people_1";
     migrate(&rig, &[next, "DROP TABLE people_1", "ALTER TABLE people_2 RENAME tax_id TO number"]).await;
-    assert_serves(&rig, "id, name, alias, '***' AS ssn", "people_2").await;
+    assert_serves(&rig, "id, name, '***' AS ssn", "people_2").await;
 }
 
 #[tokio::test]
@@ -107,7 +109,7 @@ async fn assert_mask_leaves_with(table: &str, schema: &str, leave: &str) {
     let rig = start(schema, &config(MASKED, "people")).await;
     migrate(&rig, &[leave, &format!("ALTER TABLE {table} RENAME ssn TO tax_id")]).await;
     migrate(&rig, &["ALTER TABLE people ADD size int DEFAULT 7"]).await;
-    assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
+    assert_serves(&rig, SERVED, "people").await;
     rig.deploy(&config(MASKED, table)).await;
     assert_serves(&rig, SERVED, table).await;
 }
@@ -155,30 +157,17 @@ async fn a_new_partition_does_not_wait_for_the_record() {
 async fn a_swap_does_not_unmask_a_column_by_giving_its_name_to_another() {
     let swap = "INSERT INTO new (id, name, nick, {old}) SELECT id, name, nick, ssn FROM people;
                 DROP TABLE people; ALTER TABLE new RENAME TO people";
-    for (columns, old) in
-        [("former text, nick text, ssn text", "former"), ("ssn text, nick text, ssn_old text", "ssn_old")]
-    {
+    for (columns, old) in [
+        ("former text, nick text, ssn text", "former"),
+        ("ssn text, nick text, ssn_old text", "ssn_old"),
+        ("ssn text, nick text, former text", "former"),
+    ] {
         let rig = start(PEOPLE, &config(MASKED, "people")).await;
         let create =
             format!("CREATE TABLE new (id int PRIMARY KEY, name text, {columns}, size int DEFAULT 7)");
         migrate(&rig, &[&format!("{create}; {}", swap.replace("{old}", old))]).await;
-        assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
+        assert_serves(&rig, SERVED, "people").await;
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a copy of a masked column is taken for a new column")]
-async fn known_issue_a_swap_copies_masked_values_to_an_unrelated_name() {
-    let rig = Rig::start(PEOPLE, &config(MASKED, "people")).await;
-    rig.catch_up().await;
-    let swap = "CREATE TABLE new (id int PRIMARY KEY, name text, ssn text, nick text, former text);
-                INSERT INTO new (id, name, nick, former) SELECT id, name, nick, ssn FROM people;
-                DROP TABLE people; ALTER TABLE new RENAME TO people";
-    migrate(&rig, &[swap]).await;
-    rig.catch_up().await;
-    let rows = rig.disks.model.lock().published.rows.values().cloned().collect::<String>();
-    assert!(rows.contains("ann"));
-    assert!(!rows.contains("secret"), "known issue: a copy of a masked column is taken for a new column");
 }
 
 #[tokio::test]
@@ -199,10 +188,6 @@ async fn a_mask_outlasts_the_loss_of_its_table_while_nothing_reads_it() {
         migrate(&rig, &[loss, RENAME]).await;
         rig.deploy(&config(MASKED, "people")).await;
         assert_serves(&rig, SERVED, "people").await;
-
-        // Only the columns that were new at that time are in doubt.
-        migrate(&rig, &["ALTER TABLE people ADD size int DEFAULT 7"]).await;
-        assert_serves(&rig, &format!("{SERVED}, size"), "people").await;
     }
 }
 
@@ -269,8 +254,8 @@ async fn columns_are_matched_by_name_in_a_database_that_was_loaded_from_a_dump()
 }
 
 #[tokio::test]
-async fn a_definition_is_held_until_the_record_has_the_column_that_it_masks() {
-    let config = format!("{}  ids:\n    query: SELECT id FROM people\n", config(MASKED, "people"));
+async fn a_definition_is_held_until_the_record_has_the_pin_of_its_mask() {
+    let config = format!("{}  ids:\n    query: SELECT id FROM people\n", config("*, name AS ssn", "people"));
     let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config).await;
     let lock = rig.postgres.client().await.unwrap();
     lock.batch_execute("BEGIN; LOCK pg_largeobject").await.unwrap();
@@ -283,15 +268,131 @@ async fn a_definition_is_held_until_the_record_has_the_column_that_it_masks() {
     assert!(is_held("people") && !is_held("ids"));
 
     drop(lock);
-    assert_serves(&rig, SERVED, "people").await;
+    assert_serves(&rig, "id, name, nick, name AS ssn", "people").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a mask of a former name is taken for a constant")]
-async fn known_issue_a_mask_of_a_name_that_was_never_seen_hides_nothing() {
-    let rig = Rig::start(&format!("{PEOPLE} {RENAME};"), &config(MASKED, "people")).await;
+async fn a_mask_of_a_name_that_was_never_seen_leaves_out_all_that_it_may_be_meant_for() {
+    // A dump leaves no trace of the rename.
+    let (renamed, dumped) = (format!("{PEOPLE} {RENAME};"), PEOPLE.replace("ssn", "tax_id"));
+    for (schema, mask, served, hidden) in [
+        (&renamed, "'***' AS ssn", "id", "name, tax_id, nick"),
+        (&dumped, "NULL AS ssn", "id", "name, tax_id, nick"),
+        (&renamed, "'hidden' AS ssn", "id, name, nick", "tax_id"),
+    ] {
+        let stale = config(&format!("*, {mask}"), "people");
+        let rig = start(schema, &stale).await;
+        assert_serves(&rig, &format!("{served}, {mask}"), "people").await;
+        rig.has_problem("tax_id of public.people").await;
+        let warnings = rig.begin_deploy(&stale).await.warnings;
+        assert!(warnings.iter().any(|it| it.contains(&format!("leaves out {hidden},"))), "{warnings:?}");
+
+        rig.deploy(&config("*, '***' AS tax_id", "people")).await;
+        assert_serves(&rig, "id, name, nick, '***' AS tax_id", "people").await;
+        assert_eq!(rig.verify(false).await.problems, []);
+    }
+}
+
+#[tokio::test]
+async fn a_mask_that_is_deployed_ahead_of_its_column_takes_nothing_away() {
+    let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config("*", "people")).await;
+    rig.deploy(&config(MASKED, "people")).await;
+    rig.until("the standby to end", async || (!rig.disks.model.lock().dropped.is_empty()).then_some(()))
+        .await;
+    migrate(&rig, &["ALTER TABLE people ADD ssn text DEFAULT 'secret'"]).await;
+    assert_serves(&rig, SERVED, "people").await;
+    assert_eq!(rig.verify(false).await.problems, []);
+}
+
+#[tokio::test]
+async fn only_naming_a_new_column_adds_it_beside_a_mask() {
+    let rig = start(PEOPLE, &config(MASKED, "people")).await;
+    let copied = rig.handle().status().counters.rows_copied;
+    migrate(
+        &rig,
+        &["ALTER TABLE people ADD size int DEFAULT 7, ADD copy text", "UPDATE people SET copy = ssn"],
+    )
+    .await;
+    assert_serves(&rig, SERVED, "people").await;
+    assert_eq!(rig.handle().status().counters.rows_copied, copied);
+    rig.has_problem("leaves out copy, size of public.people").await;
+
+    migrate(&rig, &[RENAME]).await;
+    rig.deploy(&config("*, size, '***' AS tax_id", r#""peop%""#)).await;
+    assert_serves(&rig, "id, name, nick, size, '***' AS tax_id", "people").await;
+}
+
+#[tokio::test]
+async fn a_column_leaves_the_star_for_as_long_as_it_has_another_name() {
+    let rig = start(PEOPLE, &config("*, nick AS short, '***' AS ssn", "people")).await;
+    migrate(&rig, &["ALTER TABLE people RENAME nick TO alias"]).await;
+    assert_serves(&rig, "id, name, alias AS short, '***' AS ssn", "people").await;
+    migrate(&rig, &["ALTER TABLE people RENAME alias TO nick"]).await;
+    assert_serves(&rig, &format!("{SERVED}, nick AS short"), "people").await;
+}
+
+#[tokio::test]
+async fn a_value_that_hides_no_column_leaves_the_star_open() {
+    let columns = "*, upper(name) AS loud, nick::text AS nick";
+    let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config(columns, "people")).await;
+    migrate(&rig, &["ALTER TABLE people ADD size int DEFAULT 7"]).await;
+    assert_serves(&rig, "*, upper(name) AS loud", "people").await;
+    rig.deploy(&config("*, 'person' AS kind", "people")).await;
+    assert_serves(&rig, "*, 'person' AS kind", "people").await;
+}
+
+async fn set_in_record(rig: &Rig, field: &str, value: Value) {
+    let source = Source::connect(&rig.source.connection).await.unwrap();
+    while !source
+        .update_record(&source.record(&rig.source.slot_prefix).await.unwrap(), field, &value)
+        .await
+        .unwrap()
+    {}
+}
+
+#[tokio::test]
+async fn an_upgrade_pins_what_was_being_served_and_sends_nothing_again() {
+    let mask = "substring(ssn, 1, 3) AS ssn";
+    let mut rig = start(PEOPLE, &config(&format!("*, {mask}"), "people")).await;
+    migrate(&rig, &[RENAME]).await;
     rig.catch_up().await;
-    let rows = rig.disks.model.lock().published.rows.values().cloned().collect::<String>();
-    assert!(rows.contains("ann"));
-    assert!(!rows.contains("secret"), "known issue: a mask of a former name is taken for a constant");
+    rig.stop().await;
+    // An earlier release stored the same, but for these fields.
+    let mut entries = rig.disks.entries.lock().clone();
+    for (_, entry) in &mut entries {
+        let mut bytes = entry.to_vec();
+        for field in [&br#""pins""#[..], br#"star_limits""#] {
+            while let Some(at) = bytes.windows(field.len()).position(|it| it == field) {
+                bytes[at + 1] = b'-';
+            }
+        }
+        *entry = bytes.into();
+    }
+    assert_ne!(entries, *rig.disks.entries.lock());
+    set_in_record(&rig, "pins", Value::Null).await;
+    rig.disks = Disks::holding(&entries);
+    let ops = rig.ops();
+    rig.sql("ALTER TABLE people ADD copy text; UPDATE people SET copy = tax_id");
+    rig.lead();
+    assert_serves(&rig, "id, name, nick, 'sec' AS ssn", "people").await;
+    assert_eq!(rig.ops(), ops);
+}
+
+#[tokio::test]
+async fn the_record_of_an_earlier_release_keeps_its_masks() {
+    let mut rig = start(PEOPLE, &config("id", "people")).await;
+    rig.stop().await;
+    let oid: u32 = rig.sql("SELECT 'people'::regclass::oid").parse().unwrap();
+    let mask = json!({
+        "root": {"schema": "public", "name": "people"}, "masked_as": "ssn", "name": "ssn", "place": [oid, 4],
+        "columns": ["id", "name", "nick", "ssn"],
+    });
+    set_in_record(&rig, "masks", json!([mask])).await;
+    rig.sql(
+        "ALTER TABLE people DROP nick, ADD copy text DEFAULT 'secret'; ALTER TABLE people RENAME ssn TO nick",
+    );
+    (rig.disks, rig.incarnation) = (Disks::holding(&[]), 2);
+    rig.lead();
+    rig.deploy(&config(MASKED, "people")).await;
+    assert_serves(&rig, "id, name, '***' AS ssn", "people").await;
 }

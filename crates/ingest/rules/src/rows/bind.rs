@@ -8,8 +8,8 @@ use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, O
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
-use crate::selection::{Field, Member, Selection, Shape, mask};
-use crate::{Place, Plan, ValueOptions};
+use crate::selection::{Field, Member, Selection, Shape};
+use crate::{Place, Plan, StarLimit, ValueOptions};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -17,6 +17,7 @@ impl Plan {
         let columns = columns.iter().map(|name| (name.as_ref(), Star::Always)).collect();
         self.bind_views(
             &[View { schema, table, columns, timestamps: Vec::new() }],
+            &[],
             &[],
             0..self.definitions.len(),
         )
@@ -28,6 +29,7 @@ impl Plan {
         &self,
         views: &[View],
         renamed: &[Renamed],
+        limits: &[StarLimit],
         definitions: impl IntoIterator<Item = usize>,
     ) -> BoundTable {
         let mut bound = BoundTable {
@@ -51,6 +53,7 @@ impl Plan {
                         timestamps: &view.timestamps,
                         options: self.options,
                         renamed,
+                        limits,
                         selection,
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
@@ -75,6 +78,7 @@ struct Binder<'a> {
     timestamps: &'a [(usize, bool)],
     options: ValueOptions,
     renamed: &'a [Renamed<'a>],
+    limits: &'a [StarLimit],
     selection: &'a Selection,
     respells: bool,
     into: &'a mut BoundTable,
@@ -113,7 +117,7 @@ impl<'a> Binder<'a> {
     }
 
     fn object(&mut self, object_type: &str, members: &[Member]) -> Object {
-        self.hide_masked_columns(members);
+        self.limit_star(members);
         // A value that is left out keeps its name from `*`, since it may have been a mask.
         let mut values: IndexMap<_, Option<Bound>> = IndexMap::new();
         for member in members {
@@ -158,22 +162,17 @@ impl<'a> Binder<'a> {
         Object { object_type: object_type.to_owned(), id, members: members.collect() }
     }
 
-    /// Keeps `*` from selecting a masked column that has been renamed. In `SELECT *, '***' AS ssn`, a column that is no
-    /// longer called `ssn` would otherwise go out unmasked.
-    fn hide_masked_columns(&mut self, members: &[Member]) {
-        for &Renamed { from, column, .. } in self.renamed {
-            let name = self.columns[column];
-            let is_selected = members.iter().any(|it| matches!(it, Member::Named(named, _) if named == name));
-            // `tax_id AS ssn` sends the column as it is in any case.
-            let is_masked =
-                mask(members, from).is_some_and(|it| *it != Expr::Leaf(Field::Column(name.to_owned())));
-            if is_masked && !is_selected {
+    fn limit_star(&mut self, members: &[Member]) {
+        let skips_private = !members.iter().any(|it| matches!(it, Member::AllColumns));
+        for (column, name) in self.columns.iter().enumerate() {
+            if self.stars[column] == Star::Never || skips_private && name.starts_with('_') {
+                continue;
+            }
+            if let Some(limit) = self.limits.iter().find(|it| it.hides(&self.selection.table, members, name))
+            {
                 self.stars[column] = Star::Never;
-                let hidden =
-                    HiddenColumn { former_name: from.to_owned(), column, place: self.place_of(from) };
-                if !self.into.hidden.contains(&hidden) {
-                    self.into.hidden.push(hidden);
-                }
+                let mask = limit.mask.name.clone();
+                self.into.hidden.push(HiddenColumn { column, place: self.place_of(&mask), mask });
             }
         }
     }

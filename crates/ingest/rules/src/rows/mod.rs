@@ -8,6 +8,8 @@ mod inspect;
 mod loops;
 mod run;
 
+use std::collections::BTreeSet;
+
 use bucketsync_model::Value;
 use indexmap::IndexSet;
 
@@ -57,10 +59,10 @@ pub struct Renamed<'a> {
     pub is_followed: bool,
 }
 
-/// A renamed column that `*` leaves out, because the query sends something else under its former name.
+/// A column that `*` leaves out, by the [`StarLimit`](crate::StarLimit) of a mask.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HiddenColumn {
-    pub former_name: String,
+    pub mask: String,
     pub column: usize,
     pub place: Place,
 }
@@ -201,6 +203,15 @@ impl BoundTable {
     /// Whether the outputs may be served: every missing column has a remedy.
     pub fn is_sound(&self) -> bool {
         self.missing.iter().all(|column| column.remedy != Remedy::None)
+    }
+
+    /// For each kind of row that it sends, the columns that are in it as they are.
+    pub fn plain_columns(&self) -> impl Iterator<Item = BTreeSet<usize>> {
+        let plain = |entry: &Entry| match entry.value.expr {
+            Expr::Leaf(Cell::Column(index)) => Some(index),
+            _ => None,
+        };
+        self.objects.iter().map(move |object| object.members.iter().filter_map(plain).collect())
     }
 
     pub fn hidden_columns(&self) -> &[HiddenColumn] {

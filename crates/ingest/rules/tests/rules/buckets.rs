@@ -180,6 +180,7 @@ fn binding_says_what_is_read_and_what_is_missing() {
                 timestamps: Vec::new()
             }],
             &[],
+            &[],
             lookup
         )
         .reads(),

@@ -1,0 +1,259 @@
+//! Beside a mask, `*` gives only the columns that it gave when the mask was first deployed.
+//!
+//! A migration can take masked values to any new name, in ways that no catalog shows. So nothing follows the masked column.
+//! A [`Pin`] lists the others, and never gains a column. It outlasts its query, its tables and the nodes' disks.
+//!
+//! | File | Says |
+//! | --- | --- |
+//! | `pin` | Which columns of a table are the listed ones, after any DDL |
+//! | `orphan` | Which columns a new mask may be meant for, if none has its name |
+//! | `earlier` | What releases that followed masked columns have stored |
+
+mod earlier;
+mod orphan;
+mod pin;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_postgres_api::{Publication, Table};
+use bucketsync_row_index::TableId;
+use bucketsync_rules::{Definition, Mask, MaskKind, StarLimit};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+pub use self::earlier::MaskedColumn;
+pub use self::orphan::warnings;
+pub use self::pin::Pin;
+use self::pin::{DatabaseId, identify};
+use crate::identity::Database;
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
+use crate::table::{Evolution, Tracked, Urgency};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Masks {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pins: Vec<Pin>,
+    #[serde(rename = "masked_columns", skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<MaskedColumn>,
+    /// False in the state of an earlier release, whose tables are served with no limits.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_star_limits: bool,
+}
+
+impl Masks {
+    pub fn pins(&self) -> &[Pin] {
+        &self.pins
+    }
+
+    /// Adds what the source's record knows. Either may be the older, so a column has to be in both.
+    pub fn merge(&mut self, pins: &[Pin], earlier: Vec<MaskedColumn>) {
+        for pin in pins {
+            match self.pins.iter_mut().find(|it| it.mask == pin.mask) {
+                Some(ours) => ours.merge(pin),
+                None => self.pins.push(pin.clone()),
+            }
+        }
+        let unknown = earlier.into_iter().filter(|it| !self.earlier.contains(it)).collect_vec();
+        self.earlier.extend(unknown);
+    }
+
+    /// Pins just what an earlier release was serving, so that no row changes. It must come before the tables are described
+    /// again, since they may have been migrated meanwhile.
+    pub(super) fn upgrade(&mut self, tables: &mut Tables, rules: &Rules, database: Database) {
+        if std::mem::replace(&mut self.has_star_limits, true) {
+            return;
+        }
+        for (_, mask) in masks_of(rules.definitions().map(|it| it.0)) {
+            let id = mask.id();
+            let read = tables.with_parked().filter_map(|(_, it)| described(it));
+            let read = read.filter(|(table, _)| reads(mask, table)).collect_vec();
+            let renames = read.iter().flat_map(|(_, it)| &it.renames).filter(|it| it.from == mask.name);
+            let hidden: BTreeSet<_> = renames.map(|it| it.to.clone()).collect();
+            let is_needed = !hidden.is_empty() || read.iter().any(|(table, _)| may_hide(mask, table));
+            if !is_needed || self.pins.iter().any(|it| it.mask == id) {
+                continue;
+            }
+            let mut pin = Pin::new(id, read.iter().flat_map(|(it, _)| names(it)).collect(), hidden);
+            let numbered = read.iter().filter(|(_, it)| it.lineage.is_none()).map(|it| it.0).collect_vec();
+            pin.review(&numbered, identify(database), |_| true);
+            for (_, Tracked { description, evolution, .. }) in tables.with_parked_mut() {
+                let read = description.iter().filter(|it| reads(mask, it));
+                evolution.star_limits.extend(read.map(|it| pin.limit(it)));
+            }
+            self.pins.push(pin);
+        }
+    }
+
+    /// Gives each table its limits. Returns those that are read otherwise as a result.
+    pub(super) fn review(
+        &mut self,
+        tables: &mut Tables,
+        rules: &Rules,
+        publication: &Publication,
+        database: Database,
+    ) -> Vec<TableId> {
+        let definitions = rules.definitions().map(|it| it.0);
+        let limits = self.limits(definitions, (tables, rules), publication, database);
+        let mut limits = limits.into_iter().map(|(table, limit)| (table.oid, limit)).into_group_map();
+        let (mut affected, mut has_changed) = (Vec::new(), false);
+        for (id, tracked) in tables.iter_mut() {
+            let Some(table) = &tracked.description else { continue };
+            let limits = limits.remove(&table.oid).unwrap_or_default();
+            if limits == tracked.evolution.star_limits {
+                continue;
+            }
+            let before = rules.bind_each(table, &tracked.evolution);
+            (tracked.evolution.star_limits, has_changed) = (limits, true);
+            let both = before.zip(rules.bind_each(table, &tracked.evolution));
+            let changed = both.filter(|(then, now)| then.1.hidden_columns() != now.1.hidden_columns());
+            if let Some(is_served) = changed.map(|((target, _), _)| target.is_active).max() {
+                let urgency = if is_served { Urgency::Repair } else { Urgency::Extend };
+                tracked.require(urgency, "`*` gives other columns beside a mask");
+                affected.push(id);
+            }
+        }
+        if has_changed {
+            tables.outdate_layouts();
+        }
+        affected
+    }
+
+    /// Pins the new masks of `definitions`, and gives the limits of all their masks. `served` is what tablets get today.
+    pub fn limits<'d, 'p>(
+        &mut self,
+        definitions: impl Iterator<Item = &'d Definition>,
+        served: (&Tables, &Rules),
+        publication: &'p Publication,
+        database: Database,
+    ) -> Vec<(&'p Table, StarLimit)> {
+        let (mut limits, database) = (Vec::new(), identify(database));
+        for (definition, mask) in masks_of(definitions) {
+            let (id, read) =
+                (mask.id(), publication.tables.iter().filter(|it| reads(mask, it)).collect_vec());
+            if self.pins.iter().all(|it| it.mask != id) {
+                self.pins.extend(self.first_pin(mask, &read, database, |it| sent_by(definition, it, served)));
+            }
+            if let Some(nth) = self.pins.iter().position(|it| it.mask == id) {
+                let new = read.iter().filter(|it| !self.pins[nth].has_seen(it.oid, database));
+                let left_out = new.flat_map(|it| self.left_out_of(it, mask, database)).collect();
+                let pin = &mut self.pins[nth];
+                pin.forget_names(&left_out);
+                pin.review(&read, database, |oid| publication.existing.contains(oid));
+                limits.extend(read.into_iter().map(|table| (table, pin.limit(table))));
+            }
+        }
+        limits
+    }
+
+    /// What any pin leaves out of a table. A pin that is new to the table leaves it out too, so neither an edit of the query
+    /// nor a new name for the table brings a column out.
+    fn left_out_of(&self, table: &Table, mask: Mask, database: DatabaseId) -> impl Iterator<Item = String> {
+        self.pins.iter().filter(move |it| it.concerns(table, database, mask.name)).flat_map(move |pin| {
+            let kept = pin.columns_in(table, database);
+            names(table).filter(move |it| !kept.contains(it))
+        })
+    }
+
+    /// `None` while the value masks nothing.
+    fn first_pin(
+        &self,
+        mask: Mask,
+        tables: &[&Table],
+        database: DatabaseId,
+        sent_today: impl Fn(&Table) -> BTreeSet<String>,
+    ) -> Option<Pin> {
+        let (mut is_needed, mut suspects) = (false, BTreeSet::new());
+        let bystanders = orphan::bystanders(mask, tables);
+        for &table in tables {
+            let mut is_known = false;
+            let namesakes = self.pins.iter().filter(|it| it.mask.name == mask.name);
+            for pin in namesakes.filter(|it| it.concerns(table, database, mask.name)) {
+                suspects.extend(pin.suspects().iter().cloned());
+                is_known = true;
+            }
+            for hidden in self.earlier.iter().filter_map(|it| it.suspects(mask, table, database)) {
+                suspects.extend(hidden);
+                is_known = true;
+            }
+            if !is_known {
+                let mut found = orphan::suspects(mask, table, &bystanders).peekable();
+                let sent = found.peek().map(|_| sent_today(table)).unwrap_or_default();
+                suspects.extend(found.filter(|it| !sent.contains(it)));
+            }
+            is_needed |= is_known || may_hide(mask, table);
+        }
+        is_needed.then(|| Pin::new(mask.id(), tables.iter().flat_map(|it| names(it)).collect(), suspects))
+    }
+}
+
+/// Each once, as the query has it in which it is most surely a mask.
+fn masks_of<'d>(
+    definitions: impl Iterator<Item = &'d Definition>,
+) -> impl Iterator<Item = (&'d Definition, Mask<'d>)> {
+    let key = |mask: &Mask<'d>| (&mask.tables.schema, &mask.tables.table, mask.name);
+    let all = definitions.flat_map(|definition| definition.masks().map(move |mask| (definition, mask)));
+    all.sorted_by_key(|(_, mask)| (key(mask), mask.kind)).unique_by(move |(_, mask)| key(mask))
+}
+
+fn reads(mask: Mask, table: &Table) -> bool {
+    table.names().any(|name| mask.tables.matches(&name.schema, &name.name))
+}
+
+fn may_hide(mask: Mask, table: &Table) -> bool {
+    match mask.kind {
+        MaskKind::Certain | MaskKind::Possible => true,
+        MaskKind::Computed => table.number_of(mask.name).is_some(),
+        MaskKind::Cast => false,
+    }
+}
+
+fn names(table: &Table) -> impl Iterator<Item = String> {
+    table.columns.iter().map(|it| it.name.clone())
+}
+
+fn described(table: &Tracked) -> Option<(&Table, &Evolution)> {
+    Some((table.description.as_ref()?, &table.evolution))
+}
+
+/// The columns that each query of the active stream of this name sends as they are. A mask that is deployed ahead of its
+/// column takes none of them away.
+fn sent_by(definition: &Definition, table: &Table, (tables, rules): (&Tables, &Rules)) -> BTreeSet<String> {
+    let Some((table, evolution)) = tables.values().filter_map(described).find(|it| it.0.oid == table.oid)
+    else {
+        return BTreeSet::new();
+    };
+    // A definition that has the mask already, and meets its first table, has sent nothing.
+    let is_earlier = |it: &Definition| it.name == definition.name && it.fingerprint != definition.fingerprint;
+    let readers = rules.bind_each(table, evolution).filter(|(target, _)| {
+        target.is_active && rules.definition(target.id).is_some_and(|(_, it)| is_earlier(it))
+    });
+    let sent = readers.flat_map(|(_, bound)| bound.plain_columns().collect_vec()).reduce(|a, b| &a & &b);
+    sent.into_iter().flatten().map(|index| table.columns[index].name.clone()).collect()
+}
+
+/// One message for each mask of the active config beside which `*` leaves columns out.
+pub(super) fn problems(tables: &Tables, rules: &Rules) -> Vec<String> {
+    let mut hidden = BTreeMap::<_, [BTreeSet<String>; 2]>::new();
+    for tracked in tables.values().filter(|it| !it.evolution.star_limits.is_empty()) {
+        let Some((table, evolution)) = described(tracked) else { continue };
+        for (_, bound) in rules.bind_each(table, evolution).filter(|(target, _)| target.is_active) {
+            for column in bound.hidden_columns() {
+                let [roots, columns] = hidden.entry((column.place.line, column.mask.clone())).or_default();
+                roots.insert(tracked.root().to_string());
+                columns.insert(table.columns[column.column].name.clone());
+            }
+        }
+    }
+    let message = |((line, mask), [roots, columns]): (_, [BTreeSet<String>; 2])| {
+        format!(
+            "line {line}: the query masks {mask}, so `*` leaves out {} of {}{}, where the masked values may be now. \
+             Fix: deploy a sync config that selects or masks each by name",
+            columns.iter().join(", "),
+            roots.iter().take(1).join(""),
+            if roots.len() > 1 { " and other tables" } else { "" },
+        )
+    };
+    hidden.into_iter().map(message).collect()
+}

@@ -1,0 +1,149 @@
+//! The columns that `*` gives beside one mask.
+//!
+//! In a table that has been seen, a column must still have both its name and its number. Any other table, such as one that
+//! is swapped in, has only names to go by. So a name no longer counts there once it has been seen off its column.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_postgres_api::{ObjectId, Table};
+use bucketsync_rules::{MaskId, StarLimit};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::Database;
+use crate::schema::tables::Tables;
+
+pub(super) type DatabaseId = (u64, ObjectId);
+type Numbers = BTreeMap<String, i16>;
+
+/// A failover or a restore keeps both parts, and a dump does not.
+pub(super) fn identify(database: Database) -> DatabaseId {
+    (database.wal_id.system_id, database.oid)
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pin {
+    pub mask: MaskId,
+    /// The columns of a table that has not been seen.
+    names: BTreeSet<String>,
+    /// Those that the masked column may have become before it was pinned. Other masks need not leave them out.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    suspects: BTreeSet<String>,
+    /// Where the OIDs and numbers hold.
+    database: DatabaseId,
+    /// The tables that have been seen, by their pinned columns. Partitions mostly share one entry.
+    seen: Vec<(Numbers, BTreeSet<ObjectId>)>,
+    /// Their partitions that are published as a part of them. One that is detached takes the pin along.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    parts: BTreeSet<ObjectId>,
+}
+
+impl Pin {
+    pub(super) fn new(mask: MaskId, names: BTreeSet<String>, suspects: BTreeSet<String>) -> Self {
+        Self { mask, names, suspects, database: (0, 0), seen: Vec::new(), parts: BTreeSet::new() }
+    }
+
+    pub(super) fn suspects(&self) -> &BTreeSet<String> {
+        &self.suspects
+    }
+
+    pub(super) fn has_seen(&self, table: ObjectId, database: DatabaseId) -> bool {
+        database == self.database && self.numbers_of(table).is_some()
+    }
+
+    pub(super) fn forget_names(&mut self, names: &BTreeSet<String>) {
+        self.names.retain(|it| !names.contains(it));
+    }
+
+    /// Whether it is as strict as a `later` version of itself. A new partition's columns change with those of its relatives,
+    /// so it need not have seen that.
+    pub fn stands_for(&self, later: &Self, tables: &Tables) -> bool {
+        let read =
+            tables.values().filter(|it| it.evolution.star_limits.iter().any(|it| it.mask == self.mask));
+        let mut roots = read.flat_map(|it| &it.description).filter(|it| it.partition_of.is_empty());
+        (&self.mask, &self.names, &self.suspects) == (&later.mask, &later.names, &later.suspects)
+            && roots.all(|it| self.has_seen(it.oid, later.database))
+    }
+
+    /// Takes note of the tables that the mask's queries read now.
+    pub(super) fn review(
+        &mut self,
+        tables: &[&Table],
+        database: DatabaseId,
+        exists: impl Fn(&ObjectId) -> bool,
+    ) {
+        let is_here = std::mem::replace(&mut self.database, database) == database;
+        let mut seen = self.by_table();
+        seen.retain(|oid, _| is_here && exists(oid));
+        self.parts.retain(|oid| is_here && exists(oid));
+        for (table, numbers) in tables.iter().filter_map(|it| Some((it, seen.get(&it.oid)?))) {
+            self.names.retain(|name| table.number_of(name) == numbers.get(name).copied());
+        }
+        for table in tables {
+            let named = table.numbered_columns().filter(|(name, _)| self.names.contains(*name));
+            seen.entry(table.oid).or_insert_with(|| named.map(|(name, it)| (name.into(), it)).collect());
+            self.parts.extend(table.heaps.iter().map(|it| it.oid).filter(|&it| it != table.oid));
+        }
+        self.set_seen(seen);
+    }
+
+    /// For a table of the last review.
+    pub(super) fn limit(&self, table: &Table) -> StarLimit {
+        StarLimit {
+            mask: self.mask.clone(),
+            columns: &self.columns_in(table, self.database) - &self.suspects,
+        }
+    }
+
+    pub(super) fn columns_in(&self, table: &Table, database: DatabaseId) -> BTreeSet<String> {
+        let numbers = self.numbers_of(table.oid).filter(|_| database == self.database);
+        let pinned = table.numbered_columns().filter(|(name, number)| match numbers {
+            Some(numbers) => numbers.get(*name) == Some(number),
+            None => self.names.contains(*name),
+        });
+        pinned.map(|(name, _)| name.into()).collect()
+    }
+
+    /// Whether a new `mask` of this table has to keep within the pin.
+    pub(super) fn concerns(&self, table: &Table, database: DatabaseId, mask: &str) -> bool {
+        let is_seen = |oid| self.numbers_of(oid).is_some() || self.parts.contains(&oid);
+        let mut names = table.names().map(|it| (&it.schema, &it.name));
+        database == self.database && table.heaps.iter().map(|it| it.oid).chain([table.oid]).any(is_seen)
+            || names.any(|name| {
+                name == (&self.mask.schema, &self.mask.table)
+                    || mask == self.mask.name && self.mask.matches(name.0, name.1)
+            })
+    }
+
+    /// Keeps only the columns that both have.
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.names = &self.names & &other.names;
+        self.suspects.extend(other.suspects.iter().cloned());
+        if self.database == other.database {
+            let mut seen = self.by_table();
+            for (oid, theirs) in other.by_table() {
+                seen.entry(oid)
+                    .and_modify(|it| it.retain(|name, it| theirs.get(name) == Some(it)))
+                    .or_insert(theirs);
+            }
+            self.set_seen(seen);
+            self.parts.extend(&other.parts);
+        }
+    }
+
+    fn numbers_of(&self, table: ObjectId) -> Option<&Numbers> {
+        self.seen.iter().find(|(_, tables)| tables.contains(&table)).map(|(numbers, _)| numbers)
+    }
+
+    fn by_table(&self) -> BTreeMap<ObjectId, Numbers> {
+        self.seen
+            .iter()
+            .flat_map(|(numbers, tables)| tables.iter().map(|&oid| (oid, numbers.clone())))
+            .collect()
+    }
+
+    fn set_seen(&mut self, by_table: BTreeMap<ObjectId, Numbers>) {
+        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+        by_table.into_iter().for_each(|(oid, numbers)| _ = groups.entry(numbers).or_default().insert(oid));
+        self.seen = groups.into_iter().collect();
+    }
+}
