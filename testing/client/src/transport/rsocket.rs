@@ -48,7 +48,7 @@ impl Stream {
 
         let millis = |time: Duration| (time.as_millis() as u32).to_be_bytes();
         let mime_type = b"\x10application/json";
-        let token = metadata(&json!({ "token": format!("Bearer {jwt}"), "user_agent": "bucketsync-client" }));
+        let token = metadata(&json!({ "token": format!("Bearer {jwt}") }));
         let setup: [&[u8]; _] =
             [&[0, 1, 0, 0], &millis(KEEPALIVE_EVERY), &millis(LIFETIME), mime_type, mime_type, &token];
         socket.send(&frame(0, SETUP, HAS_METADATA, &setup)).await?;
