@@ -8,7 +8,7 @@
 //!   sequence that keeps up with the clock, and a stream carries the newest of them, the [`WriteFloor`].
 //! - No number is reached early. A client that chooses its own would take the floor for the answer to its next request.
 //!   So a stream carries the floor only once the client's record says [`WriteCheckpoint::Assigned`], and from then on
-//!   a number that the client chooses is first lifted to the floor.
+//!   a number that the client chooses is first lifted above the floor.
 
 use std::fmt;
 use std::str::FromStr;
@@ -25,6 +25,10 @@ pub const LAST_WRITE_CHECKPOINT: u64 = i64::MAX as u64;
 
 /// The cluster never assigns a write checkpoint below this. Other services count from 1, and stay far below it.
 const LEAST_ASSIGNED: u64 = 1 << 40;
+
+/// A lifted number is a multiple of this, plus the small number that the client chose. A client that asks again before it
+/// has read the answer then gets a higher one for a new request, and the same for a repeated one.
+const LIFT_STEP: u64 = 1 << 10;
 
 /// The bucket whose one live row holds a client's [`WriteCheckpoint`], as text in its `data`.
 pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
@@ -59,7 +63,7 @@ pub enum WriteRequest {
     /// has a record after all.
     Enroll,
     /// The client may have chosen a higher number than its record, which this op wrote, in a history that is lost. It is
-    /// assigned one, unless it has chosen again since. Each [`WriteRequest::Choose`] writes the record anew to show that.
+    /// assigned one, unless it has chosen again since. This and [`WriteRequest::Choose`] write the record anew to show that.
     Renew(OpId),
 }
 
@@ -76,7 +80,7 @@ impl WriteCheckpoint {
         match (request, record) {
             (WriteRequest::Enroll, Some(record)) => record,
             (WriteRequest::Choose(number), _) => {
-                Self::Chosen(number.max(record.map_or(0, |record| record.carried(floor))))
+                Self::Chosen(number.max(record.map_or(0, |record| record.least_answer(number, floor))))
             }
             // One client's huge number must not become everyone's floor.
             (WriteRequest::Assign, Some(Self::Chosen(number))) if number >= floor.number() => {
@@ -90,6 +94,19 @@ impl WriteCheckpoint {
             (WriteRequest::Assign | WriteRequest::Enroll | WriteRequest::Renew(_), _) => {
                 Self::Assigned(floor.number())
             }
+        }
+    }
+
+    /// The lowest answer to a client that has chosen `number`. Only a repeated request may get one that was already carried.
+    fn least_answer(self, number: u64, floor: WriteFloor) -> u64 {
+        let offset = if number < LIFT_STEP { number } else { 0 };
+        let may_be_lifted = LEAST_ASSIGNED..floor.number() + 2 * LIFT_STEP;
+        match self {
+            Self::Assigned(_) => {
+                ((self.carried(floor) + 1).next_multiple_of(LIFT_STEP) + offset).min(LAST_WRITE_CHECKPOINT)
+            }
+            Self::Chosen(last) if may_be_lifted.contains(&last) => last.max(last - last % LIFT_STEP + offset),
+            Self::Chosen(last) => last,
         }
     }
 
@@ -162,6 +179,8 @@ mod tests {
                     WriteRequest::Assign => prop_assert!(reply > carried),
                     WriteRequest::Choose(number) => {
                         prop_assert!(reply >= number);
+                        prop_assert!(reply > carried || matches!(record, Some(WriteCheckpoint::Chosen(_))));
+                        prop_assert_eq!(WriteCheckpoint::after(Some(after), request, floor), after);
                         // The client's next number is one more, and only asking for it brings it.
                         let enrolled = WriteCheckpoint::after(Some(after), WriteRequest::Enroll, floor.next(1 << 50));
                         prop_assert_eq!(enrolled.carried(floor.next(1 << 50)), reply);
@@ -173,6 +192,18 @@ mod tests {
                 record = Some(after);
             }
         }
+    }
+
+    #[test]
+    fn a_client_that_has_not_read_its_lifted_number_gets_a_higher_one_only_for_a_new_request() {
+        let floor = WriteFloor::default().next(LEAST_ASSIGNED + 77);
+        let mut record = WriteCheckpoint::Assigned(floor.number());
+        let [first, second, repeated, late] = [1, 2, 2, 1].map(|number| {
+            record = WriteCheckpoint::after(Some(record), WriteRequest::Choose(number), floor);
+            record.carried(floor)
+        });
+        assert!(first > floor.number());
+        assert_eq!([second, repeated, late], [first + 1; 3]);
     }
 
     #[test]

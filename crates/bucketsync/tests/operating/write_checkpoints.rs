@@ -1,10 +1,12 @@
 //! A write checkpoint is not taken back when the cluster loses its record of it.
 
 use std::fs;
+use std::time::Duration;
 
 use bucketsync_client::{Connection, Transport};
-use bucketsync_testkit::{Cluster, Node};
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::support::*;
 use crate::upgrade::copy;
@@ -65,8 +67,7 @@ async fn a_chosen_number_outlasts_the_loss_of_the_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a chosen number that came with no completed checkpoint goes back")]
-async fn known_issue_a_chosen_number_that_was_only_announced_goes_back() {
+async fn a_chosen_number_that_was_only_announced_outlasts_a_restore() {
     let ((cluster, postgres), backup) = (start(1).await, tempfile::tempdir().unwrap());
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     choose(&cluster, 1).await;
@@ -82,8 +83,41 @@ async fn known_issue_a_chosen_number_that_was_only_announced_goes_back() {
     })
     .await;
     let carried = first_carried(&cluster, &device.tablet.connect()).await;
-    assert!(
-        carried >= Some(5),
-        "known issue: a chosen number that came with no completed checkpoint goes back"
-    );
+    assert!(carried >= Some(5), "it carried {carried:?}");
+}
+
+/// A device that has completed a checkpoint with an assigned number, which is returned, before the disk was emptied.
+async fn device_whose_record_is_lost(cluster: &Cluster, postgres: &Postgres) -> (Device, u64) {
+    let (node, mut device) = (cluster.node(0), Device::new(cluster));
+    _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let request =
+        reqwest::Client::new().get(format!("{}/write-checkpoint2.json?client_id=tablet-1", node.url()));
+    request.bearer_auth(cluster.token("ada")).send().await.unwrap().error_for_status().unwrap();
+    device.sync(node, postgres).await;
+    let had = first_carried(cluster, &device.tablet.connect()).await.unwrap();
+    restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
+    (device, had)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_tablet_whose_number_may_be_lost_waits_for_postgres() {
+    let (cluster, mut postgres) = start(1).await;
+    let (mut device, had) = device_whose_record_is_lost(&cluster, &postgres).await;
+    postgres.stop().unwrap();
+    assert_eq!(first_carried(&cluster, br#"{"client_id": "new"}"#).await, None);
+
+    let (url, token) = (cluster.node(0).url().parse().unwrap(), cluster.token("ada"));
+    let request = device.tablet.connect();
+    let open = async || Connection::open(&url, &token, &request, Transport::default()).await.ok();
+    assert!(timeout(Duration::from_secs(5), open()).await.ok().flatten().is_none(), "it was served");
+    postgres.restart().unwrap();
+    wait_for("the tablet to be served", open).await.unwrap();
+    assert!(first_carried(&cluster, &request).await >= Some(had));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_choice_is_above_an_assigned_number_that_was_lost() {
+    let (cluster, postgres) = start(1).await;
+    let (_, had) = device_whose_record_is_lost(&cluster, &postgres).await;
+    assert!(choose(&cluster, 1).await > had);
 }

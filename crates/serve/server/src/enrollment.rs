@@ -10,14 +10,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Era, OpId, WriteRequest, bucket_prefix, write_checkpoint_bucket};
+use bucketsync_model::{Era, OpId, WriteCheckpoint, WriteRequest, bucket_prefix, write_checkpoint_bucket};
 use bucketsync_store::{Store, TabletPosition};
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::refusal::Refusal;
+use crate::refusal::{Reason, Refusal};
 use crate::registry::StreamInfo;
 use crate::server::Shared;
 
@@ -26,7 +26,7 @@ const AT_ONCE: usize = 64;
 /// While the node is short of CPU or the log is late, it asks for fewer, and pauses between them.
 const AT_ONCE_WHEN_PRESSED: usize = 8;
 const PAUSE_WHEN_PRESSED: Duration = Duration::from_millis(500);
-/// How long a returning tablet's first checkpoint waits for its number.
+/// How long a tablet's first checkpoint waits for its number, if it is new here from another service.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Enrolls a client in the background, for as long as its stream is open.
@@ -59,7 +59,7 @@ impl Enrollments {
 }
 
 /// Renews the number of a returning client whose record is in doubt. Called after the read barrier, and before the
-/// session opens.
+/// session opens. That cannot be left for later: once the client is served, its requests no longer show the doubt.
 pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamRequest) -> Result<(), Refusal> {
     let (store, StreamRequest { client_id, buckets, .. }) = (shared.hub.store(), request);
     let Some(past) = Past::of(buckets, store) else { return Ok(()) };
@@ -68,32 +68,45 @@ pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamReque
         shared.availability.ask(recorded).await?;
         shared.availability.ask(shared.backend.read_barrier()).await
     };
-    let request = match (past, record_op(store, user_id, client_id).await) {
-        // Its record would release it before we have its last write, so it may not go on without the source.
-        (Past::OtherService, Some(_)) => return renew(WriteRequest::Enroll).await,
-        (Past::Lost, Some(op)) if TabletPosition::predates_records(op.wire(), &store.snapshot()) => {
-            WriteRequest::Renew(op)
+    match (past, record(store, user_id, client_id).await) {
+        // Its record would release it before we have its last write.
+        (Past::OtherService, Some(_)) => renew(WriteRequest::Enroll).await,
+        // We have sent it no number, and its lack releases nothing early. So it is served even if the source is away.
+        (Past::OtherService, None) => {
+            _ = timeout(PATIENCE, renew(WriteRequest::Enroll)).await;
+            Ok(())
         }
-        (_, Some(_)) => return Ok(()),
-        (_, None) => WriteRequest::Enroll,
-    };
-    // Too low a number releases nothing early, so the tablet is served even if the source is away.
-    _ = timeout(PATIENCE, renew(request)).await;
-    Ok(())
+        (Past::Lost, None) => match renew(WriteRequest::Enroll).await {
+            // A user with too many client ids does without. Its devices would otherwise be let in at two a second.
+            Err(refusal) if refusal.reason == Reason::OverQuota => Ok(()),
+            outcome => outcome,
+        },
+        (_, Some((op, WriteCheckpoint::Chosen(_))))
+            if TabletPosition::predates_records(op.wire(), &store.snapshot()) =>
+        {
+            renew(WriteRequest::Renew(op)).await
+        }
+        // An assigned number needs no renewal, since a cold start raises the floor above all that it has lost.
+        _ => Ok(()),
+    }
 }
 
 /// Where a returning client has been, if that may have left it with a number that its record lacks.
 enum Past {
     OtherService,
-    /// At a checkpoint that a restore has lost.
+    /// It has not been here since checkpoints were lost, or since records were first kept.
     Lost,
-    /// Under other names of buckets, or before records were lost or kept.
-    Unrecorded,
+    /// Checkpoints were lost, and it names no bucket. Most such clients are new.
+    Unknown,
 }
 
 impl Past {
     fn of(buckets: &[BucketPosition], store: &Store) -> Option<Self> {
-        let (newest, snapshot) = (buckets.iter().map(|it| it.after).max()?, store.snapshot());
+        let has_lost = store.lost_before().is_some();
+        let Some(newest) = buckets.iter().map(|it| it.after).max() else {
+            return has_lost.then_some(Self::Unknown);
+        };
+        let snapshot = store.snapshot();
         let is_ours = |BucketPosition { name, .. }: &BucketPosition| {
             snapshot
                 .catalog()
@@ -101,13 +114,13 @@ impl Past {
         };
         let has_our_names = buckets.iter().any(is_ours);
         if !has_our_names && newest.op().era() < Era::FIRST {
-            Some(Self::OtherService)
-        } else if TabletPosition::is_of_lost_history(newest, &snapshot) {
-            Some(Self::Lost)
-        } else {
-            (!has_our_names || TabletPosition::predates_records(newest, &snapshot))
-                .then_some(Self::Unrecorded)
+            return Some(Self::OtherService);
         }
+        // Under other names, a lost history may have used the same ids as this one.
+        let is_lost = has_lost && !has_our_names
+            || TabletPosition::is_of_lost_history(newest, &snapshot)
+            || TabletPosition::predates_records(newest, &snapshot);
+        is_lost.then_some(Self::Lost)
     }
 }
 
@@ -128,7 +141,7 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
                 let _pressed_place = enrollments.pressed_places.acquire().await;
                 sleep(PAUSE_WHEN_PRESSED).await;
             }
-            if record_op(hub.store(), user_id, client_id).await.is_some() {
+            if record(hub.store(), user_id, client_id).await.is_some() {
                 return;
             }
             sleep_until(enrollments.next_round(retry / 10)).await;
@@ -143,9 +156,13 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
     }))
 }
 
-/// The op that wrote the client's record, if it has one. A store that cannot tell has stopped, and serves nobody.
-async fn record_op(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<OpId> {
+/// The client's record, and the op that wrote it. A store that cannot tell has stopped, and serves nobody.
+async fn record(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<(OpId, WriteCheckpoint)> {
     let (store, bucket) = (store.clone(), write_checkpoint_bucket(user_id, client_id));
-    let head = tokio::task::spawn_blocking(move || store.head(&bucket)).await.ok()?.ok()?;
-    (head.live_rows > 0).then_some(head.last_op)
+    let read = move || {
+        let mut record = None;
+        let head = store.live_rows(&bucket, |row| record = row.data.parse().ok()).ok()?;
+        Some((head.last_op, record?))
+    };
+    tokio::task::spawn_blocking(read).await.ok()?
 }

@@ -82,6 +82,10 @@ impl Loss {
         (self.gaps, self.before) = (Vec::new(), Some(last_id));
     }
 
+    pub fn has_happened(&self) -> bool {
+        self.before.is_some()
+    }
+
     /// Ends the search, and returns an id above every checkpoint that may have been lost.
     pub fn decide(&mut self) -> Option<OpId> {
         self.gaps.clear();

@@ -49,6 +49,11 @@ impl WriteCeiling {
         (floor.number() >= found).then(|| self.ceiling_above(now, floor))
     }
 
+    /// Whether a cold start found numbers reserved.
+    pub fn was_raised_before(&self) -> bool {
+        self.least > 1
+    }
+
     /// The number after `floor`, if it is reserved. If not, ask again after [`Self::note_raised`].
     pub fn number_after(&mut self, floor: WriteFloor, is_serving: bool, now: Now) -> Option<WriteFloor> {
         if let Some(since) = self.raising_since {

@@ -47,6 +47,8 @@ impl Pending {
 #[derive(Clone, Copy)]
 enum Entry<'a> {
     Floor,
+    /// Present if a cluster before this one, whose disks are gone, assigned numbers.
+    Predecessor,
     /// A client's record, by the name of its bucket.
     Client(&'a str),
     /// How many client ids a user has had.
@@ -96,8 +98,12 @@ impl WriteCheckpoints {
 
     /// Assigns a new number, or returns `None` if none is reserved yet. The caller has just met a marker.
     pub fn advance_floor(&mut self, writer: &mut Writer, is_serving: bool) -> Result<Option<WriteFloor>> {
-        let next = self.ceiling.number_after(write_floor(writer)?, is_serving, writer.now);
-        next.map(|next| self.raise_floor(writer, next).map(|()| next)).transpose()
+        let floor = write_floor(writer)?;
+        let Some(next) = self.ceiling.number_after(floor, is_serving, writer.now) else { return Ok(None) };
+        if floor.0.is_none() && self.ceiling.was_raised_before() {
+            self.set_entry(writer, Entry::Predecessor, &[1], &Outputs::default(), 0)?;
+        }
+        self.raise_floor(writer, next).map(|()| Some(next))
     }
 
     /// Refuses a request at once, or returns it to wait for a marker.
@@ -145,8 +151,15 @@ impl WriteCheckpoints {
             }
             request => request,
         };
-        let after = WriteCheckpoint::after(before, request, floor);
-        let is_repeated = before == Some(after) && matches!(request, WriteRequest::Choose(_));
+        let presumed = match (before, request) {
+            (None, WriteRequest::Choose(_)) if has_lost_records(writer)? => {
+                Some(WriteCheckpoint::Assigned(floor.number()))
+            }
+            _ => before,
+        };
+        let after = WriteCheckpoint::after(presumed, request, floor);
+        let is_repeated =
+            before == Some(after) && matches!(request, WriteRequest::Choose(_) | WriteRequest::Renew(_));
         if before.is_none() {
             self.take_slot(writer, &user_id, &bucket)?;
         } else if is_repeated {
@@ -231,6 +244,12 @@ fn write_floor(writer: &Writer) -> Result<WriteFloor> {
     Ok(WriteFloor(entry(writer, Entry::Floor)?.map(u64::from_le_bytes)))
 }
 
+/// Whether a client without a record may have been sent a number all the same.
+fn has_lost_records(writer: &Writer) -> Result<bool> {
+    Ok(writer.state().identity.recorded.loss.has_happened()
+        || entry::<1>(writer, Entry::Predecessor)?.is_some())
+}
+
 fn client_record(writer: &Writer, bucket: &str) -> Result<Option<WriteCheckpoint>> {
     Ok(entry(writer, Entry::Client(bucket))?.map(|bytes| match u64::from_le_bytes(bytes) {
         bits @ CHOSEN_BIT.. => WriteCheckpoint::Chosen(bits - CHOSEN_BIT),
@@ -242,6 +261,7 @@ fn key_of(writer: &Writer, entry: Entry) -> Key {
     let key = |identity: &[_]| Key::record(TableId::WRITE_CHECKPOINTS, writer.state().seed, identity);
     match entry {
         Entry::Floor => key(&[None]),
+        Entry::Predecessor => key(&[None, None]),
         Entry::Client(bucket) => key(&[Some(bucket)]),
         Entry::ClientCount { user_id } => key(&[Some(user_id), None]),
         Entry::Slot { user_id, slot } => key(&[Some(user_id), Some(&slot.to_string())]),

@@ -37,7 +37,7 @@ async fn write_checkpoints_only_rise_and_outlive_the_leader() {
     let numbers = join_all((0..200).map(|_| rig.write_checkpoint("a", None))).await;
     assert!(numbers.iter().all(|&number| number > first));
     rig.change_leader().await;
-    assert_eq!(Some(rig.write_checkpoint("a", Some(5)).await), numbers.into_iter().max());
+    assert!(Some(rig.write_checkpoint("a", Some(5)).await) > numbers.into_iter().max());
     assert_eq!(rig.write_checkpoint("b", Some(5)).await, 5);
     assert_eq!(rig.write_checkpoint("b", Some(1 << 62)).await, 1 << 62);
     assert_eq!(rig.write_checkpoint("b", None).await, (1 << 62) + 1);
@@ -88,4 +88,10 @@ async fn a_client_that_has_chosen_again_is_not_renewed() {
     let (first, second) = (choose().await, choose().await);
     assert_eq!(renew(first).await, 5);
     assert!(renew(second).await > 1 << 40);
+
+    // A number above the floor stays, in a new op, so that it is renewed only once.
+    rig.write_checkpoint("a", Some(1 << 62)).await;
+    let third = rig.disks.model.lock().last_put();
+    assert_eq!(renew(third).await, 1 << 62);
+    assert!(rig.disks.model.lock().last_put() > third);
 }
