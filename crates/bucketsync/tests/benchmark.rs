@@ -14,10 +14,14 @@ const TABLETS: u64 = 200;
 
 /// Runs `bucketsync-fleet bench` with these flags on a node of its own. Every tablet's rows are judged.
 async fn launch_bench(flags: &str) -> Report {
+    run(&format!("bench --launch 1 {flags}")).await
+}
+
+async fn run(command: &str) -> Report {
     let dir = tempfile::tempdir().unwrap();
     let out = dir.path().join("report");
     let paths = ["--bucketsync", BINARY, "--out", out.to_str().unwrap()];
-    let line = format!("bucketsync-fleet bench --launch 1 --sample 1 --patience 90 --json {flags}");
+    let line = format!("bucketsync-fleet {command} --sample 1 --patience 90 --json");
     Command::try_parse_from(line.split(' ').chain(paths)).unwrap().run().await.unwrap();
     Report::load(&out).unwrap()
 }
@@ -146,4 +150,21 @@ async fn shards_resume_from_their_files_and_their_reports_merge_into_one_wave() 
     assert!(wave.tally.counters.puts < TABLETS * 150, "{:?}", wave.tally.counters);
     let night = wave.tally.downloads[Class::Night as usize];
     assert!(0 < night.needed && night.needed <= night.sent, "{night:?}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn one_nodes_share_is_measured_beside_its_floors_although_the_leader_is_killed() {
+    let report = run("share --tablets 60 --cores 1 --seconds 4 --kill leader").await;
+
+    for name in ["cold_tablets_per_s", "replica_change_us", "leader_change_us", "wave_p99_ms"] {
+        assert!(figure(&report, &format!("share.{name}")) > 0.0, "{name}");
+    }
+    let kinds = Vec::from_iter(report.summary.iter().filter(|figure| figure.name.starts_with("millicores.")));
+    assert!(kinds.len() == 5 && kinds.iter().all(|kind| kind.floor > Some(0.0)), "{kinds:?}");
+    // The herd is as far behind as the wave was: a region's 200 rows, and most of 220 others.
+    assert!(figure(&report, "herd.rows") > 60.0 * 300.0);
+    // Before the night, after the wave, and after the herd.
+    assert!(figure(&report, "checked.tablets_against_postgres") > 2.5 * 60.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
 }

@@ -36,6 +36,8 @@ mod open_files;
 pub mod scenario;
 mod simulator;
 
-pub use fieldline::{Database, Layout, Mix, Pace, Rules, Shape, Stretch, Writer, Written, technician_id};
+pub use fieldline::{
+    CREW_SIZE, Database, Focus, Layout, Mix, Pace, Rules, Shape, Stretch, Writer, Written, technician_id,
+};
 pub use histogram::Latencies;
 pub use simulator::{Arrival, Class, Device, Download, Fleet, Habits, Service, Tally, Wrong};

@@ -2,35 +2,41 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Phase, Report, Section};
 use crate::{Class, Latencies};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figure {
     /// Such as `wave.p99_ms`. The unit is in the name.
     pub name: String,
     pub value: f64,
+    /// The least that it could be on this machine.
+    pub floor: Option<f64>,
 }
 
 impl Figure {
-    /// An integer, or a number with three decimals.
-    pub fn json(&self) -> serde_json::Value {
-        if self.value.fract() == 0.0 {
-            (self.value as i64).into()
-        } else {
-            ((self.value * 1e3).round() / 1e3).into()
-        }
+    /// A field for the value, and one for the floor. Each is an integer, or a number with three decimals.
+    pub fn json(&self) -> impl Iterator<Item = (String, serde_json::Value)> {
+        let number = |value: f64| match value.fract() {
+            0.0 => (value as i64).into(),
+            _ => ((value * 1e3).round() / 1e3).into(),
+        };
+        let floor = self.floor.map(|floor| (format!("{}.floor", self.name), number(floor)));
+        [(self.name.clone(), number(self.value))].into_iter().chain(floor)
     }
 }
 
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let decimals = match self.value.abs() {
+        let decimals = |value: f64| match value.abs() {
             size if size >= 100.0 || size.fract() == 0.0 => 0,
             10.0.. => 1,
             _ => 2,
         };
-        write!(f, "{:<40}{:>12.decimals$}", self.name, self.value)
+        write!(f, "{:<40}{:>12.*}", self.name, decimals(self.value), self.value)?;
+        self.floor.into_iter().try_for_each(|floor| write!(f, "   floor {floor:.*}", decimals(floor)))
     }
 }
 
@@ -43,7 +49,7 @@ struct Figures {
 impl Figures {
     fn add(&mut self, name: &str, value: impl Into<Option<f64>>) {
         if let Some(value) = value.into().filter(|value| value.is_finite()) {
-            self.list.push(Figure { name: format!("{}.{name}", self.group), value });
+            self.list.push(Figure { name: format!("{}.{name}", self.group), value, floor: None });
         }
     }
 
@@ -147,6 +153,7 @@ impl Report {
             figures.count("rows_against_postgres", total.judged_rows);
             figures.count("wrong_answers", total.wrong.count);
         }
+        figures.list.extend_from_slice(&self.summary);
         figures.list
     }
 
@@ -194,6 +201,11 @@ impl Report {
                 let mut with_hold = tally.clone();
                 self.sections.get(&Phase::Steady).inspect(|hold| with_hold.merge(&hold.tally));
                 figures.add("back_to_normal_s", with_hold.time_to_normal().map(|time| time.as_secs_f64()));
+                figures.cpu(section);
+            }
+            Phase::Herd => {
+                figures.group = "herd".into();
+                figures.wave(section);
                 figures.cpu(section);
             }
             Phase::Steady | Phase::Burst => {

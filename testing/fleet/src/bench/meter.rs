@@ -104,13 +104,13 @@ fn tree_usage(pid: u32) -> Option<Usage> {
 
 /// From the process's clock, since `/proc` rounds to 10 ms, which is all that a small phase takes.
 #[cfg(target_os = "linux")]
-fn own_cpu_seconds(pid: u32) -> Option<f64> {
+pub(crate) fn own_cpu_seconds(pid: u32) -> Option<f64> {
     let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid.try_into().ok()?)).ok()?;
     Some(Duration::from(clock.now().ok()?).as_secs_f64())
 }
 
 #[cfg(not(target_os = "linux"))]
-fn own_cpu_seconds(_: u32) -> Option<f64> {
+pub(crate) fn own_cpu_seconds(_: u32) -> Option<f64> {
     None
 }
 

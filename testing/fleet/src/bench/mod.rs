@@ -15,6 +15,8 @@ use bucketsync_client::Mode;
 use tokio::time::{Instant, sleep};
 
 pub use self::figures::Figure;
+#[cfg(target_os = "linux")]
+pub(crate) use self::meter::own_cpu_seconds;
 pub use self::meter::{Meter, Reading, Source};
 pub use self::report::{Phase, Report, Section};
 pub use self::shard::Shard;
@@ -145,14 +147,24 @@ impl Bench {
 
     /// Brings tablets back, each at its own moment. Returns them connected, once all have verified a checkpoint.
     pub async fn wave(&mut self, devices: Vec<Device>, start: SystemTime, over: Duration) -> Result<Fleet> {
+        self.wave_as(Phase::Wave, devices, start, over).await
+    }
+
+    pub(crate) async fn wave_as(
+        &mut self,
+        phase: Phase,
+        devices: Vec<Device>,
+        start: SystemTime,
+        over: Duration,
+    ) -> Result<Fleet> {
         let fleet = self.connect(devices, self.habits, Arrival::Wave { start, over })?;
         clock::sleep_until(clock::micros(start)).await;
         let reading = self.meter.read().await;
         clock::sleep_until(clock::micros(start + over)).await;
         let arrived = fleet.wait_arrived(self.patience).await;
         sleep(WAVE_TAIL).await;
-        self.record(Phase::Wave, &fleet, &reading).await;
-        self.report.section(Phase::Wave).arrival_seconds = over.as_secs_f64();
+        self.record(phase, &fleet, &reading).await;
+        self.report.section(phase).arrival_seconds = over.as_secs_f64();
         arrived.map(|()| fleet)
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::Reading;
+use super::{Figure, Reading};
 use crate::{Latencies, Layout, Tally};
 
 const VERSION: u32 = 1;
@@ -24,6 +24,8 @@ pub enum Phase {
     /// Changes are written in bulk while tablets are away.
     History,
     Wave,
+    /// A wave of a few seconds.
+    Herd,
     /// Every tablet is connected.
     Steady,
     Burst,
@@ -102,6 +104,9 @@ pub struct Report {
     /// Waves of the same tablets at rising rates.
     #[serde(default)]
     pub sweep: Vec<Section>,
+    /// Figures that a command has worked out from its sections. They do not merge.
+    #[serde(default)]
+    pub summary: Vec<Figure>,
     /// Why processes gave up. The figures of such a run leave out the tablets that never finished.
     pub errors: Vec<String>,
 }
@@ -113,6 +118,7 @@ impl Report {
             layout: layout.clone(),
             sections: BTreeMap::new(),
             sweep: Vec::new(),
+            summary: Vec::new(),
             errors: Vec::new(),
         }
     }

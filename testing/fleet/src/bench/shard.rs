@@ -36,6 +36,10 @@ impl FromStr for Shard {
 }
 
 impl Shard {
+    pub fn first_of(count: u64) -> Self {
+        Self { index: 0, count }
+    }
+
     /// Tablets that have never synced. The first keeps rows, whatever the sample, so that every shard is judged.
     pub fn devices(self, layout: &Layout, sample: f64) -> Vec<Device> {
         let device = |number| match number == self.index {

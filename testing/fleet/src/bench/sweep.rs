@@ -43,7 +43,7 @@ impl Bench {
         Ok(())
     }
 
-    async fn copy(&self, devices: &[Device]) -> Result<Vec<Device>> {
+    pub(crate) async fn copy(&self, devices: &[Device]) -> Result<Vec<Device>> {
         let mut copies: Vec<_> = postcard::from_bytes(&postcard::to_stdvec(devices)?)?;
         self.list_buckets(&mut copies).await?;
         Ok(copies)

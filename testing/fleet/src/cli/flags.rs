@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::bench::{Bench, Meter, Report, Shard, Source};
+use crate::bench::{Bench, Figure, Meter, Report, Shard, Source};
 use crate::{Database, Habits, Layout, Rules, Service, Shape};
 use anyhow::{Context, Result};
 use bucketsync_client::{Encoding, Format, Transport, Trust};
@@ -94,7 +94,7 @@ impl Size {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Wire {
+pub enum Wire {
     Ndjson,
     NdjsonGzip,
     NdjsonZstd,
@@ -154,6 +154,23 @@ pub struct Servers {
 }
 
 impl Servers {
+    /// Names no server yet.
+    pub fn new(wire: Vec<Wire>, patience: Duration) -> Self {
+        let (postgres, url, jwt_secret, ca_file, pid, metrics_token, probe) = Default::default();
+        Self {
+            postgres,
+            url,
+            jwt_secret,
+            ca_file,
+            pid,
+            metrics_token,
+            rules: Rules::Buckets,
+            wire,
+            probe,
+            patience,
+        }
+    }
+
     pub async fn database(&self) -> Result<Database> {
         Database::open(self.postgres.as_deref().context("--postgres is needed")?).await
     }
@@ -263,7 +280,7 @@ impl Output {
         report.errors.extend(outcome.err().map(|error| format!("{error:#}")));
         let (figures, mut stdout) = (report.figures(), std::io::stdout().lock());
         if self.json {
-            let fields = figures.into_iter().map(|figure| (figure.name.clone(), figure.json()));
+            let fields = figures.iter().flat_map(Figure::json);
             writeln!(stdout, "{}", serde_json::Value::Object(fields.collect()))?;
         } else {
             for group in figures.chunk_by(|a, b| a.name.split('.').next() == b.name.split('.').next()) {

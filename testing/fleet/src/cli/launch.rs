@@ -1,10 +1,10 @@
 //! A private Postgres and bucketsync cluster for one run of the benchmark.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use crate::bench::{Bench, Meter, Source};
-use crate::{Layout, Rules};
+use crate::{Habits, Layout, Rules};
 use anyhow::{Result, ensure};
 use bucketsync_testkit::{Certificates, Cluster, Node, Postgres, TokenSigner};
 use clap::Args;
@@ -13,7 +13,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use super::flags::Servers;
+use super::flags::{Servers, Wire};
 
 const POSTGRES_SETTINGS: [(&str, &str); 5] = [
     ("shared_buffers", "1GB"),
@@ -64,8 +64,27 @@ pub fn server_binary(given: Option<PathBuf>) -> Result<PathBuf> {
 }
 
 impl Launch {
+    /// With TLS, and no further arguments.
+    pub fn of(bucketsync: Option<PathBuf>, voters: u8) -> Self {
+        Self {
+            launch: None,
+            voters: Some(voters),
+            bucketsync,
+            serve_arg: Vec::new(),
+            no_tls: false,
+            cold: false,
+        }
+    }
+
     /// Returns as soon as the nodes' processes exist, so that their first copy can be timed.
     pub async fn start(&self, nodes: u8, layout: Layout, rules: Rules) -> Result<Launched> {
+        let launched = self.prepare(nodes, layout, rules).await?;
+        launched.cluster.nodes().iter().try_for_each(Node::start)?;
+        Ok(launched)
+    }
+
+    /// Loads Postgres. The caller must start the nodes at once.
+    pub async fn prepare(&self, nodes: u8, layout: Layout, rules: Rules) -> Result<Launched> {
         let binary = server_binary(self.bucketsync.clone())?;
         let voters = self.voters.unwrap_or(if nodes >= 3 { 3 } else { 1 });
         ensure!((1..=nodes).contains(&voters), "--voters must be from 1 to the number of nodes");
@@ -93,9 +112,7 @@ impl Launch {
             .replicas((nodes - voters).into())
             .args(&self.serve_arg.iter().map(String::as_str).collect::<Vec<_>>())
             .build()?;
-        let started = SystemTime::now();
-        cluster.nodes().iter().try_for_each(Node::start)?;
-        Ok(Launched { cluster, postgres, started, binary, certificates, signer })
+        Ok(Launched { cluster, postgres, started: SystemTime::now(), binary, certificates, signer })
     }
 }
 
@@ -108,6 +125,13 @@ impl Launched {
         servers.jwt_secret = Some(self.signer.secret().to_owned());
         servers.pid = self.process_ids().collect();
         servers.metrics_token = None;
+    }
+
+    /// For tablets with no bad habits, and the usual rules.
+    pub async fn bench(&self, wire: &[Wire], patience: Duration) -> Result<Bench> {
+        let mut servers = Servers::new(wire.to_vec(), patience);
+        self.describe(&mut servers);
+        servers.bench(Habits::default()).await
     }
 
     /// Leaves nothing of the nodes' data in their own caches or in the kernel's.
@@ -154,15 +178,30 @@ impl Launched {
         self.certificates.as_ref().map(|dir| dir.path().join("authority.pem"))
     }
 
+    /// Gives up on the work if a node ends by itself.
+    pub async fn guard(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            outcome = work => outcome,
+            death = self.death() => Err(death),
+        }
+    }
+
+    pub fn keep_logs_unless(&self, has_passed: bool) -> Result<()> {
+        if !has_passed {
+            eprintln!("The nodes' logs are in {}", self.cluster.keep_logs()?.display());
+        }
+        Ok(())
+    }
+
     /// Never returns while all nodes run.
-    pub async fn death(&self) -> anyhow::Error {
+    async fn death(&self) -> anyhow::Error {
         loop {
             if let Some((node, status)) =
                 self.cluster.nodes().iter().find_map(|node| Some((node, node.exit_status()?)))
             {
                 return anyhow::anyhow!("node {} ended with {status}", node.index());
             }
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }
 }

@@ -1,20 +1,26 @@
 //! The command line. Progress goes to standard error, and figures to standard output.
 
+mod compaction;
 mod flags;
 mod launch;
 mod phases;
 mod scenarios;
+#[cfg(target_os = "linux")]
+mod share;
 mod whole;
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::bench::Report;
-use crate::{Database, Layout, Rules, Shape};
+use crate::bench::{Bench, Phase, Report};
+use crate::{Database, Layout, Pace, Rules, Shape};
 use anyhow::Result;
 use bucketsync_testkit::{Certificates, TokenSigner};
 
 use self::flags::{Output, Size};
+
+/// A writer has reached its pace by then.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Loads Fieldline, plays its tablets, and times any server that speaks the PowerSync protocol.
 #[derive(clap::Parser)]
@@ -22,6 +28,9 @@ use self::flags::{Output, Size};
 pub enum Command {
     /// Run the whole benchmark in this process
     Bench(Box<whole::Whole>),
+    /// Play one node's share of the full wave against a replica on cores of its own, and show where its CPU goes
+    #[cfg(target_os = "linux")]
+    Share(Box<share::Share>),
     /// Run any schema, sync config and write script against a private node, at several sizes
     Scenario(scenarios::Scenarios),
     /// Make and fill Fieldline's tables, and the publication `powersync`
@@ -69,6 +78,8 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Bench(whole) => whole.run().await?,
+            #[cfg(target_os = "linux")]
+            Self::Share(share) => Box::pin(share.run()).await?,
             Self::Scenario(scenarios) => scenarios.run().await?,
             Self::Load { postgres, size } => drop(load(&postgres, size.layout()).await?),
             Self::Rules { shape, rules } => print!("{}", Layout::new(shape, 1).rules(rules)),
@@ -93,6 +104,11 @@ async fn load(url: &str, layout: Layout) -> Result<Database> {
     let (rows, lookups, buckets) = (layout.slots(), layout.lookup_rows(), layout.buckets());
     let what = format!("loading {rows} rows in {buckets} buckets, and {lookups} lookup rows");
     step(what, Database::load(url, layout)).await
+}
+
+async fn history(bench: &mut Bench, changes: u64, connections: u64) -> Result<()> {
+    let write = bench.write(Phase::History, Pace::Bulk { changes }, connections);
+    step(format!("{changes} changes of history"), write).await
 }
 
 /// Says what is being done, and then how long it took.

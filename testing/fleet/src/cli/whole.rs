@@ -13,10 +13,7 @@ use super::flags::{
 };
 use super::launch::{Launch, Launched};
 use super::phases::stretch;
-use super::step;
-
-/// The writer has reached its pace by the time that the wave starts.
-const HEAD_START: Duration = Duration::from_secs(1);
+use super::{HEAD_START, compaction, history, step};
 
 /// The multiples of the servers' capacity at which `overload` brings tablets back.
 const SWEEP: [f64; 5] = [0.5, 1.0, 2.0, 5.0, 10.0];
@@ -103,14 +100,9 @@ impl Whole {
         let launched = self.launch.start(nodes, self.size.layout(), self.servers.rules).await?;
         launched.describe(&mut self.servers);
         let mut bench = self.servers.bench(self.habits.habits()).await?;
-        let outcome = tokio::select! {
-            outcome = self.measure(&mut bench, Some(&launched)) => outcome,
-            death = launched.death() => Err(death),
-        };
+        let outcome = launched.guard(self.measure(&mut bench, Some(&launched))).await;
         let verdict = self.output.finish(bench.report, outcome);
-        if verdict.is_err() {
-            eprintln!("The nodes' logs are in {}", launched.cluster.keep_logs()?.display());
-        }
+        launched.keep_logs_unless(verdict.is_ok())?;
         verdict
     }
 
@@ -150,9 +142,16 @@ impl Whole {
             let devices = self.fall_behind(bench, devices, launched).await?;
             self.sweep(bench, &devices).await
         } else if wanted(Part::Compaction) {
-            self.compaction(bench, devices, launched.context("`compaction` needs --launch")?).await
+            let (backlog, rate) = (self.backlog(&layout), self.rate(&layout));
+            let load = compaction::Load {
+                backlog,
+                rate,
+                connections: self.connections,
+                steady: self.steady_seconds,
+            };
+            compaction::measure(bench, devices, launched.context("`compaction` needs --launch")?, load).await
         } else {
-            devices.retain(|device| device.tablet().mode() == bucketsync_client::Mode::Full);
+            devices.retain(Device::keeps_rows);
             step("judging", bench.sync(devices)).await.map(drop)
         }
     }
@@ -167,12 +166,10 @@ impl Whole {
         let layout = bench.database.layout().clone();
         let night = self.night.map_or(if layout.shape == Shape::BigRows { 10.0 } else { NIGHT }, f64::from);
         let night = changes_behind(&layout, night);
-        let mut classes = Class::ALL.map(|_| Vec::new());
-        devices.into_iter().for_each(|device| classes[device.class() as usize].push(device));
-        let [fresh, overnight, away] = classes;
+        let [fresh, overnight, away] = Class::divide(devices);
 
         let away = step(format!("syncing the {} tablets that go away", away.len()), bench.sync(away)).await?;
-        self.history(bench, night * u64::from(self.away_nights - 1)).await?;
+        history(bench, night * u64::from(self.away_nights - 1), self.connections).await?;
         if let Some(command) = &self.fold_command {
             step("compacting", shell(command)).await?;
         } else if let Some(launched) = launched {
@@ -180,7 +177,7 @@ impl Whole {
         }
         let overnight =
             step(format!("syncing {} tablets for the night", overnight.len()), bench.sync(overnight)).await?;
-        self.history(bench, night).await?;
+        history(bench, night, self.connections).await?;
         let fresh = fresh.iter().map(|device| Device::new(&layout, device.number(), device.tablet().mode()));
         let mut devices: Vec<_> = fresh.chain(overnight).chain(away).collect();
         bench.list_buckets(&mut devices).await?;
@@ -188,11 +185,6 @@ impl Whole {
             step("restarting, with an empty page cache", launched.make_cold(bench)).await?;
         }
         Ok(devices)
-    }
-
-    async fn history(&self, bench: &mut Bench, changes: u64) -> Result<()> {
-        let write = bench.write(Phase::History, Pace::Bulk { changes }, self.connections);
-        step(format!("{changes} changes of history"), write).await
     }
 
     async fn wave(&self, bench: &mut Bench, devices: Vec<Device>) -> Result<()> {
@@ -231,24 +223,6 @@ impl Whole {
             step(format!("a wave at {times} times {capacity:.0} tablets a second"), point).await?;
         }
         Ok(())
-    }
-
-    /// Lets a backlog pile up uncompacted, and compacts it under connected tablets and steady writes.
-    async fn compaction(&self, bench: &mut Bench, devices: Vec<Device>, launched: &Launched) -> Result<()> {
-        let database = bench.database.clone();
-        launched.compact(&["--pause"]).await?;
-        self.history(bench, self.backlog(database.layout())).await?;
-        let devices = step(format!("syncing {} tablets", devices.len()), bench.sync(devices)).await?;
-        let fleet = bench.attend(devices).await?;
-        let writer =
-            Writer::start(&database, Pace::steady(self.rate(database.layout())), self.connections).await?;
-        bench.watch(Phase::Sync, &fleet, sleep(HEAD_START)).await;
-        bench.hold(Phase::Steady, &fleet, self.steady_seconds).await?;
-        let compacted =
-            step("compacting", bench.watch(Phase::Compacting, &fleet, launched.compact(&[]))).await;
-        bench.hold(Phase::Compacted, &fleet, self.steady_seconds).await?;
-        writer.stop().await.and(compacted)?;
-        step("judging", bench.settle(Phase::Compacted, &fleet)).await
     }
 
     fn backlog(&self, layout: &Layout) -> u64 {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
-use super::layout::{Layout, Table};
+use super::layout::{Layout, Mix, Table};
 use super::load;
 use crate::clock;
 
@@ -49,6 +49,11 @@ impl Database {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// The same database, for writers that are to make other changes than its usual ones.
+    pub fn with_mix(&self, mix: Mix) -> Self {
+        Self { url: self.url.clone(), layout: Arc::new(Layout { mix, ..self.layout().clone() }) }
     }
 
     pub async fn connect(&self) -> Result<Client> {

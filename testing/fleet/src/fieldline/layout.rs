@@ -82,6 +82,16 @@ pub struct Mix {
     pub moves: f64,
     /// Of the changes to rows other than work orders, the share that delete. The next change there inserts.
     pub deletes: f64,
+    /// Only [`Database::with_mix`](super::Database::with_mix) sets this.
+    #[serde(skip)]
+    pub focus: Option<Focus>,
+}
+
+/// The first so many work orders get this share of the transactions. There must be others, which get the rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Focus {
+    pub orders: u64,
+    pub share: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +132,7 @@ impl Layout {
                 turnover: 0.01,
                 moves: 0.02,
                 deletes: 0.05,
+                focus: None,
             },
         };
         // Notices reach a whole region, so their share is what brings the average to its mark.

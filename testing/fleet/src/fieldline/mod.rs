@@ -13,7 +13,7 @@ mod writer;
 pub use database::Database;
 pub use grants::{Listing, Rules};
 pub use keys::{loaded_row, technician_id};
-pub use layout::{Layout, Mix, Shape, Table};
+pub use layout::{CREW_SIZE, Focus, Layout, Mix, Shape, Table};
 pub use record::Stamps;
 pub use schema::expected_rows;
 pub use writer::{Pace, Stretch, Writer, Written};

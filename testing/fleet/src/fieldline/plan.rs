@@ -13,7 +13,7 @@ use rand_distr::Zipf;
 use uuid::Uuid;
 
 use super::keys;
-use super::layout::{Layout, Mix, SEATS, Table};
+use super::layout::{Focus, Layout, Mix, SEATS, Table};
 use super::record::Content;
 use super::schema::Action;
 
@@ -122,6 +122,7 @@ impl Worker {
                 self.popularity.map(|popularity| self.layout.scatter(self.shared.sample(popularity) as u64)),
             )
         };
+        let order = order.map(|order| self.focused(order));
         let worker = match order {
             Some(order) => order / self.layout.orders_per_crew % self.workers,
             None => self.shared.random_range(0..self.workers),
@@ -130,6 +131,14 @@ impl Worker {
             Transaction { changes_before: self.changes, rows, order: order.unwrap_or(0), is_turnover };
         self.changes += rows;
         (transaction, worker == self.index)
+    }
+
+    /// Moves a work order to the like place among those in focus, or among the others.
+    fn focused(&mut self, order: u64) -> u64 {
+        let Some(Focus { orders, share }) = self.layout.mix.focus else { return order };
+        let all = self.layout.orders();
+        let among = if self.shared.random_bool(share) { 0..orders } else { orders..all };
+        among.start + order * (among.end - among.start) / all
     }
 
     /// Appends the transaction's changes, stamped with `due_us`.

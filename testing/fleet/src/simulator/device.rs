@@ -34,6 +34,13 @@ impl Class {
             _ => Self::Night,
         }
     }
+
+    /// The tablets of each class, in the order of [`Class::ALL`].
+    pub fn divide(devices: Vec<Device>) -> [Vec<Device>; 3] {
+        let mut classes = Self::ALL.map(|_| Vec::new());
+        devices.into_iter().for_each(|device| classes[device.class() as usize].push(device));
+        classes
+    }
 }
 
 /// A number in 0..1 that is fixed for a tablet, and independent of its lots for other purposes.
@@ -113,6 +120,10 @@ impl Device {
 
     pub fn class(&self) -> Class {
         Class::of(self.number)
+    }
+
+    pub fn keeps_rows(&self) -> bool {
+        self.tablet.mode() == Mode::Full
     }
 
     /// The id of its technician.

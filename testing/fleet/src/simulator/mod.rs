@@ -20,6 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
 use self::balancer::Balancer;
+#[cfg(target_os = "linux")]
+pub(crate) use self::device::lot;
 pub use self::device::{Class, Device};
 pub use self::habits::Habits;
 pub(crate) use self::judge::first_difference;
@@ -168,6 +170,10 @@ impl Fleet {
 
     pub async fn wait_arrived(&self, patience: Duration) -> Result<()> {
         self.wait("verified no checkpoint", patience, || self.size() - self.arrived()).await
+    }
+
+    pub async fn wait_connected(&self, patience: Duration) -> Result<()> {
+        self.wait("had no stream", patience, || self.size() - self.connected()).await
     }
 
     /// Waits until the tally holds the wait for a live change.

@@ -1,0 +1,65 @@
+//! Gives each node cores of its own. A process starts on the cores of the thread that spawns it.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+const THIS_THREAD: Pid = Pid::from_raw(0);
+const VOTER_CORES: usize = 2;
+
+/// While this lives, the process and what it spawns keep off the nodes' cores.
+pub struct Cores {
+    pub all: CpuSet,
+    /// Of each voter, and then of the replica.
+    pub nodes: Vec<CpuSet>,
+}
+
+impl Cores {
+    pub fn divide(voters: usize, for_replica: usize) -> Result<Self> {
+        let all = sched_getaffinity(THIS_THREAD)?;
+        let mut free: Vec<_> = (0..CpuSet::count()).filter(|&core| all.is_set(core) == Ok(true)).collect();
+        ensure!(free.len() > for_replica, "--cores must leave one of these {} for the load", free.len());
+        let replica = set_of(&free.split_off(free.len() - for_replica))?;
+        let mut nodes = if free.len() >= (voters + 1) * VOTER_CORES {
+            let taken = free.split_off(free.len() - voters * VOTER_CORES);
+            taken.chunks(VOTER_CORES).map(set_of).collect::<Result<_>>()?
+        } else {
+            eprintln!("There are too few cores, so the voters share theirs with the load.");
+            vec![set_of(&free)?; voters]
+        };
+        nodes.push(replica);
+        move_process(&set_of(&free)?)?;
+        Ok(Self { all, nodes })
+    }
+}
+
+impl Drop for Cores {
+    fn drop(&mut self) {
+        let _ = move_process(&self.all);
+    }
+}
+
+/// Does the work on these cores. Threads and processes that it starts stay there.
+pub fn on<T>(cores: &CpuSet, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let before = sched_getaffinity(THIS_THREAD)?;
+    sched_setaffinity(THIS_THREAD, cores)?;
+    let outcome = work();
+    sched_setaffinity(THIS_THREAD, &before)?;
+    outcome
+}
+
+fn set_of(cores: &[usize]) -> Result<CpuSet> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    Ok(set)
+}
+
+fn move_process(cores: &CpuSet) -> Result<()> {
+    for thread in fs::read_dir("/proc/self/task")? {
+        // The thread may have ended.
+        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
+    }
+    Ok(())
+}
