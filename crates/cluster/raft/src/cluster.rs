@@ -185,7 +185,7 @@ impl Cluster {
     /// How long packets are queueing at this node's link: the smoothed round trip less the least seen, to the peer for
     /// which that is least. `None` if no peer has answered for two seconds, or there is none.
     pub fn queue_delay(&self) -> Option<Duration> {
-        self.node.peers.liveness().queue_delay()
+        self.node.peers.detector().queue_delay()
     }
 
     /// Sets what answers requests to this node.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bucketsync_recovery::LOCAL;
+use bucketsync_transport::failure_detector::FailureDetector;
 use tokio::runtime::Handle;
 
 use crate::consensus::barrier::Barrier;
@@ -23,7 +24,7 @@ use crate::membership::known_replicas::KnownReplicas;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
-use crate::peer::{self, Credentials, Endpoint, Liveness, Peers};
+use crate::peer::{self, Credentials, Endpoint, Peers};
 use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::Discovery;
 use crate::recovery::rejoin::Rejoiner;
@@ -105,11 +106,11 @@ pub fn start(
     check_conversion(&log, &seeds)?;
 
     let tasks = Tasks::new(runtime, bulk, seed);
-    let liveness = Arc::<Liveness>::default();
+    let detector = Arc::<FailureDetector>::default();
     let endpoint = network.clone().zip(credentials).map(|(network, credentials)| Endpoint {
         network,
         credentials,
-        liveness: liveness.clone(),
+        detector: detector.clone(),
         spawn: tasks.spawner(),
     });
     let sidecar = |name| Sidecar { dir: dir.clone(), name, workers: workers.clone() };
@@ -121,7 +122,7 @@ pub fn start(
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
-    let peers = Arc::new(Peers::new(endpoint.clone(), liveness.clone(), log.clone()));
+    let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone()));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
     let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone()));
     let storage = Arc::new(Storage::new(log.clone(), applier.clone(), sync_state.clone()));
@@ -243,7 +244,7 @@ pub fn start(
         tasks.spawn(gossip.clone().spread());
         tasks.spawn(known_replicas.keep());
     }
-    tasks.spawn(liveness.keep_time());
+    tasks.spawn(detector.keep_time());
     tasks.spawn_vital("apply the log", applier.run());
     tasks.spawn_vital("trim the log", trimmer.clone().run(age));
     tasks.spawn(exporter.expire());

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::codec::Decoded;
-use crate::liveness::Listener;
+use crate::failure_detector::ConnectionWatch;
 use crate::{CallError, Endpoint, Message, TrafficClass, link};
 
 type Outcome<Reply> = Result<Reply, CallError>;
@@ -62,9 +62,9 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
     }
 
     fn connect(&self, name: &str, class: TrafficClass) -> Connection<Request, Reply> {
-        let Endpoint { network, credentials, liveness, spawn } = self.endpoint.clone();
-        let listener = Listener::new(liveness, class);
-        listener.name_peer(name);
+        let Endpoint { network, credentials, detector, spawn } = self.endpoint.clone();
+        let watch = ConnectionWatch::new(detector, class);
+        watch.name_peer(name);
         let (requests, mut outgoing) = mpsc::unbounded_channel();
         let connection =
             Connection { requests, calls: Arc::new(Calls { waiting: BTreeMap::new(), count: 0 }.into()) };
@@ -76,14 +76,12 @@ impl<Request: Message, Reply: Message> Peers<Request, Reply> {
                 let dialled = tokio::select! {
                     biased;
                     dialled = dial => dialled,
-                    () = listener.no_answer(Instant::now()) => Err(io::Error::new(io::ErrorKind::TimedOut, "no answer")),
+                    () = watch.no_answer(Instant::now()) => Err(io::Error::new(io::ErrorKind::TimedOut, "no answer")),
                 };
                 let ended = match dialled {
                     Ok(socket) => {
-                        link::run(socket, &listener, &mut outgoing, |call, outcome| {
-                            line.finish(call, outcome)
-                        })
-                        .await
+                        link::run(socket, &watch, &mut outgoing, |call, outcome| line.finish(call, outcome))
+                            .await
                     }
                     Err(error) => error,
                 };

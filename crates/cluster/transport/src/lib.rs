@@ -6,10 +6,9 @@
 
 mod client;
 pub mod codec;
+pub mod failure_detector;
 mod handshake;
-mod lateness;
 mod link;
-mod liveness;
 mod network;
 mod server;
 #[cfg(test)]
@@ -23,10 +22,11 @@ use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::failure_detector::FailureDetector;
+
 pub use client::Peers;
 pub use codec::MAX_MESSAGE_BYTES;
 pub use handshake::Credentials;
-pub use liveness::Liveness;
 pub use network::{Network, Socket, Tcp};
 pub use server::{Service, serve};
 
@@ -43,7 +43,7 @@ pub type Spawner = Arc<dyn Fn(TrafficClass, BoxFuture<'static, ()>) + Send + Syn
 pub struct Endpoint {
     pub network: Arc<dyn Network>,
     pub credentials: Arc<Credentials>,
-    pub liveness: Arc<Liveness>,
+    pub detector: Arc<FailureDetector>,
     pub spawn: Spawner,
 }
 

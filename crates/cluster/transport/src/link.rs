@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Socket;
 use crate::codec::{self, Decoded};
-use crate::liveness::Listener;
+use crate::failure_detector::ConnectionWatch;
 
 /// Small messages are read and written together up to this size, and an idle buffer shrinks to it.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -28,15 +28,15 @@ const LARGE_BYTES: usize = 4 << 20;
 /// Returns why the connection ended.
 pub async fn run<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + 'static>(
     socket: Box<dyn Socket>,
-    listener: &Listener,
+    watch: &ConnectionWatch,
     outgoing: &mut mpsc::UnboundedReceiver<(u64, Out)>,
     deliver: impl FnMut(u64, Decoded<In>),
 ) -> io::Error {
     let (reader, writer) = tokio::io::split(socket);
     let Err(error) = tokio::select! {
         biased;
-        ended = receive(reader, listener, deliver) => ended,
-        ended = send(writer, listener.class().keepalive(), outgoing) => ended,
+        ended = receive(reader, watch, deliver) => ended,
+        ended = send(writer, watch.class().keepalive(), outgoing) => ended,
     };
     error
 }
@@ -101,7 +101,7 @@ async fn write(writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Resu
 
 async fn receive<T: DeserializeOwned + Send + 'static>(
     mut reader: impl AsyncRead + Unpin,
-    listener: &Listener,
+    watch: &ConnectionWatch,
     mut deliver: impl FnMut(u64, Decoded<T>),
 ) -> io::Result<Infallible> {
     let mut buffer = Vec::new();
@@ -139,9 +139,9 @@ async fn receive<T: DeserializeOwned + Send + 'static>(
             biased;
             read = reader.read_buf(&mut buffer) => match read? {
                 0 => return Err(io::Error::other("the peer hung up")),
-                _ => listener.hear(since),
+                _ => watch.hear(since),
             },
-            () = listener.silence(since) => {
+            () = watch.silence(since) => {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"));
             }
         }

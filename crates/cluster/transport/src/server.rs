@@ -7,8 +7,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::liveness::Listener;
-use crate::{Endpoint, Liveness, Message, Socket, Spawner, TrafficClass, link};
+use crate::failure_detector::{ConnectionWatch, FailureDetector};
+use crate::{Endpoint, Message, Socket, Spawner, TrafficClass, link};
 
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
@@ -40,11 +40,11 @@ pub async fn serve<S: Service>(endpoint: Endpoint, service_for: impl Fn(IpAddr) 
             }
         };
         let Ok(handshake) = handshakes.clone().try_acquire_owned() else { continue };
-        let (Endpoint { credentials, liveness, spawn, .. }, service) = (endpoint.clone(), service_for(from));
+        let (Endpoint { credentials, detector, spawn, .. }, service) = (endpoint.clone(), service_for(from));
         let open = async move {
             match timeout(HANDSHAKE_TIME, credentials.answer(socket)).await {
                 Ok(Ok((socket, class))) => {
-                    spawn(class, Box::pin(answer_calls(socket, class, service, liveness, spawn.clone())));
+                    spawn(class, Box::pin(answer_calls(socket, class, service, detector, spawn.clone())));
                 }
                 Ok(Err(error)) => tracing::debug!(%from, %error, "refused a peer"),
                 Err(_) => {}
@@ -59,13 +59,13 @@ async fn answer_calls<S: Service>(
     socket: Box<dyn Socket>,
     class: TrafficClass,
     service: S,
-    liveness: Arc<Liveness>,
+    detector: Arc<FailureDetector>,
     spawn: Spawner,
 ) {
     let (replies, mut outgoing) = mpsc::unbounded_channel();
     let (service, calls) = (Arc::new(service), Arc::new(Semaphore::new(MAX_CALLS)));
-    let (listener, mut is_named) = (Listener::new(liveness, class), false);
-    link::run(socket, &listener, &mut outgoing, |call, request| {
+    let (watch, mut is_named) = (ConnectionWatch::new(detector, class), false);
+    link::run(socket, &watch, &mut outgoing, |call, request| {
         let (service, replies) = (service.clone(), replies.clone());
         let request = match request {
             Ok(request) => request,
@@ -75,7 +75,7 @@ async fn answer_calls<S: Service>(
             }
         };
         if !is_named && let Some(caller) = S::caller(&request) {
-            listener.name_peer(caller);
+            watch.name_peer(caller);
             is_named = true;
         }
         let Ok(permit) = calls.clone().try_acquire_owned() else {

@@ -10,10 +10,10 @@ use tokio::sync::mpsc;
 
 use super::*;
 
-fn liveness() -> Arc<Liveness> {
-    let liveness = Arc::<Liveness>::default();
-    tokio::spawn(liveness.clone().keep_time());
-    liveness
+fn detector() -> Arc<FailureDetector> {
+    let detector = Arc::<FailureDetector>::default();
+    tokio::spawn(detector.clone().keep_time());
+    detector
 }
 
 /// What each end makes of a handshake.
@@ -82,7 +82,7 @@ async fn an_older_peer_skips_a_new_field_and_fails_only_the_call_that_it_does_no
     let (name, credentials) =
         (network.local_addr().to_string(), Arc::new(Credentials::new("secret", None, false).unwrap()));
     let spawn: Spawner = Arc::new(|_, task| drop(tokio::spawn(task)));
-    let endpoint = Endpoint { network, credentials, liveness: liveness(), spawn };
+    let endpoint = Endpoint { network, credentials, detector: detector(), spawn };
     tokio::spawn(serve(endpoint.clone(), |_| OldNode));
 
     let peers = Peers::<New, New>::new(endpoint.clone());
@@ -144,11 +144,10 @@ async fn receive(bytes: &[u8]) -> (Vec<u64>, io::Error) {
     let ((mut near, far), (_keep, mut outgoing)) = (duplex(1 << 20), mpsc::unbounded_channel::<(u64, ())>());
     near.write_all(bytes).await.unwrap();
     let mut calls = Vec::new();
-    let listener = liveness::Listener::new(liveness(), TrafficClass::Control);
-    let ended = link::run(Box::new(far), &listener, &mut outgoing, |call, _: codec::Decoded<String>| {
-        calls.push(call)
-    })
-    .await;
+    let watch = failure_detector::ConnectionWatch::new(detector(), TrafficClass::Control);
+    let ended =
+        link::run(Box::new(far), &watch, &mut outgoing, |call, _: codec::Decoded<String>| calls.push(call))
+            .await;
     (calls, ended)
 }
 

@@ -191,7 +191,7 @@ impl Barrier {
         let mut relayed = std::pin::pin!(self.ask(&feeder, true));
         // The nodes above a busy one are probably busy too.
         let patience =
-            RELAY_TIME + 3 * self.busy_gap() + self.peers.liveness().lateness(&feeder).min(RELAY_TIME);
+            RELAY_TIME + 3 * self.busy_gap() + self.peers.detector().lateness(&feeder).min(RELAY_TIME);
         tokio::select! {
             biased;
             point = &mut relayed => return if point.is_ok() { point } else { self.ask_leader().await },

@@ -5,9 +5,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bucketsync_recovery::State;
+use bucketsync_transport::failure_detector::SUSPICION;
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::election_timeout::{DOUBT, Since, wait};
+use crate::consensus::election_timeout::{Since, wait};
 use crate::consensus::voter::Voter;
 use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::tasks::Tasks;
@@ -38,16 +39,18 @@ pub async fn take_part(voter: &Voter, peers: &Peers, tasks: &Tasks, caught_up: i
 /// Asks a leader whose heartbeats have paused whether it still leads. A process that has died refuses at once, and the
 /// call to one that is late waits for as long as the connection lasts.
 async fn check_on_leader(voter: &Voter, peers: &Peers) -> Infallible {
+    let watch = voter.leader_watch();
     loop {
-        let word = voter.word().filter(|word| !word.is_disproved && word.term >= voter.term());
-        let age = word.as_ref().map_or(Duration::ZERO, |word| peers.liveness().awake_since(word.at));
-        let Some(word) = word.filter(|_| age >= DOUBT) else {
-            sleep(DOUBT - age).await;
-            continue;
+        let heartbeat = match watch.suspect(voter.term()) {
+            Ok(heartbeat) => heartbeat,
+            Err(wait) => {
+                sleep(wait).await;
+                continue;
+            }
         };
-        let question = peers.call(&word.leader, TrafficClass::Control, Request::Report { caller: None });
-        let later_word = async {
-            while voter.word().is_some_and(|latest| latest.at == word.at) {
+        let question = peers.call(&heartbeat.leader, TrafficClass::Control, Request::Report { caller: None });
+        let later_heartbeat = async {
+            while watch.last_heartbeat_at() == Some(heartbeat.at) {
                 sleep(CHECK).await;
             }
         };
@@ -56,20 +59,20 @@ async fn check_on_leader(voter: &Voter, peers: &Peers) -> Infallible {
             answer = question => match answer {
                 Ok(Reply::Report { report, .. })
                     if matches!(report.state, State::Voting { is_leader: true, is_connected: true, .. })
-                        && report.lineage == *voter.lineage() => sleep(DOUBT).await,
-                _ => voter.disprove(&word),
+                        && report.lineage == *voter.lineage() => sleep(SUSPICION).await,
+                _ => watch.disprove(&heartbeat),
             },
-            () = later_word => {}
+            () = later_heartbeat => {}
         }
     }
 }
 
 async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks) -> Infallible {
-    let liveness = peers.liveness();
+    let detector = peers.detector();
     let draw = |since| {
         // The punctual voters are the ones that will elect.
         let others = voter.other_voters();
-        let range = wait(since, others.iter().map(|name| liveness.lateness(name)).min().unwrap_or_default());
+        let range = wait(since, others.iter().map(|name| detector.lateness(name)).min().unwrap_or_default());
         (Instant::now(), range.start + (range.end - range.start) * (tasks.random() % 1000) as u32 / 1000)
     };
     let (mut vote, mut voted_at, mut led) = (voter.vote(), Instant::now(), false);
@@ -78,7 +81,7 @@ async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks) -> I
     loop {
         let leads = voter.is_leader();
         if leads && !led {
-            voter.note_election();
+            voter.leader_watch().note_contact(Instant::now());
         }
         led = leads;
         voter.set_cut_off(leads && !voter.is_connected());
@@ -95,13 +98,17 @@ async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks) -> I
             if voted_at.elapsed() >= LASTING {
                 lasting_term = vote.leader_id.term;
             }
-            // Nothing can be amiss until the leader's word is in doubt.
-            let age = voter.word().filter(|_| !leads).map_or(Duration::ZERO, |word| word.at.elapsed());
-            sleep(DOUBT.saturating_sub(age).max(CHECK)).await;
+            // Nothing can be amiss until the leader is suspected.
+            let age = voter
+                .leader_watch()
+                .last_heartbeat_at()
+                .filter(|_| !leads)
+                .map_or(Duration::ZERO, |at| at.elapsed());
+            sleep(SUSPICION.saturating_sub(age).max(CHECK)).await;
             continue;
         }
         let (since, time) = *timer.get_or_insert_with(|| draw(Since::Loss));
-        let left = time.saturating_sub(liveness.awake_since(since));
+        let left = time.saturating_sub(detector.awake_since(since));
         if left.is_zero() {
             voter.end_lease().await;
             let _ = voter.raft().trigger().elect(true).await;

@@ -1,32 +1,7 @@
-//! When a leader counts as gone, and when to stand in its place. These are the decisions alone: `election` acts on them.
+//! How long a voter without a leader waits before it stands.
 
 use std::ops::Range;
 use std::time::Duration;
-
-use tokio::time::Instant;
-
-/// Two heartbeats. A follower that has had none for this long asks the leader whether it still leads.
-pub const DOUBT: Duration = Duration::from_millis(100);
-
-/// The latest call from a leader.
-#[derive(Clone, Debug)]
-pub struct Word {
-    pub leader: String,
-    pub term: u64,
-    pub at: Instant,
-    /// The leader said that it hears from no majority.
-    pub is_cut_off: bool,
-    /// Since then it has refused or closed a connection, or said that it does not lead.
-    pub is_disproved: bool,
-}
-
-impl Word {
-    /// Whether its sender should still be taken to lead. `is_alive` is the verdict on all its signs of life, so a leader
-    /// whose heartbeats are only late keeps its followers.
-    pub fn holds(&self, age: Duration, is_alive: bool) -> bool {
-        !self.is_cut_off && !self.is_disproved && (age < DOUBT || is_alive)
-    }
-}
 
 /// What a voter without a leader is waiting after.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,16 +32,6 @@ pub fn wait(since: Since, lateness: Duration) -> Range<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_late_leader_is_kept_unless_something_proves_it_gone() {
-        let word =
-            Word { leader: "a".into(), term: 1, at: Instant::now(), is_cut_off: false, is_disproved: false };
-        let long = Duration::from_secs(5);
-        assert!(word.holds(long, true) && word.holds(Duration::ZERO, false) && !word.holds(long, false));
-        assert!(!Word { is_cut_off: true, ..word.clone() }.holds(Duration::ZERO, true));
-        assert!(!Word { is_disproved: true, ..word }.holds(DOUBT, true));
-    }
 
     #[test]
     fn waits_lengthen_with_failed_terms_and_lateness_up_to_a_limit() {

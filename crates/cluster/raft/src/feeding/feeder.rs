@@ -77,7 +77,7 @@ impl Feeder {
         if is_new && downstream.len() >= FAN_OUT && !pull.even_if_full {
             return Err(Error::unavailable("the peer feeds enough replicas"));
         }
-        let lease = self.peers.liveness().stretch(&pull.caller, LEASE);
+        let lease = self.peers.detector().stretch(&pull.caller, LEASE);
         self.downstream.renew(&pull.caller, (), lease);
         // It stays in sync for this long while its log stands still, and must not need a copy afterwards.
         self.pins.renew(&pull.caller, pull.from, lease.max(SLOW_DISK));

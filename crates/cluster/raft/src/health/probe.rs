@@ -44,7 +44,7 @@ impl Prober {
                     continue;
                 }
                 let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
-                let is_over = self.peers.liveness().awake_since(confirmed) >= LONGEST_ELECTION;
+                let is_over = self.peers.detector().awake_since(confirmed) >= LONGEST_ELECTION;
                 if is_over || !survey.shows_election(&own, term) {
                     self.sync_state.set(false);
                 }
@@ -63,7 +63,7 @@ impl Prober {
         if let Some(upstream) = self.lifecycle.upstream() {
             names = self.lifecycle.leader_name().into_iter().chain([upstream]).collect();
         }
-        names.iter().map(|name| self.peers.liveness().stretch(name, PATIENCE)).max().unwrap_or(PATIENCE)
+        names.iter().map(|name| self.peers.detector().stretch(name, PATIENCE)).max().unwrap_or(PATIENCE)
     }
 
     fn is_fed(&self) -> bool {
@@ -75,7 +75,7 @@ impl Prober {
 
     /// Whether the leader confirms a read point, and the log then moves towards it, in good time.
     async fn probe(&self) -> bool {
-        let (began, liveness) = (Instant::now(), self.peers.liveness());
+        let (began, detector) = (Instant::now(), self.peers.detector());
         sleep(PROBE_INTERVAL).await;
         let before = self.log.progress().committed;
         let confirmed = async {
@@ -88,14 +88,14 @@ impl Prober {
         let end = tokio::select! {
             biased;
             end = confirmed => end,
-            () = liveness.outlast(began, || self.patience()) => return false,
+            () = detector.outlast(began, || self.patience()) => return false,
         };
         let mut log = self.log.watch();
         let patience = || if self.is_fed() { self.patience().max(SLOW_DISK) } else { self.patience() };
         tokio::select! {
             biased;
             () = until(&mut log, |log| (log.committed >= end).then_some(())) => true,
-            () = liveness.outlast(began, patience) => false,
+            () = detector.outlast(began, patience) => false,
         }
     }
 }

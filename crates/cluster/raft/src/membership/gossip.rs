@@ -170,13 +170,13 @@ impl Gossip {
 
     async fn swap(&self, peer: String) -> String {
         let Some(caller) = self.identity.name() else { return peer };
-        let (liveness, sent) = (self.peers.liveness(), Instant::now());
+        let (detector, sent) = (self.peers.detector(), Instant::now());
         // The time to connect, or to wait out an outage, is no round trip.
-        let was_alive = liveness.is_alive(&peer);
+        let was_alive = detector.is_alive(&peer);
         let request = Request::Gossip { caller, loads: self.board.lock().rumours(sent, |_, _| true) };
         if let Ok(Reply::Gossip(loads)) = self.peers.call(&peer, TrafficClass::Control, request).await {
             if was_alive {
-                liveness.note_round_trip(&peer, sent);
+                detector.note_round_trip(&peer, sent);
             }
             self.learn(loads);
         }

@@ -77,7 +77,7 @@ impl Leadership {
 
     /// That peer has shown that it can call this node.
     pub fn note_caller(&self, name: &str) {
-        self.callers.renew(name, (), self.peers.liveness().stretch(name, CALLER_LEASE));
+        self.callers.renew(name, (), self.peers.detector().stretch(name, CALLER_LEASE));
     }
 
     pub async fn lead_when_elected(&self, voter: &Voter) -> Superseded {

@@ -100,7 +100,7 @@ impl Surveyor {
     }
 
     fn patience(&self, name: &str) -> Duration {
-        self.peers.liveness().stretch(name, PATIENCE)
+        self.peers.detector().stretch(name, PATIENCE)
     }
 
     /// Like `ask`, but a node whose last call timed out is called in the background, and counts as silent meanwhile.

@@ -8,8 +8,9 @@ mod tests;
 
 use std::sync::Arc;
 
+use bucketsync_transport::failure_detector::FailureDetector;
 use bucketsync_transport::{CallError, MAX_MESSAGE_BYTES};
-pub use bucketsync_transport::{Credentials, Endpoint, Liveness, Service, TrafficClass, serve};
+pub use bucketsync_transport::{Credentials, Endpoint, Service, TrafficClass, serve};
 pub use consensus::{
     Append, Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transfer, Transferred,
 };
@@ -25,17 +26,17 @@ const _: () = assert!(MAX_MESSAGE_BYTES >= MAX_ENTRY_BYTES + (4 << 20));
 /// Connections to other nodes. A cluster of one has none.
 pub struct Peers {
     connections: Option<bucketsync_transport::Peers<Call, Result<Reply, Refusal>>>,
-    liveness: Arc<Liveness>,
+    detector: Arc<FailureDetector>,
     log: Arc<Log>,
 }
 
 impl Peers {
-    pub fn new(endpoint: Option<Endpoint>, liveness: Arc<Liveness>, log: Arc<Log>) -> Self {
-        Self { connections: endpoint.map(bucketsync_transport::Peers::new), liveness, log }
+    pub fn new(endpoint: Option<Endpoint>, detector: Arc<FailureDetector>, log: Arc<Log>) -> Self {
+        Self { connections: endpoint.map(bucketsync_transport::Peers::new), detector, log }
     }
 
-    pub fn liveness(&self) -> &Liveness {
-        &self.liveness
+    pub fn detector(&self) -> &Arc<FailureDetector> {
+        &self.detector
     }
 
     /// Sends the request at most once.

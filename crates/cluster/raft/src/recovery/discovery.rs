@@ -16,7 +16,7 @@ use crate::tasks::until;
 use crate::witness::{Reading, WitnessClient};
 
 /// A voter that has heard from no leader for this long surveys the other nodes.
-const SUSPICION: Duration = Duration::from_millis(500);
+const SURVEY_AFTER: Duration = Duration::from_millis(500);
 const CHECK: Duration = Duration::from_millis(200);
 /// A survey that has lasted this long is waiting for a late peer.
 const SLOW_SURVEY: Duration = Duration::from_millis(450);
@@ -118,7 +118,7 @@ impl Discovery {
         let waited = || voter.silence().min(began.elapsed());
         loop {
             sleep(CHECK).await;
-            if voter.silence() < SUSPICION {
+            if voter.silence() < SURVEY_AFTER {
                 continue;
             }
             // A survey may have to wait for a silent peer, and is of little use without the record.

@@ -73,7 +73,7 @@ impl Rejoiner {
             let mut view = self.discovery.view(&observations, credit());
             if let Some((candidacy, since)) = &mut candidacy {
                 // A node that was paused has not been waiting for anyone.
-                view.waited += candidacy.waited(&view, self.peers.liveness().awake_since(*since));
+                view.waited += candidacy.waited(&view, self.peers.detector().awake_since(*since));
             }
             let (is_forced, is_empty) = (view.is_forced, view.own.cluster().is_none());
             let (reason, is_candidate) = match next_step(&view) {

@@ -252,14 +252,14 @@ impl Replica {
     async fn better_feeder(&self, pull: &Pull, feeder: &str, awaited: Option<u64>) -> Option<String> {
         let (name, incarnation) = (&pull.caller, pull.incarnation);
         let answers = self.surveyor.survey(Reach::Everyone).await;
-        let (peers, liveness) = (peer_selection::peers(name, &answers, incarnation), self.peers.liveness());
+        let (peers, detector) = (peer_selection::peers(name, &answers, incarnation), self.peers.detector());
         let mut late: BTreeSet<_> = self.attempts.late_feeders.names();
         late.extend(awaited.map(|_| feeder.to_owned()));
         let feeder_end = peers.iter().find(|peer| peer.name == feeder).map_or(0, |peer| peer.log.end);
         let is_prompter = |peer: &Peer, end| {
             peer.log.end >= end
                 && (feeder_end < end
-                    || liveness.lateness(feeder) > LATE / 2 + 2 * liveness.lateness(peer.name))
+                    || detector.lateness(feeder) > LATE / 2 + 2 * detector.lateness(peer.name))
         };
         let others = peer_selection::feeders(name, &peers, self.storage.log().range().end, &late);
         let is_better =

@@ -5,8 +5,7 @@ mod storage;
 #[cfg(test)]
 mod suite;
 
-use std::time::Duration;
-
+use bucketsync_transport::failure_detector::QUORUM_TIMEOUT;
 pub use network::Dialer;
 use openraft::SnapshotPolicy;
 pub use storage::{Commits, Floor, LogStore};
@@ -15,17 +14,13 @@ use crate::types::Types;
 
 pub type Raft = openraft::Raft<Types, Commits>;
 
-/// A voter that has heard from no leader for this long, or a leader that has heard from no majority,
-/// takes itself to be cut off. It is longer than an election, and is stretched for peers that have been late.
-pub const CUT_OFF: Duration = Duration::from_millis(1500);
-
 pub fn config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 50,
         // `election` decides when to stand. These times only limit a handover, and the maximum is the leader's lease,
         // after which it takes no writes until a majority answers. No read relies on the lease.
         election_timeout_min: 275,
-        election_timeout_max: CUT_OFF.as_millis() as u64,
+        election_timeout_max: QUORUM_TIMEOUT.as_millis() as u64,
         enable_pre_vote: Some(true),
         enable_elect: false,
         enable_leader_restore: Some(false),

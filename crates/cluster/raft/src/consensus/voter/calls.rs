@@ -30,7 +30,7 @@ impl Voter {
                 let request = append.into_raft().map_err(Error::refused)?;
                 let term = request.vote.leader_id.term;
                 if term >= self.term() {
-                    self.hearing.note_call(caller, term, is_cut_off);
+                    self.leader_watch.note_heartbeat(caller, term, is_cut_off);
                 }
                 RaftReply::Append(Appended::of(raft.append_entries(request).await.map_err(stopped)?))
             }

@@ -4,20 +4,21 @@
 //! neither the voter's vote nor, if it is the voter's own, a campaign.
 
 mod calls;
-mod hearing;
+mod connectivity;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bucketsync_recovery::{Admission, AdmissionPoint, Invitation, Lineage};
+use bucketsync_transport::failure_detector::LeaderWatch;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use openraft::{RaftMetrics, ServerState};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use self::hearing::Hearing;
 use crate::Error;
 use crate::consensus::adapter::{self, Dialer, Floor, LogStore, Raft};
 use crate::log::Log;
@@ -54,7 +55,9 @@ pub struct Voter {
     /// The leader, once it has said that this node needs a copy.
     behind: watch::Sender<Option<String>>,
     peers: Arc<Peers>,
-    hearing: Hearing,
+    leader_watch: LeaderWatch,
+    /// It leads, but hears from no majority. Every call says so.
+    is_cut_off: Arc<AtomicBool>,
 }
 
 impl Voter {
@@ -67,14 +70,15 @@ impl Voter {
         );
         let (store, commits, floor) = LogStore::new(log.clone(), Some(vote));
         let (roster, incarnation) = (watch::Sender::new(roster), admission.admission_point().incarnation);
-        let hearing = Hearing::default();
+        let (leader_watch, is_cut_off) =
+            (LeaderWatch::new(peers.detector().clone()), Arc::<AtomicBool>::default());
         let dialer = Dialer {
             peers: peers.clone(),
             name: name.clone(),
             process,
             incarnation,
             roster: roster.subscribe(),
-            is_cut_off: hearing.cut_off_flag(),
+            is_cut_off: is_cut_off.clone(),
         };
         let config = adapter::config().validate().map_err(io::Error::other)?;
         let raft = Raft::new(id_of(&name), config.into(), dialer, store.clone(), commits).await;
@@ -91,7 +95,8 @@ impl Voter {
             floor,
             behind,
             peers,
-            hearing,
+            leader_watch,
+            is_cut_off,
         }))
     }
 

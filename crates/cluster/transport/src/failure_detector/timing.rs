@@ -3,13 +3,17 @@
 //! Load does not silence a peer out of the blue. Queues grow and packets go missing first, which shows as round trips
 //! and keepalives that come late. So a peer that has been punctual is soon given up, and one that has been late is not.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// The silence after which a punctual peer counts as dead, and the silence after which any peer does.
 pub const PATIENCE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(6));
+/// A voter that has heard from no leader for this long, or a leader that has heard from no majority, takes itself to be
+/// cut off, unless its peers are only late. It is longer than an election.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Two heartbeats. A follower that has had none for this long suspects its leader, and asks whether it still leads.
+pub const SUSPICION: Duration = Duration::from_millis(100);
 /// How many times its worst recent delay a peer may stay silent. A lost packet costs one such delay, and a run of
 /// losses several.
 const DELAYS_TOLERATED: u32 = 5;
@@ -83,42 +87,6 @@ impl Timing {
     }
 }
 
-/// The times in which this node itself was not running. It could not have heard anyone then.
-pub struct Stalls {
-    ticked: Instant,
-    /// The start and end of each of the latest stalls, oldest first.
-    spans: VecDeque<(Instant, Instant)>,
-}
-
-impl Stalls {
-    pub const TICK: Duration = Duration::from_millis(100);
-    const KEPT: usize = 256;
-
-    pub fn new(now: Instant) -> Self {
-        Self { ticked: now, spans: VecDeque::new() }
-    }
-
-    /// The stall that is under way, if the next tick is overdue.
-    fn overdue(&self, now: Instant) -> Option<(Instant, Instant)> {
-        Some((self.ticked + Self::TICK * 3 / 2, now)).filter(|(due, now)| due < now)
-    }
-
-    pub fn tick(&mut self, now: Instant) {
-        self.spans.extend(self.overdue(now));
-        if self.spans.len() > Self::KEPT {
-            self.spans.pop_front();
-        }
-        self.ticked = now;
-    }
-
-    /// For how much of the time since `then` this node has been running.
-    pub fn awake_since(&self, then: Instant, now: Instant) -> Duration {
-        let spans = self.overdue(now).into_iter().chain(self.spans.iter().rev().copied());
-        let lost = spans.take_while(|&(_, end)| end > then).map(|(start, end)| end - start.max(then));
-        (now - then).saturating_sub(lost.sum())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,18 +114,5 @@ mod tests {
         timing.note_round_trip(ms(1), start);
         (1..=700).for_each(|second| timing.note_round_trip(ms(50), start + ms(1000 * second)));
         assert!(timing.queue_delay(start + ms(700_000)).unwrap() < ms(1));
-    }
-
-    #[test]
-    fn time_in_which_this_node_did_not_run_is_not_silence() {
-        let start = Instant::now();
-        let mut stalls = Stalls::new(start);
-        (1..=2).for_each(|tick| stalls.tick(start + ms(100 * tick)));
-        assert_eq!(stalls.awake_since(start, start + ms(230)), ms(230));
-        // The stall counts even before the next tick has seen it.
-        assert_eq!(stalls.awake_since(start, start + ms(5000)), ms(350));
-        stalls.tick(start + ms(5000));
-        assert_eq!(stalls.awake_since(start, start + ms(5040)), ms(390));
-        assert_eq!(stalls.awake_since(start + ms(5010), start + ms(5040)), ms(30));
     }
 }

@@ -7,44 +7,42 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::TrafficClass;
-use crate::lateness::{PATIENCE, Stalls, Timing};
+use super::pauses::Pauses;
+use super::timing::{PATIENCE, QUORUM_TIMEOUT, Timing};
 
 /// A peer that has had no connection and given no sign for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(600);
-/// How many times longer a connection may be silent, if its peer is heard on another.
-const ALIVE_FACTOR: u32 = 4;
 
 #[derive(Default)]
-struct Signs {
-    heard: Option<Instant>,
-    timing: Timing,
+pub(super) struct Signs {
+    pub heard: Option<Instant>,
+    pub timing: Timing,
 }
 
-/// What this node knows of whether its peers are alive. [`Liveness::keep_time`] must be running.
-pub struct Liveness {
-    stalls: Mutex<Stalls>,
+/// What this node knows of whether its peers are alive. [`FailureDetector::keep_time`] must be running.
+pub struct FailureDetector {
+    pauses: Mutex<Pauses>,
     peers: Mutex<BTreeMap<String, Arc<Mutex<Signs>>>>,
 }
 
-impl Default for Liveness {
+impl Default for FailureDetector {
     fn default() -> Self {
-        Self { stalls: Stalls::new(Instant::now()).into(), peers: Mutex::default() }
+        Self { pauses: Pauses::new(Instant::now()).into(), peers: Mutex::default() }
     }
 }
 
-impl Liveness {
+impl FailureDetector {
     /// Notices when this node is not running. It belongs on the runtime that reads the connections.
     pub async fn keep_time(self: Arc<Self>) {
         loop {
-            self.stalls.lock().tick(Instant::now());
-            sleep(Stalls::TICK).await;
+            self.pauses.lock().tick(Instant::now());
+            sleep(Pauses::TICK).await;
         }
     }
 
     /// The time since `then`, less that in which this node was paused or starved.
     pub fn awake_since(&self, then: Instant) -> Duration {
-        self.stalls.lock().awake_since(then, Instant::now())
+        self.pauses.lock().awake_since(then, Instant::now())
     }
 
     /// Resolves once this node has been running for `limit()` since `then`. The limit may change meanwhile.
@@ -54,7 +52,7 @@ impl Liveness {
         }
     }
 
-    fn signs(&self, name: &str) -> Arc<Mutex<Signs>> {
+    pub(super) fn signs(&self, name: &str) -> Arc<Mutex<Signs>> {
         let mut peers = self.peers.lock();
         if let Some(signs) = peers.get(name) {
             return signs.clone();
@@ -64,13 +62,18 @@ impl Liveness {
         peers.entry(name.to_owned()).or_default().clone()
     }
 
-    fn shows_life(&self, signs: &Signs) -> bool {
+    pub(super) fn shows_life(&self, signs: &Signs) -> bool {
         signs.heard.is_some_and(|heard| self.awake_since(heard) < signs.timing.patience(Instant::now()))
     }
 
     /// Whether anything has come from that peer, on any connection, as recently as its lateness leads one to expect.
     pub fn is_alive(&self, name: &str) -> bool {
         self.shows_life(&self.signs(name).lock())
+    }
+
+    /// On the leader: whether a member that last acknowledged a heartbeat at that moment still counts towards its majority.
+    pub fn is_answering(&self, name: &str, acknowledged: Instant) -> bool {
+        self.awake_since(acknowledged) < self.stretch(name, QUORUM_TIMEOUT)
     }
 
     /// The worst recent delay of what has come from that peer.
@@ -97,58 +100,6 @@ impl Liveness {
     }
 }
 
-fn stretch(signs: &Signs, limit: Duration) -> Duration {
+pub(super) fn stretch(signs: &Signs, limit: Duration) -> Duration {
     limit + 2 * (signs.timing.patience(Instant::now()) - PATIENCE.0)
-}
-
-/// Tells [`Liveness`] what one connection hears, and tells the connection when to give up.
-pub struct Listener {
-    liveness: Arc<Liveness>,
-    class: TrafficClass,
-    /// The peer's signs of life. Until the peer's name is known, they are this connection's alone.
-    signs: Mutex<Arc<Mutex<Signs>>>,
-}
-
-impl Listener {
-    pub fn new(liveness: Arc<Liveness>, class: TrafficClass) -> Self {
-        Self { liveness, class, signs: Mutex::default() }
-    }
-
-    pub fn class(&self) -> TrafficClass {
-        self.class
-    }
-
-    pub fn name_peer(&self, name: &str) {
-        *self.signs.lock() = self.liveness.signs(name);
-    }
-
-    /// Notes that bytes have come, after a wait that began at `since`.
-    pub fn hear(&self, since: Instant) {
-        let (now, signs) = (Instant::now(), self.signs.lock());
-        let mut signs = signs.lock();
-        signs.heard = Some(now);
-        // A copy gives way to other work, so its delays say little of the peer.
-        if now - since > self.class.keepalive() && self.class != TrafficClass::Copy {
-            signs
-                .timing
-                .note_delay(self.liveness.awake_since(since).saturating_sub(self.class.keepalive()), now);
-        }
-    }
-
-    /// Resolves when a connection that has been silent from `since` should be given up.
-    pub async fn silence(&self, since: Instant) {
-        let limit = || {
-            let signs = self.signs.lock();
-            let signs = signs.lock();
-            let is_heard_elsewhere = signs.heard > Some(since) && self.liveness.shows_life(&signs);
-            stretch(&signs, self.class.patience()) * if is_heard_elsewhere { ALIVE_FACTOR } else { 1 }
-        };
-        sleep(self.class.patience()).await;
-        self.liveness.outlast(since, limit).await;
-    }
-
-    /// Resolves when a connection that began to open at `since` should be given up.
-    pub async fn no_answer(&self, since: Instant) {
-        self.liveness.outlast(since, || 2 * stretch(&self.signs.lock().lock(), self.class.patience())).await;
-    }
 }
