@@ -74,10 +74,6 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     let gone = node.cluster.absent(forget).await;
     let names = known_names(&node, &gone).await;
     let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
-    // An older leader does not report its leftovers.
-    if let Some(Err(why)) = seals.iter().find(|seal| matches!(seal, Err(Refusal::Invalid(_)))) {
-        return Err(Refused::unavailable(format!("nothing was erased: {why}; finish the upgrade first")));
-    }
     let before = open_era(&node, checkpoint).await?;
 
     let erase_on = async |(name, sealed): (&String, Result<Sealed, Refusal>)| {

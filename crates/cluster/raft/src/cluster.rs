@@ -1,6 +1,6 @@
 //! The handle that the rest of a node holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -247,6 +247,18 @@ impl Cluster {
     /// The read replicas that have held the cluster's data and do not answer now. The voters first forget those that are
     /// `gone`. A voter that does not answer is left out, and so still remembers them.
     pub async fn absent_replicas(&self, gone: &[String]) -> Vec<String> {
+        self.absent(self.known_replicas(gone).await.into_iter().collect()).await
+    }
+
+    /// The [`REVISION`](crate::REVISION) of every member, and of every read replica that a voter remembers. It is `None`
+    /// for one that does not answer.
+    pub async fn revisions(&self) -> BTreeMap<String, Option<u32>> {
+        let mut names = self.known_replicas(&[]).await;
+        names.extend(self.known_names().await);
+        self.node.surveyor.revisions(names.into_iter().collect()).await
+    }
+
+    async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.node.storage.log().membership()).voters();
         let ask = async |voter: &String| match timeout(
             LEADER_WAIT,
@@ -257,8 +269,7 @@ impl Cluster {
             Ok(Ok(Reply::Replicas(names))) => names,
             _ => Vec::new(),
         };
-        let names = BTreeSet::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
-        self.absent(names.into_iter().collect()).await
+        join_all(voters.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Those of `names` under which no node of this cluster answers.

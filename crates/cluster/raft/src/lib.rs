@@ -56,6 +56,7 @@ pub use host::may_outlast_erasure;
 pub use machine::{Entry, MAX_ENTRY_BYTES, Machine};
 pub use membership::gossip::{Load, MAX_LOAD_BYTES};
 pub use options::{Options, Peering, Tuning};
+pub use peer::revision::REVISION;
 pub use service::Handler;
 pub use status::{Member, NodeStatus, Role};
 pub use witness::{MemoryWitness, Witness};

@@ -19,7 +19,7 @@ use crate::membership::known_replicas::KnownReplicas;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
-use crate::peer::{self, Call, Refusal, Reply, Request};
+use crate::peer::{self, Call, Refusal, Reply, Request, revision};
 use crate::tasks::Tasks;
 use crate::types::named;
 use crate::{Error, MAX_ENTRY_BYTES};
@@ -153,7 +153,11 @@ impl peer::Service for Connection {
     type Request = Call;
     type Reply = Result<Reply, Refusal>;
 
-    async fn answer(&self, Call { to, mut request, history }: Call) -> Result<Reply, Refusal> {
+    async fn answer(&self, call: Call) -> Result<Reply, Refusal> {
+        if revision::is_from_too_old_a_release(&call) {
+            return Err(Refusal::Invalid(revision::too_old("the caller")));
+        }
+        let Call { to, mut request, history } = call;
         let Service { identity, log, lifecycle, known_replicas, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_cluster::Role;
-use bucketsync_ingest::{Phase, Refusal, Status, is_torn_down};
+use bucketsync_ingest::{Phase, Status, is_torn_down};
 use bucketsync_postgres::{Replication, Source};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -115,11 +115,7 @@ pub async fn nobody_reaches_source(node: &Arc<Node>, others: &[String]) -> bool 
     let trial = Trial::ReachSource;
     let (own, theirs) =
         tokio::join!(trial.take(node), node.ask_each::<Outcome>(others, Question::Trial(trial), TRIAL_LIMIT));
-    // A voter of an earlier release does not know the question.
-    !own.passed
-        && theirs
-            .iter()
-            .all(|it| it.as_ref().map_or_else(|why| !matches!(why, Refusal::Invalid(_)), |it| !it.passed))
+    !own.passed && theirs.iter().flatten().all(|it| !it.passed)
 }
 
 /// Keeps handovers apart.

@@ -12,6 +12,7 @@ use crate::host::WallClock;
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
+use crate::peer::revision::REVISION;
 use crate::peer::{Details, Display};
 use crate::storage::Storage;
 use crate::storage::sync_state::SyncState;
@@ -100,6 +101,7 @@ impl Reporter {
             receivers: self.exporter.receivers(),
             relays: self.exporter.relayed_incarnation(),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
+            revision: REVISION,
             status: Display::of(&self.status()),
         }
     }

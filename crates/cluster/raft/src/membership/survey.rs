@@ -96,6 +96,10 @@ impl Surveyor {
         }
         let Reply::Report { report, details, caller_ip } = reply? else { return Err(unexpected_reply()) };
         self.identity.note_answer(name, report.process, caller_ip);
+        if details.revision == 0 {
+            let check = timeout(self.patience(name), self.peers.check_release(name, report.process));
+            check.await.map_err(|_| no_answer(name))??;
+        }
         Ok((*report, *details))
     }
 
@@ -244,6 +248,14 @@ impl Surveyor {
         let survey = self.gather(Reach::Members, names.clone(), ask).await.survey;
         names.retain(|name| !survey.reports.contains_key(name));
         names
+    }
+
+    /// The revision of each of these nodes' programs, or `None` if it does not answer as a node of this cluster.
+    pub async fn revisions(&self, names: Vec<String>) -> BTreeMap<String, Option<u32>> {
+        let ask = |name: String| async move { (self.ask(&name).await, name) };
+        let Answers { survey, details, .. } = self.gather(Reach::Members, names.clone(), ask).await;
+        let revision = |name: &String| survey.reports.contains_key(name).then(|| details[name].revision);
+        names.iter().map(|name| (name.clone(), revision(name))).collect()
     }
 
     /// The names of all members, and of the read replicas that have called lately, whether or not they answer now.

@@ -171,6 +171,9 @@ pub struct Details {
     /// Its clock, since 1970.
     #[serde(default)]
     pub date: Option<Duration>,
+    /// The [`REVISION`](crate::REVISION) of its program.
+    #[serde(default)]
+    pub revision: u32,
     pub status: Display,
 }
 

@@ -2,6 +2,7 @@
 
 mod consensus;
 mod message;
+pub mod revision;
 pub mod roster;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ pub use message::{
     Call, Details, Display, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal, Reply, Request, Rumour,
 };
 
+use crate::leases::Leases;
 use crate::log::Log;
 use crate::{Error, MAX_ENTRY_BYTES};
 
@@ -28,11 +30,18 @@ pub struct Peers {
     connections: Option<bucketsync_transport::Peers<Call, Result<Reply, Refusal>>>,
     detector: Arc<FailureDetector>,
     log: Arc<Log>,
+    /// Each peer's process that has been probed for its release, and whether it passed.
+    probed: Leases<(u64, bool)>,
 }
 
 impl Peers {
     pub fn new(endpoint: Option<Endpoint>, detector: Arc<FailureDetector>, log: Arc<Log>) -> Self {
-        Self { connections: endpoint.map(bucketsync_transport::Peers::new), detector, log }
+        Self {
+            connections: endpoint.map(bucketsync_transport::Peers::new),
+            detector,
+            log,
+            probed: Leases::default(),
+        }
     }
 
     pub fn detector(&self) -> &Arc<FailureDetector> {
@@ -60,6 +69,28 @@ impl Peers {
             Err(CallError::Failed(reason)) => Err(Error::Unavailable(reason)),
             Err(CallError::Stopped) => Err(Error::Stopped),
         }
+    }
+
+    /// Fails if that process, which has named no revision, is too old to share a cluster with this one.
+    pub async fn check_release(&self, name: &str, process: u64) -> Result<(), Error> {
+        let Some(peers) = &self.connections else { return Ok(()) };
+        let is_supported = match self.probed.current().remove(name) {
+            Some((probed, is_supported)) if probed == process => is_supported,
+            _ => {
+                let call = Call { to: name.to_owned(), request: revision::probe(), history: None };
+                let is_supported = match peers.call(name, TrafficClass::Control, call).await {
+                    Ok(_) => true,
+                    Err(error) if revision::fails_probe(&error) => {
+                        tracing::warn!("{}", revision::too_old(name));
+                        false
+                    }
+                    Err(error) => return Err(Error::unavailable(error)),
+                };
+                self.probed.renew(name, (process, is_supported), revision::VERDICT_LIFETIME);
+                is_supported
+            }
+        };
+        is_supported.then_some(()).ok_or_else(|| Error::Unavailable(revision::too_old(name)))
     }
 
     pub fn hang_up(&self, name: &str, class: TrafficClass) {
