@@ -222,16 +222,16 @@ async fn a_new_leader_ends_the_barrier_that_the_last_one_left_waiting() {
     standby.stop().unwrap();
     // A node that is killed cannot cancel its barrier, as one that is stopped does. The second is another cluster's.
     let mut sessions = Vec::new();
-    for name in ["bucketsync barrier", "bucketsync barrier other_"] {
+    for prefix in ["", "other_"] {
         let client = rig.postgres.client().await.unwrap();
-        let sql =
-            format!("SET application_name = '{name}'; SELECT pg_logical_emit_message(true, 'left', '')");
+        client.batch_execute("SET application_name = 'bucketsync barrier'").await.unwrap();
+        let sql = format!("/* slot prefix {prefix} */ SELECT pg_logical_emit_message(true, 'left', '')");
         sessions.push(tokio::spawn(async move { client.batch_execute(&sql).await }));
     }
-    let left = "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'left' ORDER BY 1";
-    until_sql(&rig, left, "bucketsync barrier\nbucketsync barrier other_").await;
+    let left = "SELECT query ~ 'other_' FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'left' ORDER BY 1";
+    until_sql(&rig, left, "f\nt").await;
     rig.lead();
-    until_sql(&rig, left, "bucketsync barrier other_").await;
+    until_sql(&rig, left, "t").await;
     assert!(!is_fit(&rig).await, "validation missed the absent standby");
 }
 

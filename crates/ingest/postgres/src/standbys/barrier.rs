@@ -27,14 +27,16 @@ pub(crate) struct Barrier {
     options: ConnectOptions,
 }
 
-fn application_name(slot_prefix: &str) -> String {
-    format!("bucketsync barrier {slot_prefix}").trim_end().into()
+const APPLICATION_NAME: &str = "bucketsync barrier";
+
+/// Starts a barrier's SQL, to tell one cluster's from another's.
+fn label(slot_prefix: &str) -> String {
+    format!("/* slot prefix {slot_prefix} */")
 }
 
 impl Barrier {
-    pub async fn connect(options: &ConnectOptions, slot_prefix: &str) -> Result<Self> {
-        let connection =
-            Connection::connect(options, &application_name(slot_prefix), net::Purpose::Barrier).await?;
+    pub async fn connect(options: &ConnectOptions) -> Result<Self> {
+        let connection = Connection::connect(options, APPLICATION_NAME, net::Purpose::Barrier).await?;
         Ok(Self { connection, options: options.clone() })
     }
 
@@ -50,11 +52,12 @@ impl Barrier {
     }
 
     /// Returns a position that the standbys have reached, or `None` if someone has cancelled the wait.
-    pub async fn pass(&mut self, level: CommitLevel) -> Result<Option<Lsn>> {
+    pub async fn pass(&mut self, level: CommitLevel, slot_prefix: &str) -> Result<Option<Lsn>> {
         let level = if level == CommitLevel::Write { "remote_write" } else { "on" };
         let sql = format!(
-            "BEGIN; SET LOCAL synchronous_commit = {level}; SET LOCAL client_min_messages = warning;
-             SELECT pg_logical_emit_message(true, '{BARRIER_PREFIX}', ''); COMMIT"
+            "{} BEGIN; SET LOCAL synchronous_commit = {level}; SET LOCAL client_min_messages = warning;
+             SELECT pg_logical_emit_message(true, '{BARRIER_PREFIX}', ''); COMMIT",
+            label(slot_prefix)
         );
         let cancelled = self.connection.cancelled_waits;
         let position = Row::first(&self.connection.query_or_cancel(&sql, &self.options).await?)?.get(0)?;
@@ -64,12 +67,13 @@ impl Barrier {
 
 impl Source {
     /// Call it on taking the claim. A session that waits for a standby notices neither a closed socket nor any timeout.
+    /// One that shows no label may be ours too, and its owner would only have to connect again.
     pub(crate) async fn end_earlier_barriers(&self, slot_prefix: &str) -> Result<()> {
         let sql = format!(
             "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-             WHERE application_name = {} AND datname = current_database() AND usename = current_user
-               AND wait_event = 'SyncRep'",
-            escape_literal(&application_name(slot_prefix))
+             WHERE application_name = '{APPLICATION_NAME}' AND datname = current_database() AND usename = current_user
+               AND wait_event = 'SyncRep' AND (starts_with(query, {}) OR NOT starts_with(query, '/*'))",
+            escape_literal(&label(slot_prefix))
         );
         self.query(&sql).await.map(drop)
     }

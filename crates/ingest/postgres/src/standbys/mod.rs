@@ -80,7 +80,7 @@ impl Standbys {
         if self.waiting.is_none() {
             self.begin_barrier().await?;
         } else if self.asked_at.elapsed() >= RECHECK_INTERVAL {
-            let mut other = Barrier::connect(&self.options, &self.slot_prefix).await?;
+            let mut other = Barrier::connect(&self.options).await?;
             (self.are_awaited, self.asked_at) = (other.commit_level().await?.waits(), Instant::now());
             // The application then goes on writing, and our open transaction would hold back its vacuums.
             self.waiting.take_if(|it| !self.are_awaited && !it.is_finished());
@@ -105,14 +105,15 @@ impl Standbys {
         }
         let mut barrier = match self.idle.take() {
             Some(barrier) => barrier,
-            None => Barrier::connect(&self.options, &self.slot_prefix).await?,
+            None => Barrier::connect(&self.options).await?,
         };
         let (level, has_wildcard) = (barrier.commit_level().await?, self.names.has_wildcard());
         (self.are_awaited, self.asked_at) = (level.waits(), Instant::now());
         if self.are_awaited || has_wildcard {
             let level = if has_wildcard { barrier::CommitLevel::Flush } else { level };
+            let slot_prefix = self.slot_prefix.clone();
             self.waiting = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                barrier.pass(level).await.map(|confirmed| (barrier, confirmed))
+                barrier.pass(level, &slot_prefix).await.map(|confirmed| (barrier, confirmed))
             })));
         }
         Ok(())

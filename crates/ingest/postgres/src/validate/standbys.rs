@@ -15,7 +15,7 @@ impl Source {
         slot_prefix: &str,
     ) -> Result<Vec<Finding>> {
         let mut report = Report::default();
-        self.check_connected(options, slot_prefix, &mut report).await?;
+        self.check_connected(options, &mut report).await?;
         for found in stranded::find(options, slot_prefix).await {
             let host = format!("{}:{}", found.host.name, found.host.port);
             for slot in &found.names {
@@ -32,12 +32,7 @@ impl Source {
         Ok(report.findings)
     }
 
-    async fn check_connected(
-        &self,
-        options: &ConnectOptions,
-        slot_prefix: &str,
-        report: &mut Report,
-    ) -> Result<()> {
+    async fn check_connected(&self, options: &ConnectOptions, report: &mut Report) -> Result<()> {
         let setting: String = Row::first(&self.query("SHOW synchronous_standby_names").await?)?.get(0)?;
         let names = StandbyNames::parse(&setting);
         if names.is_empty() {
@@ -59,7 +54,7 @@ impl Source {
             names.needed
         );
         let fix = "start the standby, or change synchronous_standby_names";
-        if Barrier::connect(options, slot_prefix).await?.commit_level().await?.waits() {
+        if Barrier::connect(options).await?.commit_level().await?.waits() {
             report.error(None, format!("{lack}, so no commit is published"), fix);
         } else if names.has_wildcard() {
             report.warn(None, format!("{lack}, so the slot cannot move and holds WAL"), fix);
