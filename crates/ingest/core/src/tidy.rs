@@ -104,6 +104,7 @@ fn tidied<'a>(record: &RowRecord<'a>, rules: &Rules, is_tracked: bool) -> RowRec
     let outputs = record.outputs.iter().filter(|live| rules.target(live.place.definition).is_some());
     RowRecord {
         copies: record.copies,
+        marks_key: record.marks_key && is_tracked,
         kept: record.kept.filter(|_| is_tracked),
         inputs: if is_tracked { record.inputs } else { &[] },
         is_left_out: record.is_left_out && is_tracked,

@@ -216,6 +216,9 @@ pub struct Table {
     #[serde(default)]
     pub last_column: i16,
     pub identity: ReplicaIdentity,
+    /// Whether the key is only what all of its partitions log of an old row. Nothing makes that unique in the whole table.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_key_presumed: bool,
     /// Whether its own replica identity is FULL, in which case the stream does not say what its key is.
     #[serde(default)]
     pub logs_whole_rows: bool,

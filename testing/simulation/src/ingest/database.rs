@@ -193,6 +193,7 @@ impl FakeTable {
             } else {
                 ReplicaIdentity::Full { key: None }
             },
+            is_key_presumed: false,
             logs_whole_rows: !self.has_key,
             primary_key: self.has_key.then_some(oid),
             filtered_by: None,

@@ -112,7 +112,7 @@ impl Task {
         }
         let Some(seen) = seen else { return Ok(()) };
         let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
-        let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_key());
+        let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_unique_key());
         self.recount(id, &seen, is_whole, has_key).await?;
         if job.is_counted { self.count_touched(id, &seen).await } else { Ok(()) }
     }

@@ -17,6 +17,7 @@ const HAS_KEPT: u8 = 1;
 const HAS_COPIES: u8 = 2;
 const IS_LEFT_OUT: u8 = 4;
 const HAS_INPUTS: u8 = 8;
+const MARKS_KEY: u8 = 16;
 
 const HAS_TYPE: u8 = 1;
 const HAS_ID: u8 = 2;
@@ -146,6 +147,8 @@ pub struct Live<'a> {
 pub struct RowRecord<'a> {
     /// How many source rows have this identity. Above 1 only in a table with no key.
     pub copies: u32,
+    /// Whether it is kept even if it has nothing else to say, to show that a presumed key is taken.
+    pub marks_key: bool,
     /// The hash of the row's kept values, if it has any.
     pub kept: Option<u64>,
     /// For a row with large values, hashes of what its outputs were made from. Otherwise empty.
@@ -167,6 +170,7 @@ impl<'a> RowRecord<'a> {
             copies: if flags & HAS_COPIES != 0 { reader.varint32()? } else { 1 },
             kept: (flags & HAS_KEPT != 0).then(|| reader.u64()).transpose()?,
             inputs: if flags & HAS_INPUTS != 0 { reader.bytes()? } else { &[] },
+            marks_key: flags & MARKS_KEY != 0,
             is_left_out: flags & IS_LEFT_OUT != 0,
             outputs: SmallVec::new(),
         };
@@ -193,7 +197,7 @@ impl<'a> RowRecord<'a> {
 
     /// Whether there is nothing to remember.
     pub fn is_empty(&self) -> bool {
-        self.outputs.is_empty() && self.kept.is_none() && !self.is_left_out
+        self.outputs.is_empty() && self.kept.is_none() && !self.is_left_out && !self.marks_key
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -205,6 +209,7 @@ impl<'a> RowRecord<'a> {
             flag(self.kept.is_some(), HAS_KEPT)
                 | flag(self.copies != 1, HAS_COPIES)
                 | flag(!self.inputs.is_empty(), HAS_INPUTS)
+                | flag(self.marks_key, MARKS_KEY)
                 | flag(self.is_left_out, IS_LEFT_OUT),
         );
         if self.copies != 1 {
@@ -341,7 +346,7 @@ mod tests {
                 born: OpId((*number).into()),
             });
             let mut bytes = Vec::new();
-            let record = RowRecord { copies, kept, inputs: &inputs, is_left_out, outputs: outputs.collect() };
+            let record = RowRecord { copies, marks_key: copies % 2 == 0, kept, inputs: &inputs, is_left_out, outputs: outputs.collect() };
             record.encode(&mut bytes);
             prop_assert_eq!(RowRecord::decode(&bytes), Ok(record));
         }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::event::{Action, WantedTables};
 use crate::deploy::Proposal;
-use crate::reconcile::Copies;
+use crate::reconcile::{Copies, choose_presumed_keys};
 use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::{Review, has_open_names};
 use crate::stop::Result;
@@ -239,6 +239,7 @@ impl CatalogWatch {
         self.earliest = began + SPACING.max(cost * COSTS_APART);
         if let Some(mut publication) = described {
             self.reviewed = Some(version.fingerprint);
+            choose_presumed_keys(writer, &mut publication);
             let has_open_names = has_open_names(&rules, &publication);
             let has_transient_objects = include_transient_objects(writer, &mut publication);
             let scope = CatalogScope {

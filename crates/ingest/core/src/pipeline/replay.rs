@@ -60,7 +60,7 @@ fn identities<'a>(
     values: &[Option<&'a str>],
 ) -> Option<Vec<Vec<Option<&'a str>>>> {
     let columns = || relation.columns.iter().zip(values);
-    if !relation.full_identity {
+    if !relation.full_identity && !table.description.as_ref().is_some_and(|it| it.is_key_presumed) {
         return Some(vec![columns().filter(|(it, _)| it.in_identity).map(|(_, value)| *value).collect()]);
     }
     // With no key, a row is filed under all of its values, less the NULLs of columns that were added.

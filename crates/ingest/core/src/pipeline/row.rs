@@ -8,7 +8,7 @@ use bucketsync_rules::Scratch;
 
 use super::replay::may_be_replay;
 use crate::index::record::RowRecord;
-use crate::reconcile::{Copies, Write, watch_transient_objects};
+use crate::reconcile::{Copies, Write, ask_for_presumed_key, watch_transient_objects};
 use crate::rows::layout::{Fields, Layout};
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
@@ -63,6 +63,7 @@ impl RowWriter {
         }
         if !row.is_insert && !layout.identifies(row.old) {
             copies.lose_track(writer, layout.table, UNIDENTIFIED);
+            ask_for_presumed_key(writer, layout.table);
             return Ok(());
         }
         if let Some(old) = row.old.filter(|it| !layout.has_key() || matches!(it, OldTuple::Full(_)))
@@ -70,6 +71,9 @@ impl RowWriter {
         {
             copies.lose_track(writer, layout.table, LOST_DEFAULT);
             return Ok(());
+        }
+        if layout.is_key_presumed {
+            copies.check_presumed_key(writer, layout, row)?;
         }
         let Some((change, outputs)) = prepared else {
             return self.prepare_and_write(writer, copies, layout, row);

@@ -26,6 +26,7 @@
 
 mod copies;
 mod incomplete;
+mod presumed_key;
 mod reconciliation;
 mod refetch;
 mod renewal;
@@ -36,6 +37,7 @@ mod touched;
 mod trace;
 mod verify;
 
+pub use self::presumed_key::{ask_for_presumed_key, choose_presumed_keys};
 pub use self::schedule::watch_transient_objects;
 pub use copies::Copies;
 pub use step::{Job, Readable, ReconciliationId, Start, Step, TableStep};

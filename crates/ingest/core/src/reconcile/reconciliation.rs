@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bucketsync_model::OpId;
 use bucketsync_postgres_api::{Position, TableName, Tuple, Visibility};
-use bucketsync_row_index::TableId;
+use bucketsync_row_index::{Key, TableId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -57,6 +57,10 @@ pub struct ReconciliationTable {
     /// What to read of the table, or `None` if it has left the source.
     pub readable: Option<Readable>,
     pub touched: Touched,
+    /// Whether the copy has to know how many rows have each key.
+    pub is_counted: bool,
+    /// If the key is presumed: those that the stream has given to new rows since the snapshot, which must lack them.
+    pub created: Vec<Key>,
     pub touched_bytes: usize,
     /// Incomplete rows that have been read, and not yet written.
     pub fetched: Vec<Tuple>,

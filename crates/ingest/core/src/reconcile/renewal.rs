@@ -15,7 +15,6 @@ use super::Copies;
 use super::copies::MAX_TOUCHED_BYTES;
 use super::reconciliation::{Purpose, ReconciliationTable};
 use super::step::ReconciliationId;
-use super::touched::Touched;
 use crate::writer::Writer;
 
 impl Copies {
@@ -37,7 +36,7 @@ impl Copies {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         reconciliation.renewal = Some((end, arrival));
         let is_copy = matches!(reconciliation.purpose, Purpose::Copy);
-        self.outlive(writer, id, |table| !is_copy || matches!(table.touched, Touched::Counts { .. }));
+        self.outlive(writer, id, |table| !is_copy || table.is_counted);
         self.wants_marker |= self.reconciliations.contains_key(&id);
     }
 

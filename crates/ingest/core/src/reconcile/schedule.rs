@@ -190,12 +190,19 @@ impl Copies {
             let table = &state.tables[&id];
             let readable = table.description.clone().map(|description| Readable {
                 layout: Arc::new(Layout::new(id, table, &description, &self.rules, state.seed)),
-                extent: table.need.as_ref().map_or(RowScope::Whole, Need::extent),
+                // The rows of a new partition may repeat the keys of any other.
+                extent: table
+                    .need
+                    .as_ref()
+                    .filter(|_| !description.is_key_presumed)
+                    .map_or(RowScope::Whole, Need::extent),
                 description: Arc::new(description),
             });
             ReconciliationTable {
                 name: table.name.clone(),
                 touched: Touched::new(is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_key())),
+                is_counted: is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_unique_key()),
+                created: Vec::new(),
                 touched_bytes: 0,
                 readable,
                 fetched: Vec::new(),

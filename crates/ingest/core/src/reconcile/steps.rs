@@ -10,7 +10,6 @@ use super::Copies;
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
-use super::touched::Touched;
 use crate::index::record::RowRecord;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedRow, Rows};
@@ -68,7 +67,16 @@ impl Copies {
         table: TableId,
         step: TableStep,
     ) -> Result {
+        let is_key_presumed = self.counts_presumed_key(id, table);
         match step {
+            TableStep::Recounts(counts)
+                if is_key_presumed && !self.check_key_counts(writer, (id, table), &counts, 1) => {}
+            TableStep::Recounted(keys) if is_key_presumed => {
+                _ = keys.send(self.reconciliation_table(id, table).created.drain(..).sorted().collect())
+            }
+            TableStep::Counts(counts) if is_key_presumed => {
+                _ = self.check_key_counts(writer, (id, table), &counts, 0)
+            }
             TableStep::Rows(rows) => self.compare_rows(writer, id, table, rows)?,
             TableStep::Fetched(tuples) => self.accept_fetched(writer, id, table, tuples)?,
             TableStep::Recounts(counts) => {
@@ -137,7 +145,7 @@ impl Copies {
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
             readable: it.readable.clone(),
-            is_counted: matches!(it.touched, Touched::Counts { .. }),
+            is_counted: it.is_counted,
             withdrawn: it.withdrawn.clone(),
         });
         let mut jobs = jobs.collect_vec();

@@ -50,6 +50,7 @@ pub struct Layout {
     pub columns: Vec<LayoutColumn>,
     /// `None` if rows may be identical. They are then keyed by all their columns, and counted.
     key: Option<Vec<usize>>,
+    pub is_key_presumed: bool,
     /// Whether an old tuple is the whole row. That of a partitioned table does not say so truly itself.
     logs_whole_rows: bool,
     /// How many columns are part of such a key even when they are NULL. A new column changes no row's key.
@@ -95,6 +96,7 @@ pub struct Evaluated {
     pub kept: Vec<u8>,
     pub inputs: Vec<u8>,
     pub omission: Option<Box<Omission>>,
+    marks_key: bool,
     lapsed: Lapsed,
 }
 
@@ -107,7 +109,15 @@ impl Evaluated {
     ) -> NewRow<'a, impl Iterator<Item = Output<'a>>> {
         let (kept, inputs, omission) = (&*self.kept, &*self.inputs, self.omission.as_deref());
         let lapsed = self.lapsed.as_deref().unwrap_or_default();
-        NewRow { outputs: outputs.get(self.outputs.clone()), kept, inputs, copies, omission, lapsed }
+        NewRow {
+            outputs: outputs.get(self.outputs.clone()),
+            kept,
+            inputs,
+            copies,
+            marks_key: self.marks_key,
+            omission,
+            lapsed,
+        }
     }
 }
 
@@ -144,6 +154,7 @@ impl Layout {
             name: tracked.name.clone(),
             columns: columns.collect(),
             key: description.identity.key().map(<[usize]>::to_vec),
+            is_key_presumed: description.is_key_presumed,
             logs_whole_rows: matches!(description.identity, ReplicaIdentity::Full { .. }),
             dense_columns: description.columns.len()
                 - description.columns.iter().rev().take_while(is_sparse).count(),
@@ -196,6 +207,11 @@ impl Layout {
 
     pub fn has_key(&self) -> bool {
         self.key.is_some()
+    }
+
+    /// Whether Postgres sees to it that no two rows have one key.
+    pub fn has_unique_key(&self) -> bool {
+        self.has_key() && !self.is_key_presumed
     }
 
     /// For each column, whether rules read it or rows are told apart by it.
@@ -316,7 +332,14 @@ impl Layout {
         } else {
             Vec::new()
         };
-        Evaluated { outputs: out.finish_row(start), kept, inputs, omission, lapsed: self.lapsed.clone() }
+        Evaluated {
+            outputs: out.finish_row(start),
+            kept,
+            inputs,
+            omission,
+            marks_key: self.is_key_presumed,
+            lapsed: self.lapsed.clone(),
+        }
     }
 
     /// Whether an update leaves every column that rules read as it was when these inputs were hashed.

@@ -62,7 +62,13 @@ impl Comparison<'_> {
         let identity = |table: &Table| {
             let key =
                 table.identity.key().map(|key| key.iter().map(|&it| table.columns[it].number).collect_vec());
-            (table.identity == ReplicaIdentity::None, key, table.logs_whole_rows, table.primary_key)
+            (
+                table.identity == ReplicaIdentity::None,
+                key,
+                table.is_key_presumed,
+                table.logs_whole_rows,
+                table.primary_key,
+            )
         };
         require(identity(self.now) == identity(self.then), "its key or its replica identity changed")
     }

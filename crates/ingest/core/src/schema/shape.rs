@@ -53,7 +53,9 @@ fn has_identity(relation: &Relation, table: &Table) -> bool {
     let flagged = relation.columns.iter().positions(|column| column.in_identity);
     relation.full_identity == table.logs_whole_rows
         && match &table.identity {
-            ReplicaIdentity::Key(key) => relation.full_identity || flagged.eq(key.iter().copied()),
+            ReplicaIdentity::Key(key) => {
+                relation.full_identity || table.is_key_presumed || flagged.eq(key.iter().copied())
+            }
             ReplicaIdentity::Full { .. } | ReplicaIdentity::None => true,
         }
 }

@@ -6,7 +6,7 @@ use bucketsync_rules::{ColumnType, SourceColumn, SourceTable};
 /// One for each name that queries may read a table under.
 pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<SourceTable> {
     let describe = |table: &'a Table| {
-        let key = table.identity.key().unwrap_or_default();
+        let key = table.identity.key().filter(|_| !table.is_key_presumed).unwrap_or_default();
         let columns =
             table.columns.iter().enumerate().map(|(nth, column)| source_column(column, key.contains(&nth)));
         let columns: Vec<_> = columns.collect();

@@ -33,6 +33,18 @@ pub struct Tracked {
     /// While this is set, no copy of the table starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changeover: Option<Changeover>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub presumed_key: Option<PresumedKey>,
+}
+
+/// What has been learnt of a table's [presumed key](Table::is_key_presumed). If nothing has, it is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PresumedKey {
+    /// The table has done without a key, as it can while it only grows. With one, tablets would download it again.
+    Unneeded,
+    Needed,
+    /// Two rows have shared it.
+    Repeated,
 }
 
 /// Why a table has to be compared with a snapshot.
@@ -72,6 +84,7 @@ impl Tracked {
             readers: None,
             evolution: Evolution::default(),
             changeover: None,
+            presumed_key: None,
         }
     }
 

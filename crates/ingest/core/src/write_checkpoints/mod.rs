@@ -232,6 +232,7 @@ impl WriteCheckpoints {
             kept,
             inputs: &[],
             copies: 1,
+            marks_key: false,
             omission: None,
             lapsed: &[],
         };

@@ -16,6 +16,7 @@ pub struct NewRow<'a, I> {
     pub kept: &'a [u8],
     pub inputs: &'a [u8],
     pub copies: u32,
+    pub marks_key: bool,
     pub omission: Option<&'a Omission>,
     /// Definitions that cannot be evaluated, and so are served to nobody. The row stays in them as it was, so that
     /// tablets get only what differs once they can.
@@ -36,6 +37,7 @@ impl Writer {
         let kept = (!new.kept.is_empty()).then(|| xxh3_64(new.kept));
         let mut record = RowRecord {
             copies: new.copies,
+            marks_key: new.marks_key,
             kept,
             inputs: new.inputs,
             is_left_out: new.omission.is_some(),
@@ -114,6 +116,7 @@ impl Writer {
                 kept: &[],
                 inputs: &[],
                 copies: 0,
+                marks_key: false,
                 omission: None,
                 lapsed: &[],
             },

@@ -20,6 +20,7 @@ mod overlaps;
 mod partitions;
 mod passing;
 mod positions;
+mod presumed_keys;
 mod random;
 mod random_copies;
 mod random_masks;

@@ -150,9 +150,11 @@ async fn partitions_that_all_log_whole_rows_need_nothing_of_their_root() {
 }
 
 #[tokio::test]
-async fn partitions_with_keys_of_their_own_fail_validation_and_still_give_no_wrong_row() {
+async fn partitions_whose_keys_share_no_column_fail_validation_and_still_give_no_wrong_row() {
     for root in ["", "ALTER TABLE items REPLICA IDENTITY FULL;"] {
-        let rig = start(&format!("{KEYLESS} {LOW} ALTER TABLE low ADD PRIMARY KEY (id); {root}")).await;
+        let high = "CREATE TABLE high PARTITION OF items (PRIMARY KEY (body)) FOR VALUES FROM (100) TO (200)";
+        let rig =
+            start(&format!("{KEYLESS} {LOW} ALTER TABLE low ADD PRIMARY KEY (id); {high}; {root}")).await;
         let plan = bucketsync_rules::Plan::compile(BY_LIST).unwrap();
         let findings = bucketsync_ingest::validate(&rig.source, Some(&plan)).await.unwrap();
         let errors = findings.iter().filter(|it| it.severity == Severity::Error).collect_vec();
@@ -239,8 +241,7 @@ async fn a_partition_that_is_renamed_keeps_its_rows_unless_a_query_knows_either_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an update in a partition with its own key copies the table")]
-async fn known_issue_a_partition_gains_a_key_of_its_own() {
+async fn a_partition_that_gains_a_key_of_its_own_is_followed() {
     let schema = format!(
         "CREATE TABLE items (id int NOT NULL, list text, body text) PARTITION BY RANGE (id);
          CREATE TABLE low PARTITION OF items FOR VALUES FROM (0) TO (100); ALTER TABLE low REPLICA IDENTITY FULL;
@@ -260,5 +261,5 @@ async fn known_issue_a_partition_gains_a_key_of_its_own() {
     )
     .await;
     let after = copied_after("UPDATE high SET list = 'b'").await;
-    assert!(after < before + 20, "known issue: an update in a partition with its own key copies the table");
+    assert!(after < before + 20, "an update in a partition with its own key copies the table");
 }

@@ -524,6 +524,9 @@ impl<'c> PgCatalog<'c> {
         let heirs = std::iter::once(table).chain(ancestors.iter().copied()).filter(|it| !it.is_partition);
         let inheritance =
             heirs.filter_map(|it| self.parents.get(&it.oid)).flatten().map(|link| link.version.clone());
+        let identity = self.identity(table, &leaves, &columns);
+        let needs_key = identity == ReplicaIdentity::None && table.kind == Kind::Partitioned;
+        let presumed_key = needs_key.then(|| self.key_of_leaves(&leaves, &columns)).flatten();
         let is_listed_heap = table.entry.is_some() && table.kind == Kind::Plain;
         Table {
             oid: table.oid,
@@ -531,7 +534,8 @@ impl<'c> PgCatalog<'c> {
             version: Some(table.writer),
             partition_of: ancestors.iter().map(|ancestor| ancestor.name.clone()).collect(),
             inherited_columns: inherited_columns.collect(),
-            identity: self.identity(table, &leaves, &columns),
+            is_key_presumed: presumed_key.is_some(),
+            identity: presumed_key.map_or(identity, ReplicaIdentity::Key),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,
             money_locale: columns
                 .iter()
@@ -604,6 +608,17 @@ impl<'c> PgCatalog<'c> {
                 named_objects: types.named_objects(column.type_oid),
             })
         })
+    }
+
+    /// The columns that are in the key of every leaf whose identity is a key, if there are any.
+    fn key_of_leaves(&self, leaves: &[Descendant], columns: &[Column]) -> Option<Vec<usize>> {
+        let leaves = leaves.iter().map(|(leaf, _)| leaf);
+        let keyed =
+            leaves.filter(|leaf| leaf.is_logged_heap() && leaf.replica_identity == IdentitySetting::Key);
+        let keys = keyed.filter_map(|leaf| self.key(leaf.oid)).collect_vec();
+        let is_shared = |column: &Column| keys.iter().all(|key| key.contains(&column.name.as_str()));
+        let shared = columns.iter().positions(is_shared).collect_vec();
+        (!keys.is_empty() && !shared.is_empty()).then_some(shared)
     }
 
     /// A change is labelled with the root's identity, but its old tuple holds what the leaf's identity put in the WAL.

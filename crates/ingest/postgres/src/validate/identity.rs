@@ -1,6 +1,8 @@
 //! Replica identities. These checks cover tables that are not synced too, since it is publishing a table that makes
 //! Postgres reject the application's updates and deletes.
 
+use itertools::Itertools;
+
 use super::Report;
 use super::tables::RelationFacts;
 use crate::{ReplicaIdentity, Table, Unstreamed};
@@ -53,7 +55,19 @@ impl Report {
             }
             return;
         }
+        let share_identity = format!(
+            "{add_key} or give each partition REPLICA IDENTITY FULL, or set publish_via_partition_root = false"
+        );
         match table.identity {
+            ReplicaIdentity::Key(ref key) if table.is_key_presumed && is_synced => self.warn(
+                Some(name),
+                format!(
+                    "the partitions of {name} have keys that it lacks; if two of its rows ever have the same {}, each \
+                     update or delete makes its readers wait for a copy",
+                    key.iter().map(|&column| &table.columns[column].name).join(", ")
+                ),
+                share_identity,
+            ),
             ReplicaIdentity::None if table.is_partitioned() && !with.is_empty() && is_synced => self.error(
                 Some(name),
                 format!(
@@ -61,9 +75,7 @@ impl Report {
                      say which row of {name} they mean",
                     with[0].name
                 ),
-                format!(
-                    "{add_key} or give each partition REPLICA IDENTITY FULL, or set publish_via_partition_root = false"
-                ),
+                share_identity,
             ),
             ReplicaIdentity::None if !with.is_empty() && table.is_partitioned() => {}
             ReplicaIdentity::None => self.warn(

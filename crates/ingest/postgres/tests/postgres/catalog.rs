@@ -96,6 +96,9 @@ async fn a_partitioned_table_says_where_its_rows_are_and_what_all_its_leaves_log
         "ALTER TABLE p2 ADD CONSTRAINT other UNIQUE (v), ALTER v SET NOT NULL;
          ALTER TABLE p2 REPLICA IDENTITY USING INDEX other",
     );
+    let table = db.table("p").await;
+    assert_eq!((table.identity, table.is_key_presumed), (ReplicaIdentity::Key(vec![1]), true));
+    db.sql("ALTER TABLE p1 REPLICA IDENTITY DEFAULT");
     assert_eq!(db.table("p").await.identity, ReplicaIdentity::None);
 }
 

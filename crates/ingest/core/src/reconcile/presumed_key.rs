@@ -1,0 +1,108 @@
+//! Checks that no two rows share a [presumed key](bucketsync_postgres_api::Table::is_key_presumed), since Postgres does not.
+//!
+//! Every row of such a table has a record, even if it is in no bucket. So a change that gives a row a key which is taken
+//! shows at once, and holds the table's readers for a copy. While a copy is reading, the records are not all there, and its
+//! snapshot says which keys were taken. If a snapshot has a key twice, the table is treated as having none from then on.
+
+use bucketsync_postgres_api::{Error, Publication, ReplicaIdentity};
+use bucketsync_row_index::{Key, TableId};
+
+use super::Copies;
+use super::schedule::require;
+use super::step::ReconciliationId;
+use crate::rows::layout::Layout;
+use crate::rows::prepare::RowMessage;
+use crate::stop::Result;
+use crate::table::PresumedKey;
+use crate::writer::Writer;
+
+const REPEATED: &str = "two of its rows may have the same key, which only its partitions have";
+
+/// Takes the presumed keys that are not to be used out of a new description.
+pub fn choose_presumed_keys(writer: &mut Writer, publication: &mut Publication) {
+    for table in publication.tables.iter_mut().filter(|table| table.is_partitioned()) {
+        let Some((&id, tracked)) = writer.state().tables.iter().find(|(_, it)| it.name == table.name) else {
+            continue;
+        };
+        let then = tracked.description.as_ref().filter(|then| then.oid == table.oid);
+        let choice = match (then, tracked.presumed_key) {
+            _ if !table.is_key_presumed => None,
+            (None, _) => None,
+            (Some(then), None) if then.identity == ReplicaIdentity::None => Some(PresumedKey::Unneeded),
+            (_, choice) => choice,
+        };
+        if choice != tracked.presumed_key {
+            writer.state_mut().tables.edit(id).presumed_key = choice;
+        }
+        if let Some(PresumedKey::Unneeded | PresumedKey::Repeated) = choice {
+            (table.identity, table.is_key_presumed) = (ReplicaIdentity::None, false);
+        }
+    }
+}
+
+/// A change has not said which row it meant. If the table has a key to presume, it is described again with that.
+pub fn ask_for_presumed_key(writer: &mut Writer, id: TableId) {
+    if writer.state().tables.get(&id).is_some_and(|it| it.presumed_key == Some(PresumedKey::Unneeded)) {
+        writer.state_mut().tables.edit(id).presumed_key = Some(PresumedKey::Needed);
+        writer.is_reviewed = false;
+    }
+}
+
+impl Copies {
+    /// Call it before a change is applied to a table whose key is presumed.
+    pub fn check_presumed_key(&mut self, writer: &mut Writer, layout: &Layout, row: RowMessage) -> Result {
+        let (id, change) = (layout.table, layout.change(row.old, row.new)?);
+        let created = change.written.filter(|_| row.is_insert || change.removed.is_some());
+        if let Some(key) = created
+            && (self.is_incomplete(key) || !writer.get(key)?.is_empty())
+        {
+            self.lose_track(writer, id, REPEATED);
+        }
+        let xid = self.xid;
+        let mut copies = self.reconciliations.values_mut().filter(|it| !it.is_refetch());
+        let copy = copies.find_map(|it| Some((it.holds(xid), it.tables.get_mut(&id)?)));
+        match copy.filter(|(_, table)| table.is_counted && table.read_before.is_none()) {
+            Some((false, table)) => table.created.extend(created.filter(|&key| !table.touched.contains(key))),
+            // Of the commits that wrote one row, a snapshot holds a prefix.
+            Some((true, table))
+                if change
+                    .removed
+                    .into_iter()
+                    .chain(change.written)
+                    .any(|key| table.touched.contains(key)) =>
+            {
+                self.lose_track(writer, id, REPEATED);
+                self.abandon_reconciliation_with(writer, id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether this is a copy of a table whose key is presumed.
+    pub(super) fn counts_presumed_key(&mut self, id: ReconciliationId, table: TableId) -> bool {
+        let table = self.reconciliation_table(id, table);
+        table.is_counted && table.readable.as_ref().is_some_and(|it| it.layout.is_key_presumed)
+    }
+
+    /// Takes how many rows the snapshot has of some keys. If any has over `most`, it fails the copy and returns false.
+    pub(super) fn check_key_counts(
+        &mut self,
+        writer: &mut Writer,
+        (id, table): (ReconciliationId, TableId),
+        counts: &[(Key, u32)],
+        most: u32,
+    ) -> bool {
+        let highest = counts.iter().map(|&(_, count)| count).max().unwrap_or_default();
+        if highest > 1 {
+            writer.state_mut().tables.edit(table).presumed_key = Some(PresumedKey::Repeated);
+            writer.is_reviewed = false;
+        }
+        if highest > most {
+            let urgency = self.rules.urgency_of_fault(&writer.state().tables[&table]);
+            require(writer, table, urgency, REPEATED);
+            self.fail_tables(writer, id, &[table], &Error::Transient(REPEATED.into()).into());
+        }
+        highest <= most
+    }
+}
