@@ -15,6 +15,8 @@ visible with no answer when its wait is cancelled, as by a client's timeout, whe
 
 ## Fix, for a synchronous standby
 
+[A second design](bug-the-standby-barrier.md) has since replaced the details below.
+
 While `synchronous_standby_names` is set, each probe is preceded by a *barrier*: a commit on a connection of our own that
 keeps the server's `synchronous_commit`. When it returns, the standby has all earlier WAL, and only the transactions that
 were visible before it count as visible. The existing wait for invisible commits does the rest, under any leader.

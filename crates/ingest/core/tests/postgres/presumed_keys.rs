@@ -77,6 +77,15 @@ async fn rows_that_share_a_key_are_kept_apart() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: an update copies a table whose partitions repeat a key")]
+async fn known_issue_partitions_repeat_a_key_of_their_own() {
+    let rig = start("VALUES (1, 1, 'a'), (1, 2, 'b')").await;
+    let before = follow(&rig, "").await;
+    let after = follow(&rig, "UPDATE day1 SET list = 'c'").await;
+    assert_eq!(after, before, "known issue: an update copies a table whose partitions repeat a key");
+}
+
 /// The new row has the key of one that the first copy has yet to reach.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_is_repeated_during_a_copy_is_noticed() {
