@@ -132,6 +132,13 @@ impl Reader {
         if rows.into_iter().eq(truth) { Ok(()) } else { Err(Breach::WrongRows(checkpoint)) }
     }
 
+    /// Whether it stands in the middle of a bucket.
+    pub fn was_cut_off(&self) -> bool {
+        let request: bucketsync_wire::StreamRequest =
+            serde_json::from_slice(&self.tablet.clone().connect()).expect("the request is valid");
+        request.buckets.iter().any(|it| it.after.tag().0 != 0)
+    }
+
     pub fn counters(&self) -> Counters {
         self.tablet.counters()
     }

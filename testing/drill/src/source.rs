@@ -254,6 +254,10 @@ impl Source {
         format!("{}[{list}]", self.prefixes[self.tables[1].definitions()[0]])
     }
 
+    pub fn alerts_prefix(&self) -> &str {
+        &self.prefixes[self.tables[0].definitions()[0]]
+    }
+
     /// Of the lookup that says which lists a user is in.
     pub fn members_prefix(&self) -> &str {
         &self.prefixes[self.tables[2].definitions()[0]]

@@ -2,7 +2,7 @@
 
 use bucketsync_client::Mode;
 use bucketsync_drill::{Key, Reader, Replica, Source};
-use bucketsync_model::{Event, Holds, bucket_prefix};
+use bucketsync_model::{Event, HoldKind, Holds, bucket_prefix};
 use futures::FutureExt;
 
 const MEMBER: u32 = 0;
@@ -117,8 +117,9 @@ fn a_download_that_began_before_the_hold_completes_the_checkpoint_before_it() {
 }
 
 #[test]
-fn a_hold_outlasts_a_restart_and_compaction_does_not_wait_for_it() {
+fn a_fallback_outlasts_a_restart_and_compaction_and_is_freed_with_its_hold() {
     let (mut source, replica, [mut member, _]) = world();
+    let before = source.published();
     hold_lists(&mut source);
     (0..50).for_each(|id| source.delete(Key::Item(id)));
     raise_alert(&mut source, &replica);
@@ -132,8 +133,53 @@ fn a_hold_outlasts_a_restart_and_compaction_does_not_wait_for_it() {
     replica.catch_up(&source);
     assert_waits(&mut member);
     replica.store.compact(true).unwrap();
+    report(&source, &replica, HoldKind::Brief);
+    let mut fresh = Reader::new(MEMBER, Mode::Full);
+    fresh.connect(&replica.hub).unwrap();
+    assert_eq!(fresh.read(usize::MAX, &source).unwrap(), Some(before));
+
+    replica.settle();
+    source.publish();
+    replica.catch_up(&source);
+    let merged = replica.store.stats().buckets_compacted;
+    replica.settle();
+    assert_eq!(replica.store.stats().buckets_compacted, merged, "what is kept is no reason to merge again");
+
+    hold(&mut source, &[]);
+    raise_alert(&mut source, &replica);
+    assert!(replica.store.compact(true).unwrap().ops_stripped >= 50);
+    assert_goes_on(&mut member, &source);
+    assert_eq!(member.counters().clears, 1, "the deletes were folded away");
+}
+
+/// As the leader would, of every hold.
+fn report(source: &Source, replica: &Replica, kind: HoldKind) {
+    let holds = replica.store.snapshot().holds().unwrap().0.clone();
+    replica.hub.report_holds(source.published(), holds.into_iter().map(|prefix| (prefix, kind)).collect());
+}
+
+#[test]
+fn a_revocation_waits_for_the_rest_of_its_commit_until_this_very_hold_is_overdue() {
+    let (mut source, replica, [mut member, _]) = world();
+    hold_lists(&mut source);
+    raise_alert(&mut source, &replica);
+    report(&source, &replica, HoldKind::Overdue);
     hold(&mut source, &[]);
     raise_alert(&mut source, &replica);
     assert_goes_on(&mut member, &source);
-    assert_eq!(member.counters().clears, 1, "the deletes were folded away while it waited");
+
+    let before = source.published();
+    hold_lists(&mut source);
+    source.enrol(MEMBER, [1]);
+    raise_alert(&mut source, &replica);
+    for kind in [HoldKind::Brief, HoldKind::Overdue] {
+        assert_waits(&mut member);
+        assert!(member.session.as_mut().unwrap().schedule_review());
+        assert_waits(&mut member);
+        assert!(!member.session.as_mut().unwrap().schedule_review(), "nothing has changed");
+        report(&source, &replica, kind);
+    }
+    assert!(member.session.as_mut().unwrap().schedule_review());
+    assert_eq!(member.read_unjudged(usize::MAX).unwrap(), Some(before));
+    assert_eq!(Vec::from_iter(member.tablet.rows().map(|(row, _)| &*row.table)), ["alerts"]);
 }

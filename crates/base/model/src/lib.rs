@@ -11,7 +11,7 @@ mod value;
 mod write_checkpoint;
 
 pub use batch::{Batch, BatchBuilder, Event};
-pub use catalog::{Catalog, Fingerprint, Holds, bucket_prefix};
+pub use catalog::{Catalog, Fingerprint, HoldKind, Holds, bucket_prefix};
 pub use id::{Era, OpId, WireId};
 pub use op::{Change, Op, Replaced, Row, WireOp};
 pub use sum::{Checksum, Digest};

@@ -62,10 +62,6 @@ impl bucketsync_server::Backend for Backend {
         self.freshness.staleness(self.store.published()).unwrap_or_default()
     }
 
-    fn has_lasting_hold(&self) -> bool {
-        self.freshness.has_lasting_hold()
-    }
-
     fn report_load(&self, load: Option<Load>) {
         self.cluster.publish_load(load.map(Load::to_bytes).unwrap_or_default().into());
     }

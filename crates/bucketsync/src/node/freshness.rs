@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bucketsync_ingest::{ProblemKind, Reply, Request, Status};
+use bucketsync_ingest::{Reply, Request, Status};
 use bucketsync_model::OpId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -40,10 +40,6 @@ impl Freshness {
     /// What the leader last said, unless it has stopped answering.
     pub fn source(&self) -> Option<Status> {
         self.0.lock().source.clone()
-    }
-
-    pub fn has_lasting_hold(&self) -> bool {
-        self.0.lock().source.as_ref().is_none_or(|source| source.count(ProblemKind::HeldDefinition) > 0)
     }
 
     /// Absent until this process has first been known to be fresh.
@@ -121,6 +117,7 @@ async fn poll(node: &Node) -> Option<OpId> {
         _ => None,
     };
     let checkpoint = source.as_ref().map(|source| source.checkpoint);
+    source.iter().for_each(|source| node.hub.report_holds(source.checkpoint, source.holds.clone()));
     node.freshness.hear(source, asked);
     checkpoint
 }

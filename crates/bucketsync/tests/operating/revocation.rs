@@ -1,4 +1,4 @@
-//! A tablet that waits for a held definition still loses the buckets that it may no longer read.
+//! A held tablet gets the last checkpoint before the hold, less the buckets that it may no longer read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -99,6 +99,40 @@ async fn a_revocation_reaches_a_tablet_whose_other_lookup_is_held() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_tablet_gets_the_checkpoint_before_the_hold_after_compaction_and_a_restart() {
+    let (cluster, postgres, mut device, mut connection) = synced().await;
+    let (node, before) = (cluster.node(0), others(&device));
+    hold(&cluster, &postgres, "ALTER TABLE notices RENAME draft TO renamed").await;
+    postgres.sql(REVOKE).unwrap();
+    assert!(reaches(&mut device, &mut connection, |it| it.titles("jobs").is_empty()).await);
+    node.admin(&["compact", "--fold-all"]).await.unwrap();
+    node.restart().unwrap();
+
+    let mut fresh = Device::new(&cluster);
+    let mut connection = wait_for("the node", async || fresh.connect(&node.url()).await).await.unwrap();
+    assert!(reaches(&mut fresh, &mut connection, |it| others(it) == before).await);
+    assert_eq!(fresh.tablet.counters().puts, 4, "it is sent none of the jobs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_that_narrows_another_stream_reaches_a_held_tablet() {
+    let narrow = async |edits: &[(&str, &str)]| {
+        let (cluster, postgres, mut device, mut connection) = synced().await;
+        let before = others(&device);
+        hold(&cluster, &postgres, "ALTER TABLE keys RENAME lost TO renamed").await;
+        let rules = edits.iter().fold(format!("{RULES}{MORE_RULES}"), |it, (from, to)| it.replace(from, to));
+        cluster.node(0).deploy(&rules).await.unwrap();
+        assert!(reaches(&mut device, &mut connection, |it| it.titles("jobs").is_empty()).await, "{edits:?}");
+        assert_eq!(others(&device), before);
+    };
+    tokio::join!(
+        narrow(&[("= bucket.crew", "= bucket.crew AND id < 9")]),
+        narrow(&[("FROM members WHERE", "FROM members WHERE crew = 'south' AND")]),
+        narrow(&[("by_crew", "by_title"), ("WHERE crew =", "WHERE title =")]),
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a revocation waits for the hold of its own lookup")]
 async fn known_issue_a_revocation_in_a_held_lookup_waits() {
     let (cluster, postgres, mut device, mut connection) = synced().await;
@@ -110,10 +144,8 @@ async fn known_issue_a_revocation_in_a_held_lookup_waits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a tablet between two checkpoints keeps a lost bucket during a hold")]
-async fn known_issue_a_revocation_waits_for_a_held_tablet_that_was_cut_off() {
+async fn a_revocation_reaches_a_held_tablet_that_was_cut_off() {
     let (cluster, postgres, mut device, mut connection) = synced().await;
-    let before = others(&device);
     postgres.sql("UPDATE notices SET title = 'cut'; UPDATE tools SET title = 'cut'").unwrap();
     while device.tablet.counters().puts <= ADAS_JOBS + 4 {
         let line = connection.next_line().await.unwrap().unwrap();
@@ -122,9 +154,9 @@ async fn known_issue_a_revocation_waits_for_a_held_tablet_that_was_cut_off() {
     hold(&cluster, &postgres, "ALTER TABLE notices RENAME draft TO renamed").await;
     postgres.sql(REVOKE).unwrap();
     let mut connection = device.connect(&cluster.node(0).url()).await.unwrap();
-    let is_revoked = reaches(&mut device, &mut connection, |it| it.titles("jobs").is_empty()).await;
-    assert_eq!(others(&device), before, "it shows half of a commit");
-    assert!(is_revoked, "known issue: a tablet between two checkpoints keeps a lost bucket during a hold");
+    assert!(reaches(&mut device, &mut connection, |it| it.titles("jobs").is_empty()).await);
+    let titles = others(&device).map(|rows| Vec::from_iter(rows.into_values())).concat();
+    assert_eq!(titles, ["cut"; 4], "it shows all of the last commit before the hold");
 }
 
 #[tokio::test(flavor = "multi_thread")]

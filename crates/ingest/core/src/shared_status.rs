@@ -1,5 +1,9 @@
 //! What [`Status`] shows, as the pipeline and the driver's tasks keep it up.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bucketsync_model::HoldKind;
 use bucketsync_postgres_api::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -7,11 +11,16 @@ use tokio::time::Instant;
 use crate::index::progress::Progress;
 use crate::{Counters, Problem, Status};
 
+/// A wait that should end by itself is overdue after this long.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 struct Figures {
     status: Status,
     /// The last checkpoint holds all that the source had committed by then.
     fresh_as_of: Option<Instant>,
+    /// When this leader first saw each of the holds that end by themselves.
+    held_since: BTreeMap<String, Instant>,
     source_lsn: Option<u64>,
     findings: Vec<String>,
     blockers: Vec<String>,
@@ -26,11 +35,14 @@ impl SharedStatus {
 
     pub fn status(&self) -> Status {
         let figures = self.0.lock();
+        let mut status = figures.status.clone();
+        let overdue = figures.held_since.iter().filter(|(_, since)| since.elapsed() >= PATIENCE);
+        status.holds.extend(overdue.map(|(prefix, _)| (prefix.clone(), HoldKind::Overdue)));
         Status {
             warnings: figures.findings.iter().chain(&figures.blockers).cloned().collect(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
             staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
-            ..figures.status.clone()
+            ..status
         }
     }
 
@@ -42,6 +54,15 @@ impl SharedStatus {
         let status = &mut self.0.lock().status;
         (status.checkpoint, status.committed_lsn, status.counters) =
             (progress.checkpoint, progress.position.0, counters);
+    }
+
+    /// Replaces the holds. A brief one becomes overdue by itself.
+    pub fn holds(&self, holds: BTreeMap<String, HoldKind>, now: Instant) {
+        let Figures { status, held_since, .. } = &mut *self.0.lock();
+        let brief = holds.iter().filter(|(_, kind)| **kind == HoldKind::Brief);
+        *held_since =
+            brief.map(|(prefix, _)| (prefix.clone(), *held_since.get(prefix).unwrap_or(&now))).collect();
+        status.holds = holds;
     }
 
     /// A marker that was sent at this time has been published.

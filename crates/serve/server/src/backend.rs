@@ -33,9 +33,6 @@ pub trait Backend: Send + Sync + 'static {
     /// How far this node's data may be behind the source. Zero if that is unknown.
     fn staleness(&self) -> Duration;
 
-    /// Whether a hold awaits an operator, or has lasted long enough to be a problem. True if that is unknown.
-    fn has_lasting_hold(&self) -> bool;
-
     /// Tells the other nodes how busy this one is, ten times a second. None while it takes no tablets.
     fn report_load(&self, load: Option<Load>);
 

@@ -20,6 +20,7 @@ use crate::flush::Flusher;
 use crate::key::LANES;
 use crate::maintenance::Bell;
 use crate::placement::SessionReading;
+use crate::read::PastHeads;
 use crate::reserve::Reserve;
 use crate::stats::{self, BucketStats, Stats};
 use crate::tree::Tree;
@@ -38,6 +39,7 @@ pub struct Store {
     pub(crate) tree: Tree,
     pub(crate) flush_wanted: Bell,
     pub(crate) compaction_wanted: Bell,
+    pub(crate) past_heads: PastHeads,
     home: Dir,
     files: Arc<Files>,
     /// Held throughout a [`Store::compact`], which lets go of the compactor between lanes.
@@ -67,6 +69,7 @@ impl Store {
             options,
             flush_wanted: Bell::default(),
             compaction_wanted: Bell::default(),
+            past_heads: PastHeads::default(),
             reserve: Reserve::new(home.clone()),
             home,
             files,
@@ -342,6 +345,7 @@ impl Store {
             flusher: &self.flusher,
             options: &self.options,
             erasure: None,
+            keeps_fallbacks: !self.reserve.is_tight() && self.options.keeps(crate::Safeguard::Fallbacks),
         }
     }
 

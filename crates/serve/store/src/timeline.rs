@@ -8,6 +8,8 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, WireId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
+use crate::fallback::{Checkpoint, Fallbacks};
+
 /// Each new leader skips ids. Past this many gaps inside eras, an old one is forgotten.
 /// A tablet that still holds an id from it then finds its checksum wrong, and starts that bucket over by itself.
 const MAX_GAPS: usize = 1024;
@@ -36,6 +38,8 @@ pub(crate) struct Timeline {
     pub catalog: Option<Arc<Catalog>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<Arc<Holds>>,
+    #[serde(default, skip_serializing_if = "Fallbacks::is_empty")]
+    pub fallbacks: Fallbacks,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
     /// As in [`Event::ConfirmIncarnation`].
@@ -46,7 +50,7 @@ pub(crate) struct Timeline {
     /// The last era in which store format 2 may have been in use. Its release sent the floor to clients with no record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub format_2_through: Option<Era>,
-    /// Prefixes whose buckets the next flush forgets.
+    /// Prefixes whose buckets the next flush forgets, unless a fallback reads them.
     pub dropped: Vec<String>,
     /// Prefixes that stopped being served in the era of the last change of catalog, each with its last checkpoint.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -96,6 +100,7 @@ impl Timeline {
             return false;
         }
         let previous = self.published;
+        self.update_fallbacks();
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
         let mut concerns_all = false;
         for event in std::mem::take(&mut self.unpublished_events) {
@@ -117,6 +122,20 @@ impl Timeline {
             }
         }
         concerns_all
+    }
+
+    /// `None` before the first catalog.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let (catalog, holds) = (self.catalog.clone()?, self.holds.clone().unwrap_or_default());
+        Some(Checkpoint { id: self.published, catalog, holds, write_floor: self.write_floor })
+    }
+
+    /// Just before the unpublished events take effect.
+    fn update_fallbacks(&mut self) {
+        let newest = self.unpublished_events.iter().rfind(|event| matches!(event, Event::Hold(_)));
+        if let Some(Event::Hold(holds)) = newest {
+            self.fallbacks.update(self.checkpoint(), holds);
+        }
     }
 
     /// `previous` is the last checkpoint of the catalog that it replaces.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::error::Result;
+use crate::fallback::Checkpoint;
 use crate::follow::{Followed, Follower, Followers};
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
@@ -315,6 +316,16 @@ impl CheckpointGuard<'_> {
     /// `None` if no definition is held.
     pub fn holds(&self) -> Option<&Arc<Holds>> {
         self.0.timeline.holds.as_ref()
+    }
+
+    /// The last checkpoint before each hold, oldest first.
+    pub fn fallbacks(&self) -> &[Checkpoint] {
+        self.0.timeline.fallbacks.all()
+    }
+
+    /// This checkpoint. `None` before the first catalog.
+    pub fn newest(&self) -> Option<Checkpoint> {
+        self.0.timeline.checkpoint()
     }
 
     pub fn write_floor(&self) -> WriteFloor {

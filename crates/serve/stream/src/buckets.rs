@@ -1,22 +1,22 @@
 //! A tablet's buckets: where it stands in each, and what it has been told of them.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
-use bucketsync_model::{Holds, OpId, WireId};
+use bucketsync_model::{Era, Holds, OpId, WireId, bucket_prefix};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
-    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Prefetched, TabletPosition, View,
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, Store, TabletPosition, View,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
 use crate::lookup::{PathChanges, Scope, count_paths};
-use crate::revocation::Positions;
 use crate::rules::Rules;
 use crate::{Error, Footprint};
 
 /// What an entry of a checkpoint takes beside its name and references.
-pub(crate) const ENTRY_BYTES: usize = 100;
+const ENTRY_BYTES: usize = 100;
 /// Each moves the buckets after it, so more of them cost as much as granting all anew.
 const MAX_INSERTIONS: usize = 512;
 /// Their heads are read together, and the first this many are downloaded from the same reads.
@@ -63,14 +63,14 @@ fn find(buckets: &[Bucket], name: &str) -> Result<usize, usize> {
     buckets.binary_search_by(|bucket| bucket.watched.cmp_name(name))
 }
 
-pub(crate) fn reason_of(reference: &Reference) -> Reason {
+fn reason_of(reference: &Reference) -> Reason {
     match *reference {
         Reference::Default(index) => Reason::Default(index),
         Reference::Sub(index) => Reason::Subscription(index),
     }
 }
 
-pub(crate) fn priority_of(grant: &bucketsync_rules::Bucket) -> u8 {
+fn priority_of(grant: &bucketsync_rules::Bucket) -> u8 {
     grant.priority.try_into().unwrap_or(u8::MAX)
 }
 
@@ -288,27 +288,34 @@ impl Buckets {
         lost
     }
 
-    /// The request's positions, until the first checkpoint is announced.
-    pub fn claims(&self) -> Positions {
-        self.claims.iter().map(|(name, after)| (name.clone(), *after)).collect()
+    /// No earlier connection has aimed past this, if the request tells. A tag does not say what its download aimed at.
+    pub fn claimed_checkpoint(&self) -> Option<OpId> {
+        let told = |after: &WireId| {
+            (after.tag() == Era(0) && (after.0 == 0 || after.op().era() >= Era::FIRST)).then(|| after.op())
+        };
+        self.claims.values().try_fold(OpId::ZERO, |latest, after| Some(latest.max(told(after)?)))
     }
 
-    /// The positions of a tablet that has completed the last checkpoint sent.
-    pub fn listed_at(&self, checkpoint: OpId) -> Positions {
+    /// In each bucket that the tablet has, or has been told of.
+    pub fn positions(&self, store: &Store) -> BTreeMap<String, TabletPosition> {
+        let claimed = |after| TabletPosition::claimed(after, &store.snapshot());
+        let claims = self.claims.iter().map(|(name, after)| (name.clone(), claimed(*after)));
         let listed = self.all.iter().filter(|bucket| bucket.is_listed);
-        listed.map(|bucket| (bucket.watched.name().into_owned(), checkpoint.wire())).collect()
+        claims.chain(listed.map(|bucket| (bucket.watched.name().into_owned(), bucket.position))).collect()
     }
 
-    /// Notes that the tablet has been told to delete these, outside a round.
-    pub fn mark_deleted(&mut self, names: &[String]) {
-        for name in names {
-            self.claims.remove(name);
-            if let Ok(at) = find(&self.all, name) {
-                let bucket = &mut self.all[at];
-                (bucket.position, bucket.is_listed, bucket.is_changed) = (TabletPosition::EMPTY, false, true);
+    /// Puts buckets back to an earlier checkpoint. The next refresh must then be of them all.
+    pub fn set_heads(&mut self, heads: &BTreeMap<String, Head>) {
+        for Bucket { watched, is_changed, .. } in &mut self.all {
+            if let Some(head) = heads.get(&*watched.name()) {
+                (watched.head, *is_changed) = (*head, true);
             }
         }
         self.reindex();
+    }
+
+    pub fn any_has(&self, prefix: &str) -> bool {
+        self.all.iter().any(|bucket| bucket.is_granted() && bucket_prefix(&bucket.watched.name()) == prefix)
     }
 
     pub fn any_is_held(&self, holds: &Holds) -> bool {

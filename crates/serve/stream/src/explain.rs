@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::rules::Rules;
 use crate::{Error, Hub};
 
-type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
+pub(crate) type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
 
 /// A bucket that a user gets, and why.
 #[derive(Clone, Debug, Serialize)]

@@ -60,11 +60,26 @@ impl Grants {
         self.querier.streams(&self.rules.plan)
     }
 
+    /// The same request under other rules, following nothing.
+    pub fn under(&self, rules: Arc<Rules>) -> Result<Self, Error> {
+        let asker = serde_json::from_str(&self.asker).map_err(|error| Error::BadConfig(error.to_string()))?;
+        Ok(Self::new(rules, &asker))
+    }
+
     pub fn switch_to(&mut self, rules: Arc<Rules>) -> Result<(), Error> {
-        let asker: Asker =
-            serde_json::from_str(&self.asker).map_err(|error| Error::BadConfig(error.to_string()))?;
-        (self.querier, self.rules, self.is_stale) = (asker.querier(&rules.plan), rules, true);
+        let Self { querier, rules, .. } = self.under(rules)?;
+        (self.querier, self.rules, self.is_stale) = (querier, rules, true);
         Ok(())
+    }
+
+    /// Has the next update work out all the buckets.
+    pub fn invalidate(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Whether any of the request's streams has a lookup with this prefix.
+    pub fn may_look_up(&self, prefix: &str) -> bool {
+        !self.querier.granted_through(&self.rules.plan, |it| self.rules.prefix(it) == prefix).is_empty()
     }
 
     pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
@@ -85,7 +100,11 @@ impl Grants {
 
     /// Whether [`Grants::update`] has anything to do.
     pub fn is_unread(&self) -> bool {
-        self.is_stale || self.lookups.iter().any(Lookup::is_unread)
+        self.is_stale || self.has_changed_lookups()
+    }
+
+    pub fn has_changed_lookups(&self) -> bool {
+        self.lookups.iter().any(Lookup::is_unread)
     }
 
     /// Makes `buckets` those that the lookups grant in `view`. Returns false if one is held, whose rows grant nothing.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bucketsync_rules::JsonObject;
 use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
+use parking_lot::RwLock;
 
+use crate::hold::HoldReport;
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
 use crate::rules::RuleCache;
@@ -50,6 +52,7 @@ pub struct Hub {
     pub(crate) cache: LineCache,
     pub(crate) counters: Counters,
     pub(crate) rules: RuleCache,
+    pub(crate) holds: RwLock<HoldReport>,
     pub(crate) lookups: Arc<SharedLookups>,
 }
 
@@ -62,6 +65,7 @@ impl Hub {
             cache: LineCache::new(limits.cache_bytes),
             counters: Counters::default(),
             rules: RuleCache::default(),
+            holds: RwLock::default(),
         })
     }
 

@@ -4,9 +4,8 @@
 //! missing ops in priority order, and completes. Between rounds a session holds positions and no data, so
 //! a slow tablet costs no memory and simply skips the checkpoints that it was too slow for.
 //!
-//! A session that reads a [held](bucketsync_model::Holds) definition begins no round, and pins nothing against
-//! compaction. It goes on from its positions when the hold ends, like a tablet that was offline. Meanwhile it only
-//! [loses buckets](Session::allow_revocation).
+//! A session that reads a [held](bucketsync_model::Holds) definition aims at the last checkpoint before the hold instead,
+//! when it is [reviewed](Session::schedule_review). It goes on from its positions when the hold ends.
 //!
 //! The caller must have passed the read barrier before it opens a session.
 
@@ -21,11 +20,11 @@ mod explain;
 mod following;
 mod footprint;
 mod grants;
+mod hold;
 mod hub;
 mod lines;
 mod long_line;
 mod lookup;
-mod revocation;
 mod round;
 mod rules;
 mod session;

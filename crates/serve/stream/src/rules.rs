@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_model::Catalog;
+use bucketsync_model::{Catalog, Fingerprint};
 use bucketsync_rules::Plan;
 use parking_lot::Mutex;
 
@@ -31,6 +31,18 @@ impl Rules {
         [&self.prefixes[definition], parameters].concat()
     }
 
+    pub fn prefix(&self, definition: usize) -> &str {
+        &self.prefixes[definition]
+    }
+
+    pub fn fingerprint(&self, definition: usize) -> Fingerprint {
+        self.plan.definitions()[definition].fingerprint
+    }
+
+    pub fn definition_with(&self, fingerprint: Fingerprint) -> Option<usize> {
+        self.plan.definitions().iter().position(|it| it.fingerprint == fingerprint)
+    }
+
     pub fn definition_of(&self, prefix: &str) -> Option<usize> {
         self.prefixes.iter().position(|it| it == prefix)
     }
@@ -41,16 +53,20 @@ impl Rules {
     }
 }
 
-/// Keeps the rules that were last asked for.
+/// Keeps the rules of the active catalog and of the fallbacks'.
 #[derive(Default)]
-pub(crate) struct RuleCache(Mutex<Option<Arc<Rules>>>);
+pub(crate) struct RuleCache(Mutex<Vec<Arc<Rules>>>);
 
 impl RuleCache {
     pub fn of(&self, catalog: &Arc<Catalog>) -> Result<Arc<Rules>, Error> {
-        let mut latest = self.0.lock();
-        match &*latest {
-            Some(rules) if Arc::ptr_eq(&rules.catalog, catalog) => Ok(rules.clone()),
-            _ => Ok(latest.insert(Arc::new(Rules::compile(catalog.clone())?)).clone()),
+        let mut known = self.0.lock();
+        if let Some(rules) = known.iter().rfind(|rules| Arc::ptr_eq(&rules.catalog, catalog)) {
+            return Ok(rules.clone());
         }
+        // Only the rules themselves hold a catalog that the store has let go.
+        known.retain(|rules| Arc::strong_count(&rules.catalog) > 1);
+        let rules = Arc::new(Rules::compile(catalog.clone())?);
+        known.push(rules.clone());
+        Ok(rules)
     }
 }

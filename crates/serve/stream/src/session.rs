@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::{OpId, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
-use bucketsync_store::{BucketKey, Follower, Head};
+use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head};
 use bucketsync_wire::{Body, StreamRequest};
 use serde_json::Value;
 
@@ -13,8 +13,8 @@ use crate::announcement::{Announcement, News};
 use crate::buckets::Buckets;
 use crate::following::Following;
 use crate::grants::{Grants, asker};
+use crate::hold::{Aim, Hold};
 use crate::lines::Sender;
-use crate::revocation::Review;
 use crate::round::{Round, Sent};
 use crate::rules::Rules;
 use crate::write_checkpoint::WriteRecord;
@@ -38,14 +38,6 @@ pub enum Progress {
     NeedsMemory(usize),
 }
 
-/// Whether a held tablet may have buckets that it should lose.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Revoking {
-    Nothing,
-    Suspected,
-    Allowed,
-}
-
 pub struct Session {
     following: Following,
     grants: Grants,
@@ -57,9 +49,10 @@ pub struct Session {
     is_aimed: bool,
     /// Whether the last aim was put off, for a step that may block.
     is_deferred: bool,
-    /// Whether the tablet reads a definition that is held at the checkpoint last aimed at.
-    is_held: bool,
-    revoking: Revoking,
+    /// While the tablet reads a definition that is held at the newest checkpoint.
+    hold: Option<Box<Hold>>,
+    /// Whether the last checkpoint announced has been completed.
+    is_complete: bool,
     /// The last checkpoint announced, and the write checkpoint that it carried.
     announced: Option<(OpId, Option<u64>)>,
     round: Option<Box<Round>>,
@@ -85,8 +78,8 @@ impl Session {
             news: News::Everything,
             is_aimed: false,
             is_deferred: false,
-            is_held: false,
-            revoking: Revoking::Nothing,
+            hold: None,
+            is_complete: false,
             announced: None,
             round: None,
             interruptions: 0,
@@ -146,7 +139,9 @@ impl Session {
                     counters.checkpoints_completed.fetch_add(1, Relaxed);
                     (self.round, self.interruptions, self.completed) =
                         (None, 0, Some(self.following.checkpoint));
-                    self.completed_config = self.grants.catalog().version;
+                    let served = self.hold.as_ref().and_then(|hold| hold.served_config);
+                    self.completed_config = served.unwrap_or(self.grants.catalog().version);
+                    self.is_complete = true;
                     return Ok(self.rest());
                 }
             }
@@ -184,7 +179,7 @@ impl Session {
     pub fn is_catching_up(&self) -> bool {
         self.round.is_some()
             || self.is_deferred
-            || self.is_held
+            || self.is_held()
             || self.buckets.unsettled().any(|(_, bucket)| bucket.is_behind())
     }
 
@@ -193,20 +188,22 @@ impl Session {
         Footprint::own(size_of::<Self>()) + self.grants.footprint() + self.buckets.footprint()
     }
 
-    /// Whether the tablet is waiting for a held definition.
+    /// Whether the tablet reads a held definition.
     pub fn is_held(&self) -> bool {
-        self.is_held
+        self.hold.is_some()
     }
 
-    /// Whether the tablet is held, and its grants have changed since that was last looked into.
-    pub fn may_have_lost_buckets(&self) -> bool {
-        self.revoking > Revoking::Nothing
+    /// Whether to call [`Session::schedule_review`] now and then. Nothing wakes the session for that.
+    pub fn may_need_review(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.may_need_review())
     }
 
-    /// Has the next [`Session::advance`] take lost buckets off the tablet, if it is still held. The tablet then sees that loss
-    /// without whatever came with it, so the caller first gives a short hold time to end.
-    pub fn allow_revocation(&mut self) {
-        self.revoking = Revoking::Allowed;
+    /// Has the next [`Session::advance`] work out what a held tablet may be sent, unless that cannot have changed. Returns
+    /// whether it will. Most holds end within a second, so the caller first gives them time to.
+    pub fn schedule_review(&mut self) -> bool {
+        let Some(hold) = &mut self.hold else { return false };
+        hold.is_due |= hold.needs_review(&self.following.hub);
+        hold.is_due
     }
 
     /// Whether a checkpoint is announced and not yet complete.
@@ -246,6 +243,7 @@ impl Session {
     fn give_up_round(&mut self) {
         self.round.take().into_iter().for_each(|round| round.give_up(&mut self.buckets));
         self.news = self.news.max(News::Checkpoint);
+        self.hold.iter_mut().for_each(|hold| hold.is_due = true);
     }
 
     fn should_interrupt(&self) -> bool {
@@ -262,8 +260,10 @@ impl Session {
         let snapshot = self.following.hub.store().snapshot();
         let has_moved = self.grants.has_moved(&snapshot, changes)
             || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes));
-        // No other round could begin, and the tablet would be left between two checkpoints.
-        let is_held = |holds: &Arc<_>| self.buckets.any_is_held(holds) || self.grants.any_is_held(holds);
+        // No other round may be able to begin, and the tablet would be left between two checkpoints.
+        let is_held = |holds: &Arc<_>| {
+            self.is_held() || self.buckets.any_is_held(holds) || self.grants.any_is_held(holds)
+        };
         has_moved && !snapshot.holds().is_some_and(is_held)
     }
 
@@ -276,7 +276,8 @@ impl Session {
         let changes = self.following.follower.aim(&snapshot);
         self.following.checkpoint = snapshot.checkpoint();
         self.grants.refresh(&snapshot, changes);
-        self.buckets.refresh(&snapshot, changes);
+        let has_fallen_back = self.hold.as_mut().is_some_and(|hold| hold.served_config.take().is_some());
+        self.buckets.refresh(&snapshot, if has_fallen_back { ChangedBuckets::ALL } else { changes });
         self.write_record.refresh(&snapshot, changes);
         let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
         let deployed = (!Arc::ptr_eq(catalog, self.grants.catalog())).then(|| catalog.clone());
@@ -288,20 +289,22 @@ impl Session {
         if self.is_deferred {
             return Ok(());
         }
+        let may_have_lost = holds.is_some() && (deployed.is_some() || self.grants.has_changed_lookups());
         if let Some(catalog) = deployed {
             self.grants.switch_to(hub.rules.of(&catalog)?)?;
             self.news = News::Everything;
         }
-        let may_have_lost = self.grants.is_unread();
         let is_granted = self.grants.update(&mut self.buckets, &self.following, &view, holds.as_deref())?;
-        self.is_held = !is_granted || holds.is_some_and(|holds| self.buckets.any_is_held(&holds));
-        self.revoking = match (self.is_held, may_have_lost) {
-            (false, _) => Revoking::Nothing,
-            (true, true) => self.revoking.max(Revoking::Suspected),
-            (true, false) => self.revoking,
-        };
         if self.write_record.read(&self.following, &view)? {
             self.news = self.news.max(News::Checkpoint);
+        }
+        if !is_granted || holds.as_ref().is_some_and(|holds| self.buckets.any_is_held(holds)) {
+            let has_news = self.news > News::Entries || self.buckets.unsettled().next().is_some();
+            let hold = self.hold.get_or_insert_with(|| Hold::new(has_news, !self.is_complete));
+            hold.is_stale |= may_have_lost;
+            hold.note_held_lookups(holds.filter(|_| !is_granted));
+        } else {
+            self.hold = None;
         }
         self.is_aimed = true;
         self.following.ensure_not_rewound()
@@ -320,31 +323,36 @@ impl Session {
         if self.is_deferred {
             return Ok(Some(Progress::More));
         }
-        if self.is_held {
-            if let Some(needed) = self.revoke(body, reserve)? {
-                return Ok(Some(Progress::NeedsMemory(needed)));
-            }
+        let fallback = if self.is_held() { self.fall_back()? } else { None };
+        if self.is_held() && fallback.is_none() {
             // Positions and news are kept, and the end of a hold wakes every session.
             self.buckets.forget_unlisted(&self.following);
             return Ok(Some(self.rest()));
         }
+        // A diff cannot follow a fallback, whose streams may be another config's.
+        let (grants, carried, next_news) = match &fallback {
+            Some((grants, carried)) => (grants, *carried, News::Everything),
+            None => (&self.grants, self.write_record.carried(), News::Entries),
+        };
         let needed = 2 * self.buckets.entry_bytes(self.news == News::Everything);
         if !reserve(body.len() + needed) {
+            self.hold.iter_mut().for_each(|hold| hold.is_due = true);
             return Ok(Some(Progress::NeedsMemory(needed)));
         }
         let lost = self.buckets.take_lost(&self.following);
         let announcement = Announcement {
-            news: std::mem::replace(&mut self.news, News::Entries),
+            news: std::mem::replace(&mut self.news, next_news),
             checkpoint: self.following.checkpoint,
-            write_checkpoint: self.write_record.carried(),
+            write_checkpoint: carried,
             buckets: &self.buckets,
             lost: &lost,
-            grants: &self.grants,
+            grants,
         };
         if !announcement.write(body) {
             return Ok(Some(self.rest()));
         }
-        self.announced = Some((self.following.checkpoint, self.write_record.carried()));
+        self.announced = Some((self.following.checkpoint, carried));
+        self.is_complete = false;
         let round = Round::new(&self.buckets);
         self.following
             .follower
@@ -354,43 +362,33 @@ impl Session {
         Ok(None)
     }
 
-    /// Takes lost buckets off a held tablet, if that is allowed. Returns the memory that it needs and did not get.
-    fn revoke(
-        &mut self,
-        body: &mut Body,
-        reserve: &mut dyn FnMut(usize) -> bool,
-    ) -> Result<Option<usize>, Error> {
-        if self.revoking != Revoking::Allowed {
+    /// Aims a held tablet at a fallback, if a review is due and finds something to send. Returns that checkpoint's grants
+    /// and write checkpoint.
+    fn fall_back(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
+        let Self { following, grants, buckets, .. } = self;
+        let Some(hold) = self.hold.as_mut().filter(|hold| hold.is_due) else { return Ok(None) };
+        let Some(review) = hold.review(&following.hub, grants, buckets) else { return Ok(None) };
+        let (announced, carried) = self.announced.unzip();
+        let claimed = || Aim::Claimed(buckets.claimed_checkpoint().unwrap_or(OpId::MAX));
+        let offer = review.offer(announced.map_or_else(claimed, Aim::Announced))?;
+        // A connection begins with the last number that its client was given. That client shows nothing older anyway.
+        let may_lack_write = announced.is_some() || review.is_overdue();
+        let offer = offer.filter(|it| may_lack_write || !self.write_record.is_after(it.checkpoint));
+        let (Some(offer), view) = (offer, review.view) else { return Ok(None) };
+        let then = self.write_record.carried_at(following, &view, (offer.checkpoint, offer.write_floor))?;
+        if self.is_complete && !offer.is_news && then <= carried.flatten() {
             return Ok(None);
         }
-        let (hub, grants) = (&*self.following.hub, &self.grants);
-        let snapshot = hub.store().snapshot();
-        let is_same_config = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, grants.catalog()));
-        // The end of the hold wakes the session again, and so does a deploy.
-        let Some(holds) = snapshot.holds().cloned().filter(|_| is_same_config) else { return Ok(None) };
-        let view = snapshot.view();
-        drop(snapshot);
 
-        let review = Review { hub, grants, view: &view, holds: &holds };
-        let revocation = match self.announced {
-            None => review.of_returning(&self.buckets.claims())?,
-            Some((checkpoint, _)) if self.completed == Some(checkpoint) => {
-                review.of_connected(&self.buckets.listed_at(checkpoint), checkpoint)?
-            }
-            Some(_) => None,
-        };
-        self.following.ensure_not_rewound()?;
-        if let Some(revocation) = revocation {
-            let needed = 2 * revocation.bytes();
-            if !reserve(body.len() + needed) {
-                return Ok(Some(needed));
-            }
-            let unannounced = || self.write_record.carried_at(revocation.checkpoint);
-            revocation.write(body, self.announced.map_or_else(unannounced, |(_, carried)| carried), grants);
-            self.buckets.mark_deleted(&revocation.lost);
-        }
-        self.revoking = Revoking::Nothing;
-        Ok(None)
+        following.checkpoint = offer.checkpoint;
+        following.follower.pin(offer.checkpoint);
+        buckets.grant(offer.buckets, offer.grants.rules(), following, &view)?;
+        buckets.set_heads(&offer.heads);
+        grants.invalidate();
+        hold.served_config = Some(offer.grants.catalog().version);
+        (self.news, self.is_aimed) = (News::Everything, false);
+        following.ensure_not_rewound()?;
+        Ok(Some((offer.grants, then.max(carried.flatten()))))
     }
 
     /// Lets go of the checkpoint aimed at.

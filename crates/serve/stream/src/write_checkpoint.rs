@@ -55,9 +55,23 @@ impl WriteRecord {
         self.bucket.take().into_iter().for_each(|bucket| following.unwatch(bucket));
     }
 
-    /// A number that an earlier checkpoint may carry. The floor of that time is not known.
-    pub fn carried_at(&self, checkpoint: OpId) -> Option<u64> {
-        self.record.filter(|_| self.read_at <= checkpoint).map(|record| record.carried(WriteFloor::default()))
+    pub fn is_after(&self, checkpoint: OpId) -> bool {
+        self.read_at > checkpoint
+    }
+
+    /// The number that an earlier checkpoint carried, whose floor this was.
+    pub fn carried_at(
+        &self,
+        following: &Following,
+        view: &View,
+        (checkpoint, floor): (OpId, WriteFloor),
+    ) -> Result<Option<u64>, Error> {
+        let mut record = None::<WriteCheckpoint>;
+        if let Some(bucket) = &self.bucket {
+            let store = following.hub.store();
+            view.rows_at(store, &bucket.key(), checkpoint, |row| record = row.data.parse().ok())?;
+        }
+        Ok(record.map(|record| record.carried(floor)))
     }
 
     pub fn carried(&self) -> Option<u64> {

@@ -3,6 +3,7 @@
 //! It replays each tablet's lines into a [`Device`]. At every completed checkpoint the device's clock row names a
 //! commit, and the device must hold what the source held after that commit, no matter what the checksums say.
 
+mod holds;
 mod oracle;
 mod pace;
 mod published;
@@ -10,12 +11,13 @@ mod rows;
 mod verdict;
 mod writes;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
+use self::holds::{Holds, listed_teams};
 use self::oracle::Oracle;
 use self::pace::Pace;
 use self::published::Published;
@@ -26,7 +28,7 @@ use crate::device::{Device, RowId};
 use crate::migration::config_of;
 use crate::protocol::Id;
 use crate::record::{self, Entry, Event, TabletId};
-use crate::source::{Change, Tick, User};
+use crate::source::{Change, Team, Tick, User};
 
 /// Unless it is told to, a node folds no history that is younger than this.
 const UNFOLDED_SECONDS: f64 = 3600.0;
@@ -53,6 +55,7 @@ struct Judge {
     oracle: Oracle,
     published: Published,
     pace: Pace,
+    holds: Holds,
     verdict: Verdict,
     seconds: f64,
     allows_resets: bool,
@@ -67,6 +70,7 @@ struct Tablet {
     writes: Writes,
     /// Of its last completed checkpoint.
     tick: Option<Tick>,
+    teams: BTreeSet<Team>,
     /// The last checkpoint that listed each bucket.
     listed_at: HashMap<Arc<str>, Id>,
     connection: Connection,
@@ -77,6 +81,8 @@ struct Connection {
     url: String,
     /// The newest tick that any tablet had seen when it was opened.
     floor: Tick,
+    /// The same, of the tablets that read every definition.
+    unheld_floor: Tick,
     has_lines: bool,
     is_downloading: bool,
 }
@@ -89,9 +95,10 @@ impl Judge {
             Event::Transaction { tick, changes } => {
                 self.verdict.migrations +=
                     changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
-                self.pace.begun(tick);
+                self.begun(tick);
             }
-            Event::Rewound { tick, .. } => self.pace.begun(tick),
+            Event::Rewound { tick, .. } => self.begun(tick),
+            Event::HoldAwaitsOperator => self.holds.await_operator(),
             Event::Struck => self.pace.struck(),
             Event::Withstood => {
                 self.verdict.fresh_commits_under_faults.push(self.pace.fresh_commits_under_fault())
@@ -103,7 +110,12 @@ impl Judge {
             Event::Connecting { tablet, user, url, sends_streams, .. } => {
                 let tablet = tablets.entry(tablet).or_default();
                 tablet.user = user;
-                tablet.connection = Connection { url, floor: self.pace.newest(), ..Connection::default() };
+                tablet.connection = Connection {
+                    url,
+                    floor: self.pace.newest(),
+                    unheld_floor: self.holds.newest_unheld,
+                    ..Connection::default()
+                };
                 tablet.device.connect(sends_streams);
                 tablet.writes.connect();
             }
@@ -138,6 +150,11 @@ impl Judge {
                 }
             }
         }
+    }
+
+    fn begun(&mut self, tick: Tick) {
+        self.pace.begun(tick);
+        self.holds.begun(tick, self.seconds);
     }
 
     fn receive(&mut self, id: TabletId, tablet: &mut Tablet, line: &str) -> Breaches {
@@ -188,15 +205,17 @@ impl Judge {
         if let Some(previous) = previous.filter(|previous| *previous > tick) {
             breaches.push((Promise::Forward, format!("went from tick {previous} back to {tick}")));
         }
-        if tick < connection.floor {
-            let what = format!(
-                "got tick {tick}, though {} had been published before it connected",
-                connection.floor
-            );
+        let mut teams = self.oracle.teams(*user, tick);
+        let is_overdue = self.holds.may_be_overdue(tick, self.seconds);
+        // A migration or a deploy can hold the teams' buckets alone, and a user with no team then goes on.
+        let may_be_passed = self.oracle.migrates && (is_overdue || !teams.is_empty());
+        let least = if may_be_passed { connection.unheld_floor } else { connection.floor };
+        if tick < least {
+            let what = format!("got tick {tick}, though {least} had been published before it connected");
             breaches.push((Promise::Saved, what));
         }
         breaches.extend(self.published.complete(&history, checkpoint.id, tick));
-        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick).err();
+        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick, is_overdue).err();
         breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
         if let Some(prefix) = config_of(checkpoint)
             && !self.team_prefixes.contains(prefix)
@@ -204,8 +223,21 @@ impl Judge {
             self.team_prefixes.insert(prefix.to_owned());
             self.verdict.configs += 1;
         }
-        let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick };
-        self.verdict.rows_compared += comparison.run(previous, touched, breaches);
+        let listed = listed_teams(checkpoint);
+        if listed != teams
+            && is_overdue
+            && self.holds.allow(&self.oracle, (*user, tick), &listed, &tablet.teams)
+        {
+            self.verdict.early_revocations += 1;
+            teams = listed;
+        }
+        let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams };
+        self.verdict.rows_compared +=
+            comparison.run(previous.filter(|_| teams == tablet.teams), touched, breaches);
+        if !teams.is_empty() {
+            self.holds.newest_unheld = self.holds.newest_unheld.max(tick);
+        }
+        tablet.teams = teams;
         self.pace.seen(tick, self.seconds, &mut self.verdict);
         tablet.tick = Some(tick);
     }

@@ -16,6 +16,8 @@ pub struct Comparison<'a> {
     pub device: &'a Device,
     pub user: User,
     pub tick: Tick,
+    /// Those whose rows it should have.
+    pub teams: &'a BTreeSet<Team>,
 }
 
 impl Comparison<'_> {
@@ -27,7 +29,7 @@ impl Comparison<'_> {
         touched: HashSet<RowId>,
         breaches: &mut Vec<(Promise, String)>,
     ) -> u64 {
-        let teams = self.oracle.teams(self.user, self.tick);
+        let teams = self.teams;
         let listed = self.device.target().map_or(0, |target| target.listings.len());
         if listed != teams.len() + FIXED_BUCKETS {
             breaches.push((
@@ -43,8 +45,8 @@ impl Comparison<'_> {
                 _ => breaches.push((Promise::ExactRows, format!("got {table}/{id}, which never existed"))),
             }
         }
-        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, &teams)));
-        breaches.extend(self.compare_tallies(&teams));
+        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, teams)));
+        breaches.extend(self.compare_tallies(teams));
         ids.len() as u64
     }
 

@@ -75,6 +75,8 @@ pub struct Verdict {
     /// How many sync configs tablets completed a checkpoint of, if they differ in the teams' buckets.
     pub configs: u64,
     pub checkpoints: u64,
+    /// Those of them from before an overdue hold, which lacked a team that was lost since.
+    pub early_revocations: u64,
     pub rows_compared: u64,
     /// Connections that brought at least one line.
     pub connections: u64,

@@ -15,6 +15,8 @@ pub struct Writes {
     carried: BTreeMap<Id, Tick>,
     /// What checkpoints must carry from now on.
     owed: Option<Id>,
+    /// What they must carry too, unless they are from before an overdue hold.
+    granted_before_connecting: Option<Id>,
 }
 
 impl Writes {
@@ -34,11 +36,12 @@ impl Writes {
 
     /// A number is published before it is granted, so a later connection starts with it.
     pub fn connect(&mut self) {
-        self.owed = self.owed.max(self.last_granted());
+        self.granted_before_connecting = self.last_granted();
     }
 
-    pub fn complete(&mut self, number: Option<Id>, tick: Tick) -> Result<(), String> {
-        if let Some(owed) = self.owed.filter(|owed| number < Some(*owed)) {
+    pub fn complete(&mut self, number: Option<Id>, tick: Tick, is_overdue: bool) -> Result<(), String> {
+        let owed = self.owed.max(self.granted_before_connecting.filter(|_| !is_overdue));
+        if let Some(owed) = owed.filter(|owed| number < Some(*owed)) {
             return Err(format!("got write checkpoint {:?} after {}", number.map(|number| number.0), owed.0));
         }
         self.owed = number;

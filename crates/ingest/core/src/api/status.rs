@@ -1,6 +1,8 @@
 //! What ingest is doing, for operators.
 
-use bucketsync_model::OpId;
+use std::collections::BTreeMap;
+
+use bucketsync_model::{HoldKind, OpId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Problem, ProblemKind};
@@ -27,6 +29,9 @@ pub struct Status {
     /// Why some tablets wait for a copy while checkpoints go on, if any do.
     #[serde(default)]
     pub held_because: Option<String>,
+    /// By the prefix of each held definition. Nodes decide from it what held tablets get.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub holds: BTreeMap<String, HoldKind>,
     /// Why rows that the source no longer has may still be live here, even once the stream has caught up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leftovers: Option<String>,

@@ -4,7 +4,6 @@
 //! fails or when it has lasted [`PATIENCE`], and stays one until it ends, under any leader.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bucketsync_row_index::TableId;
 use itertools::Itertools;
@@ -12,12 +11,11 @@ use tokio::time::Instant;
 
 use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
-use crate::shared_status::SharedStatus;
+use crate::shared_status::{PATIENCE, SharedStatus};
 use crate::state::{Clearance, Hold};
 use crate::writer::Writer;
 use crate::{Phase, ProblemKind};
 
-const PATIENCE: Duration = Duration::from_secs(10);
 const DEFINITIONS_NAMED: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,10 +1,11 @@
-//! Why tablets that read a definition get no checkpoint.
+//! Why tablets that read a definition get no new checkpoint.
 //!
-//! A hold freezes every table on those tablets, revocations included, so it is only for rows that may be wrong. Each
+//! A hold freezes every table on those tablets, so it is only for rows that may be wrong. Each
 //! cause is stored by the part that raises it. This is the one place that lists them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_model::HoldKind;
 use bucketsync_row_index::TableId;
 
 use super::State;
@@ -36,6 +37,14 @@ impl Hold {
     /// Whether the hold lasts until an operator acts. The others end by themselves.
     pub fn needs_operator(&self) -> bool {
         matches!(self, Self::Suspended { .. } | Self::Unresolved { .. })
+    }
+
+    fn kind(&self) -> HoldKind {
+        match self {
+            Self::Suspended { .. } => HoldKind::Suspended,
+            _ if self.needs_operator() => HoldKind::AwaitsOperator,
+            _ => HoldKind::Brief,
+        }
     }
 
     pub fn why(&self) -> &str {
@@ -84,6 +93,18 @@ impl State {
             hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());
         }
         held
+    }
+
+    /// By prefix. A definition with several holds has the last of their kinds.
+    pub fn hold_kinds(&self) -> BTreeMap<String, HoldKind> {
+        let mut kinds = BTreeMap::new();
+        for (hold, definitions) in self.held() {
+            for id in definitions {
+                let kind = kinds.entry(self.configs.definitions[&id].clone()).or_insert(HoldKind::Brief);
+                *kind = hold.kind().max(*kind);
+            }
+        }
+        kinds
     }
 
     /// Whether a definition is held until an operator acts.

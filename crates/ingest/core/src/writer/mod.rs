@@ -90,6 +90,7 @@ impl Writer {
         let (progress, state) = (Progress::load(index)?, State::load(index)?);
         let state_writer = StateWriter::open(index, options.table_bytes_per_entry)?;
         status.committed(&progress, Counters::default());
+        status.holds(state.iter().flat_map(State::hold_kinds).collect(), now.instant);
         status.problems(state.iter().flat_map(State::problems).collect());
         Ok(Self {
             progress,
@@ -364,6 +365,7 @@ impl Writer {
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             extra = self.state_writer.write(&self.state, &mut changes);
+            self.status.holds(self.state.hold_kinds(), self.now.instant);
             self.state.problems()
         });
         let mut sealed = Sealed::from_iter(self.without_ops(extra.before, self.sealed_progress.last_id));

@@ -34,9 +34,8 @@ use crate::{Backend, Timeouts, goodbye};
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;
-/// How often a held tablet asks whether its hold is a lasting one. Most are not, and it then gets a revocation together with
-/// the rest of its commit.
-const REVOCATION_DELAY: Duration = Duration::from_secs(2);
+/// How long a held tablet that is connected waits for a review. Most holds end sooner.
+const REVIEW_DELAY: Duration = Duration::from_secs(2);
 
 /// All of the node that a stream with a session uses.
 pub struct Streaming {
@@ -72,7 +71,7 @@ pub struct Pump {
     /// Whether the last write had to wait.
     was_blocked: bool,
     /// When a held tablet has waited long enough for its hold to end.
-    revoke_at: Option<Instant>,
+    review_at: Option<Instant>,
     /// Why the session failed, if it did.
     failure: Option<Refusal>,
     _permit: StreamPermit,
@@ -91,7 +90,7 @@ impl Pump {
             first_step: Some(first_step),
             stream,
             was_blocked: false,
-            revoke_at: None,
+            review_at: None,
             failure: None,
             _permit: permit,
             _enrollment: enrollment,
@@ -151,16 +150,14 @@ impl Pump {
     async fn idle(&mut self, node: &Streaming, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
         // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.
         let rested = Instant::now() + node.overload.decisions().live_gap;
-        let (may_have_lost, revoke_at) = (self.output().session().may_have_lost_buckets(), self.revoke_at);
-        self.revoke_at =
-            may_have_lost.then(|| revoke_at.unwrap_or_else(|| Instant::now() + REVOCATION_DELAY));
+        let (may_need_review, review_at) = (self.output().session().may_need_review(), self.review_at);
+        self.review_at = may_need_review.then(|| review_at.unwrap_or_else(|| Instant::now() + REVIEW_DELAY));
         while self.pass.is_none() {
-            if self.revoke_at.take_if(|at| *at <= Instant::now()).is_some() {
-                if !node.backend.has_lasting_hold() {
-                    self.revoke_at = Some(Instant::now() + REVOCATION_DELAY);
+            if self.review_at.take_if(|at| *at <= Instant::now()).is_some() {
+                if !self.output().charged.session.schedule_review() {
+                    self.review_at = Some(Instant::now() + REVIEW_DELAY);
                     continue;
                 }
-                self.output().charged.session.allow_revocation();
                 self.update_bytes = None;
                 break;
             }
@@ -182,10 +179,10 @@ impl Pump {
         Ok(())
     }
 
-    /// None if a keepalive or a revocation is due first.
+    /// None if a keepalive or a review is due first.
     async fn turn_before_notice(&mut self, mut timer: Pin<&mut Sleep>) -> Result<Option<Pass>, End> {
-        let Self { ticket, stream, update_bytes, revoke_at, .. } = self;
-        let due = revoke_at.iter().copied().fold(stream.notices.next(), Instant::min);
+        let Self { ticket, stream, update_bytes, review_at, .. } = self;
+        let due = review_at.iter().copied().fold(stream.notices.next(), Instant::min);
         if timer.deadline() != due {
             timer.as_mut().reset(due);
         }

@@ -52,7 +52,6 @@ pub struct Cluster {
     pub peer_is_ready: watch::Sender<bool>,
     /// While this is false, write checkpoints wait.
     pub source_is_current: watch::Sender<bool>,
-    pub has_lasting_hold: watch::Sender<bool>,
     pub peer_loads: Mutex<Vec<Load>>,
     /// The delays that the next readings give, in turn and over again.
     pub link_delays: Mutex<VecDeque<Duration>>,
@@ -95,7 +94,6 @@ impl Node {
             barrier_open,
             peer_is_ready: watch::Sender::new(false),
             source_is_current: watch::Sender::new(true),
-            has_lasting_hold: watch::Sender::new(false),
             peer_loads: Mutex::default(),
             link_delays: Mutex::new([Duration::ZERO].into()),
             store: store.clone(),
@@ -112,6 +110,11 @@ impl Node {
         let (mut serving, handle) = (JoinSet::new(), server.clone());
         serving.spawn(async move { handle.serve(listener, admin).await });
         Self { server, hub, address, cluster, _serving: serving, _directory: directory }
+    }
+
+    /// As the leader would.
+    pub fn report_hold(&self, prefix: &str, kind: bucketsync_model::HoldKind) {
+        self.hub.report_holds(self.cluster.store.published(), [(prefix.into(), kind)].into());
     }
 
     pub fn bucket(user: &str) -> String {
@@ -228,10 +231,6 @@ impl Backend for Cluster {
 
     fn staleness(&self) -> std::time::Duration {
         std::time::Duration::ZERO
-    }
-
-    fn has_lasting_hold(&self) -> bool {
-        *self.has_lasting_hold.borrow()
     }
 
     fn report_load(&self, _: Option<Load>) {}

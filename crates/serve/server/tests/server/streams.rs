@@ -265,7 +265,7 @@ async fn a_tablet_with_as_many_buckets_as_it_may_have_can_name_them_all() {
 }
 
 #[tokio::test]
-async fn a_revocation_waits_for_the_rest_of_its_commit_unless_the_hold_is_a_lasting_one() {
+async fn a_held_tablet_waits_until_the_leader_has_described_the_hold() {
     let mut options = options();
     options.timeouts.keepalive = Duration::from_millis(300);
     let (node, transport) = (Node::start(options).await, Transport::default());
@@ -285,7 +285,7 @@ async fn a_revocation_waits_for_the_rest_of_its_commit_unless_the_hold_is_a_last
     for _ in 0..15 {
         assert!(device.connection.next_line().await.unwrap().unwrap().starts_with(br#"{"token_expires_in""#));
     }
-    node.cluster.has_lasting_hold.send_replace(true);
+    node.report_hold("mine#t", bucketsync_model::HoldKind::Overdue);
     device.next_completion().await;
     assert_eq!(device.tablet.rows().count(), 2);
 }

@@ -145,7 +145,7 @@ async fn revocation_after_a_write() -> ([u64; 2], Option<u64>) {
     let first = assign(&node, "ann").await;
     let after = node.cluster.store.published().wire().0.to_string();
     node.cluster.hold("mine#t");
-    node.cluster.has_lasting_hold.send_replace(true);
+    node.report_hold("mine#t", bucketsync_model::HoldKind::Overdue);
     let second = assign(&node, "ann").await;
     let buckets = [&Node::bucket("ann"), "asked#t[7]"].map(|name| json!({"name": name, "after": after}));
     let request = json!({"client_id": "tablet-1", "buckets": buckets}).to_string();
@@ -160,8 +160,7 @@ async fn a_revocation_releases_no_write_that_its_checkpoint_lacks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a revocation takes a write checkpoint back")]
-async fn known_issue_a_revocation_takes_a_write_checkpoint_back() {
+async fn a_revocation_takes_no_write_checkpoint_back() {
     let ([had, _], carried) = revocation_after_a_write().await;
-    assert!(carried >= Some(had), "known issue: a revocation takes a write checkpoint back");
+    assert!(carried >= Some(had));
 }

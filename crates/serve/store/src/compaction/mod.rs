@@ -66,6 +66,15 @@ pub(crate) struct Parts<'a> {
     pub options: &'a Options,
     /// The one that the work is for, if any.
     pub erasure: Option<&'a Erasure>,
+    /// False on a disk that is nearly full: it is better that held tablets wait than that the node stops.
+    pub keeps_fallbacks: bool,
+}
+
+impl Parts<'_> {
+    /// The checkpoints that a merge of this version keeps for held tablets. A later hold's is at or past its horizon.
+    fn fallbacks(self, version: &Version) -> impl Iterator<Item = OpId> {
+        version.timeline.fallbacks.ids().filter(move |_| self.keeps_fallbacks)
+    }
 }
 
 /// What one step of automatic work did.
@@ -97,6 +106,8 @@ pub(crate) struct Compactor {
 #[derive(Default)]
 struct LeftBehind {
     garbage: u64,
+    /// The oldest fallback that it was kept for.
+    fallback: Option<OpId>,
     /// The newest reader that needed some of it, and its checkpoint.
     reader: Option<(Weak<Follower>, OpId)>,
     /// Otherwise the ops that superseded it were unpublished at this checkpoint.
@@ -104,10 +115,11 @@ struct LeftBehind {
 }
 
 impl LeftBehind {
-    fn garbage(&self, sealed: OpId) -> u64 {
+    fn garbage(&self, parts: Parts, version: &Version) -> u64 {
         let still_holds = match &self.reader {
+            _ if self.fallback.is_some() => parts.fallbacks(version).next() == self.fallback,
             Some((reader, target)) => reader.upgrade().is_some_and(|reader| reader.target() == *target),
-            None => sealed == self.sealed,
+            None => version.sealed() == self.sealed,
         };
         if still_holds { self.garbage } else { 0 }
     }
@@ -132,7 +144,7 @@ impl Compactor {
         let policy =
             Policy::new(&version, parts.options, if is_paused { Effort::Copy } else { Effort::Upkeep });
         let figures = std::array::from_fn(|at| {
-            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(version.sealed()), &policy)
+            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(parts, &version), &policy)
         });
         // A node whose readers always wait must still get to its sweep, and to the grouping that would relieve them.
         let is_waited_for = matches!(pressure, Pressure::ReadersWait | Pressure::TabletsQueue);
@@ -188,11 +200,12 @@ impl Compactor {
 
     /// Returns false if a bucket was too large to finish.
     fn merge(&mut self, parts: Parts, chosen: Merge, policy: &Policy, report: &mut Report) -> Result<bool> {
+        let fallback = parts.fallbacks(&parts.tree.version()).next();
         let merged = merge(parts, chosen, policy, report)?;
         if chosen.first_run == 0 && policy.effort != Effort::Copy {
             let garbage = if merged.is_finished { merged.garbage } else { 0 };
             let reader = merged.last_reader.map(|(reader, target)| (Arc::downgrade(&reader), target));
-            self.left_behind[chosen.lane] = LeftBehind { garbage, reader, sealed: policy.horizon };
+            self.left_behind[chosen.lane] = LeftBehind { garbage, fallback, reader, sealed: policy.horizon };
         }
         Ok(merged.is_finished)
     }

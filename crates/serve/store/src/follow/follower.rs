@@ -36,6 +36,8 @@ impl ChangeBit {
 }
 
 impl ChangedBuckets {
+    pub const ALL: Self = Self(u64::MAX);
+
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

@@ -198,6 +198,13 @@ pub(crate) struct Pins {
 
 impl Pins {
     pub const NONE: Self = Self { targets: Vec::new(), last_reader: None, floor: OpId::MAX };
+
+    pub fn add(&mut self, target: OpId) {
+        if let Err(at) = self.targets.binary_search(&target) {
+            self.last_reader.take_if(|_| at == self.targets.len());
+            self.targets.insert(at, target);
+        }
+    }
 }
 
 /// Calls that read or change heads are made under the store's state lock, so that a snapshot shows all heads at one

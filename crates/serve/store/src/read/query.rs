@@ -137,13 +137,18 @@ impl View {
     pub(crate) fn checksum_at(&self, key: &BucketKey, past: OpId) -> Result<PastChecksum> {
         let (head, nothing) = (self.layers.heads(key, self.checkpoint)?.settled, Prefetched::default());
         let log = BucketLog::whole(&self.layers, key, &nothing)?;
-        let stretch = if past < head.last_op { log.stretch(past, head.last_op, 0)? } else { None };
+        Ok(log.point_at(past, head)?.map_or(PastChecksum::Folded, |point| PastChecksum::Known(point.sum)))
+    }
+}
+
+impl BucketLog<'_> {
+    /// The bucket's last op and its checksum at a checkpoint no later than `head`, unless that has been folded.
+    pub(super) fn point_at(&self, past: OpId, head: Head) -> Result<Option<Point>> {
+        let stretch = if past < head.last_op { self.stretch(past, head.last_op, 0)? } else { None };
         let Some(page) = stretch.and_then(|stretch| stretch.pages().next()).transpose()? else {
-            return Ok(PastChecksum::Known(head.checksum));
+            return Ok(Some(Point { id: head.last_op, sum: head.checksum }));
         };
-        Ok(match checksum_at(past, page.around(past)?.0, &page, log.horizons()) {
-            (point, true) => PastChecksum::Known(point.sum),
-            (_, false) => PastChecksum::Folded,
-        })
+        let (point, is_certain) = checksum_at(past, page.around(past)?.0, &page, self.horizons());
+        Ok(is_certain.then_some(point))
     }
 }

@@ -1,0 +1,116 @@
+//! Which buckets of an earlier checkpoint a tablet may still have, by the active config and the newest lookups.
+
+use std::collections::BTreeSet;
+
+use bucketsync_model::HoldKind;
+use bucketsync_store::Checkpoint;
+
+use super::Review;
+use crate::Error;
+use crate::rules::Rules;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Access {
+    Lost,
+    /// Nothing tells whether it is lost. A tablet keeps what it has, and is sent no more.
+    Keep,
+    /// It is granted through a lookup that awaits an operator. Only a tablet that has some of it is sent the rest.
+    Finish,
+    Granted,
+}
+
+/// By definition of the active config, and parameters.
+type BucketSet = BTreeSet<(usize, String)>;
+
+pub(super) struct Judge<'a> {
+    review: &'a Review<'a>,
+    /// Of the earlier checkpoint.
+    earlier: &'a Rules,
+    /// What the active config grants, if a lookup whose hold ends by itself is as it was at that checkpoint.
+    granted: BucketSet,
+    /// The same, if those that await an operator are so too.
+    presumed: BucketSet,
+    /// The definitions that are granted through a lookup which cannot be read at either checkpoint.
+    undecided: BTreeSet<usize>,
+}
+
+impl<'a> Judge<'a> {
+    /// `None` if the lookups cannot be followed.
+    pub fn new(review: &'a Review, at: &Checkpoint, earlier: &'a Rules) -> Result<Option<Self>, Error> {
+        let Review { grants, newest, kinds, .. } = review;
+        let active = grants.rules();
+        let resolve = |most: HoldKind| {
+            review.resolve(grants, |lookup| {
+                let prefix = active.prefix(lookup);
+                if !newest.holds.covers(prefix) {
+                    return Some(newest.id);
+                }
+                let was_right = is_unchanged(earlier, active, prefix) && !at.holds.covers(prefix);
+                (was_right && kinds.of(prefix).is_some_and(|kind| kind <= most)).then_some(at.id)
+            })
+        };
+        let Some(granted) = resolve(HoldKind::Overdue)? else { return Ok(None) };
+        let presumed = if granted.unread.is_empty() {
+            Some(Default::default())
+        } else {
+            resolve(HoldKind::AwaitsOperator)?
+        };
+        let set = |buckets: Vec<bucketsync_rules::Bucket>| {
+            buckets.into_iter().map(|bucket| (bucket.definition, bucket.parameters)).collect()
+        };
+        Ok(presumed.map(|presumed| Self {
+            review,
+            earlier,
+            undecided: grants.querier().granted_through(&active.plan, |it| presumed.unread.contains(&it)),
+            granted: set(granted.buckets),
+            presumed: set(presumed.buckets),
+        }))
+    }
+
+    /// `definition` is one of the earlier checkpoint's.
+    pub fn access(&self, definition: usize, parameters: &str) -> Access {
+        let (Review { grants, newest, kinds, .. }, earlier) = (self.review, self.earlier);
+        let (active, prefix) = (grants.rules(), earlier.prefix(definition));
+        let (is_held, awaits_operator) =
+            (newest.holds.covers(prefix), kinds.any_is(HoldKind::AwaitsOperator));
+        match (active.definition_with(earlier.fingerprint(definition)), active.definition_of(prefix)) {
+            (Some(same), _) => {
+                let is_suspect = is_held && kinds.of(prefix).is_none_or(|kind| kind == HoldKind::Suspended);
+                let is_sound = is_unchanged(earlier, active, prefix) && !is_suspect;
+                self.grant(same, parameters).min(if is_sound { Access::Granted } else { Access::Keep })
+            }
+            // A deploy has changed its rows or columns in place. Most only add some, and taking the bucket away would have the
+            // tablet download it again. So it stays, unless there is no end in sight.
+            (None, Some(_)) if awaits_operator && !is_held => Access::Lost,
+            (None, Some(heir)) => self.grant(heir, parameters).min(Access::Keep),
+            // A deploy has removed or replaced it. If the tablet waits only for that deploy's own copy, it is not over yet.
+            (None, None) => {
+                let mut overdue = kinds.at_least(HoldKind::Overdue);
+                let is_over = awaits_operator || overdue.any(|held| is_unchanged(earlier, active, held));
+                if is_over { Access::Lost } else { Access::Keep }
+            }
+        }
+    }
+
+    fn grant(&self, definition: usize, parameters: &str) -> Access {
+        let bucket = (definition, parameters.to_owned());
+        if self.granted.contains(&bucket) {
+            Access::Granted
+        } else if self.presumed.contains(&bucket) {
+            Access::Finish
+        } else if self.undecided.contains(&definition) {
+            Access::Keep
+        } else {
+            Access::Lost
+        }
+    }
+}
+
+/// Whether both configs are sure to put the same rows and columns in the buckets with this prefix.
+fn is_unchanged(earlier: &Rules, active: &Rules, prefix: &str) -> bool {
+    let meaning = |rules: &Rules| {
+        let fingerprint = rules.fingerprint(rules.definition_of(prefix)?);
+        Some((fingerprint, rules.plan.hides_private_columns(), rules.catalog.language_revision))
+    };
+    meaning(earlier) == meaning(active)
+}
