@@ -8,7 +8,7 @@ use axum::response::Response;
 use bucketsync_config::{AdminTokens, Secret};
 use subtle::{Choice, ConstantTimeEq};
 
-use super::routes::{Refused, Shared};
+use super::handler::{Refused, Shared};
 
 pub async fn require_token(State(node): Shared, request: Request, next: Next) -> Result<Response, Refused> {
     check(&node.reloader.admin_tokens(), &request)?;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::info;
 
-use super::routes::{Answer, Refused, Shared, ask_ingest};
+use super::handler::{Answer, Refused, Shared, ask_ingest};
 use crate::node::erasure::{Order, Sealed};
 use crate::node::{Node, Question};
 

@@ -1,83 +1,17 @@
-//! The last five minutes, one sample a second, so that the status page has a past when it is opened.
-//!
-//! Each node sends the leader its own sample, and keeps the cluster's, which it gets back. So the past stays as it was
-//! when a node dies.
+//! Takes a sample each second, so that the status page has a past when it is opened.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bucketsync_server::Histogram;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::figures::Figures;
-use crate::node::Node;
+use crate::node::{Node, Sample};
 
-const KEPT: usize = 300;
 const SECOND: Duration = Duration::from_secs(1);
-/// How long a node's sample counts towards the cluster's. This lets a node miss one report.
-const LIFETIME: Duration = Duration::from_millis(2500);
 /// Rates and percentiles cover this many seconds. Compaction and connections come in bursts.
 const WINDOW: usize = 5;
-
-/// One second's figures for the status page's charts. Rates are per second. A figure that is not known is absent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Sample {
-    changes: Option<f32>,
-    ops: Option<f32>,
-    tablets: Option<f32>,
-    connects: Option<f32>,
-    sent_bytes: Option<f32>,
-    staleness_ms: Option<f32>,
-    catch_up_p50_ms: Option<f32>,
-    catch_up_p99_ms: Option<f32>,
-    stored_bytes: Option<f32>,
-    live_bytes: Option<f32>,
-    reclaimed_bytes: Option<f32>,
-    retained_wal_bytes: Option<f32>,
-}
-
-#[derive(Default)]
-pub struct SampleHistory {
-    /// The whole cluster's recent samples.
-    samples: Mutex<VecDeque<Sample>>,
-    latest: Mutex<Latest>,
-}
-
-impl SampleHistory {
-    /// The whole cluster's recent samples, oldest first.
-    pub fn samples(&self) -> Vec<Sample> {
-        self.samples.lock().iter().copied().collect()
-    }
-
-    /// On the leader: takes one node's newest sample, and returns the cluster's.
-    pub fn exchange(&self, name: String, sample: Sample) -> Option<Sample> {
-        self.latest.lock().exchange(name, sample, Instant::now())
-    }
-}
-
-/// Each node's newest sample, and since when they have been coming.
-#[derive(Default)]
-struct Latest {
-    by_node: BTreeMap<String, (Instant, Sample)>,
-    since: Option<Instant>,
-}
-
-impl Latest {
-    /// Takes a node's sample, and returns the cluster's. A new leader returns none until every node has had time to
-    /// report.
-    fn exchange(&mut self, name: String, sample: Sample, now: Instant) -> Option<Sample> {
-        self.by_node.retain(|_, (at, _)| now - *at < LIFETIME);
-        if self.by_node.is_empty() {
-            self.since = Some(now);
-        }
-        self.by_node.insert(name, (now, sample));
-        let samples: Vec<_> = self.by_node.values().map(|(_, sample)| *sample).collect();
-        (now - self.since? > SECOND * 3 / 2).then(|| combine(&samples))
-    }
-}
 
 struct Reading {
     at: Instant,
@@ -92,7 +26,7 @@ pub async fn record_history(node: &Node) {
     loop {
         // A second that this node slept through is a gap, so that the samples before it keep their age.
         if seconds.tick().await.elapsed() >= SECOND {
-            push(&mut node.history.samples.lock(), Sample::default(), KEPT);
+            node.history.push(Sample::default());
             continue;
         }
         let catch_ups = node.server.stats().first_checkpoint;
@@ -102,17 +36,13 @@ pub async fn record_history(node: &Node) {
             // With no leader, all that is known is how far behind this node is.
             let unknown = Sample { staleness_ms: own.staleness_ms, ..Sample::default() };
             let all = timeout(SECOND * 3 / 4, node.exchange_sample(own)).await.ok().flatten();
-            push(&mut node.history.samples.lock(), all.unwrap_or(unknown), KEPT);
+            node.history.push(all.unwrap_or(unknown));
         }
-        push(&mut readings, now, WINDOW);
+        if readings.len() == WINDOW {
+            readings.pop_front();
+        }
+        readings.push_back(now);
     }
-}
-
-fn push<T>(queue: &mut VecDeque<T>, item: T, kept: usize) {
-    if queue.len() == kept {
-        queue.pop_front();
-    }
-    queue.push_back(item);
 }
 
 fn sample(then: &Reading, now: &Reading) -> Sample {
@@ -151,27 +81,6 @@ fn percentile(then: &Histogram, now: &Histogram, share: f64) -> Option<f64> {
     Some(lower)
 }
 
-/// Makes the cluster's sample from the nodes'. Work that the nodes divide between them is added up. For work that each
-/// does in full, the highest figure is taken.
-fn combine(samples: &[Sample]) -> Sample {
-    let sum = |field: fn(&Sample) -> Option<f32>| samples.iter().filter_map(field).reduce(|a, b| a + b);
-    let max = |field: fn(&Sample) -> Option<f32>| samples.iter().filter_map(field).reduce(f32::max);
-    Sample {
-        changes: sum(|sample| sample.changes),
-        ops: max(|sample| sample.ops),
-        tablets: sum(|sample| sample.tablets),
-        connects: sum(|sample| sample.connects),
-        sent_bytes: sum(|sample| sample.sent_bytes),
-        staleness_ms: max(|sample| sample.staleness_ms),
-        catch_up_p50_ms: max(|sample| sample.catch_up_p50_ms),
-        catch_up_p99_ms: max(|sample| sample.catch_up_p99_ms),
-        stored_bytes: max(|sample| sample.stored_bytes),
-        live_bytes: max(|sample| sample.live_bytes),
-        reclaimed_bytes: sum(|sample| sample.reclaimed_bytes),
-        retained_wal_bytes: max(|sample| sample.retained_wal_bytes),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -182,16 +91,5 @@ mod tests {
             |fast, all| Histogram { buckets: vec![(1.0, fast), (3.0, all)], count: all, sum_seconds: 0.0 };
         assert_eq!(percentile(&histogram(900, 900), &histogram(900, 910), 0.5), Some(2.0));
         assert_eq!(percentile(&histogram(900, 900), &histogram(900, 900), 0.5), None);
-    }
-
-    #[test]
-    fn a_sum_waits_for_every_node_and_then_drops_one_that_falls_silent() {
-        let (mut latest, start) = (Latest::default(), Instant::now());
-        let mut report = |name: &str, tablets, second| {
-            let sample = Sample { tablets: Some(tablets), ..Sample::default() };
-            latest.exchange(name.into(), sample, start + SECOND * second)?.tablets
-        };
-        assert_eq!([report("a", 1.0, 0), report("b", 10.0, 1)], [None, None]);
-        assert_eq!([2, 3, 4].map(|second| report("a", 1.0, second)), [Some(11.0), Some(11.0), Some(1.0)]);
     }
 }

@@ -13,7 +13,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use super::figures::{Figures, Kind};
-use super::routes::Shared;
+use super::handler::Shared;
 
 #[derive(Debug)]
 struct Scrape {

@@ -4,25 +4,24 @@
 
 mod access;
 mod agreement;
+mod answers;
 mod deploy;
 pub mod erase;
 pub mod explain;
 mod figures;
+mod handler;
 mod history;
-mod language;
 mod metrics;
 mod ports;
 mod routes;
+mod service;
 mod status;
 mod strays;
 mod verify;
 
-pub use agreement::hand_over_if_misconfigured;
-pub use deploy::{DeployRequest, sample_tablets};
-pub use history::{Sample, SampleHistory, record_history};
-pub use language::check_language;
-pub use ports::{serve_admin, serve_metrics};
-pub use routes::{ChecksumQuery, ChecksumReply, CompactRequest, Problem, Switch, VotersChange, routes};
-pub use status::{Biggest, Report, Status};
-pub use strays::find_strays;
-pub use verify::{Verdict, VerifyRequest, audit};
+pub use deploy::DeployRequest;
+pub use handler::Problem;
+pub use routes::{ChecksumQuery, ChecksumReply, CompactRequest, Switch, VotersChange};
+pub use service::AdminService;
+pub use status::{Report, Status};
+pub use verify::{Verdict, VerifyRequest};

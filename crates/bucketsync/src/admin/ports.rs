@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::{metrics, routes};
+use super::metrics;
+use super::routes::routes;
 use crate::node::Node;
 
 /// Further connections wait, so that these ports cannot use up the files that tablets need.

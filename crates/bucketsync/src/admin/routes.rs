@@ -1,31 +1,26 @@
 //! The admin routes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
-use bucketsync_ingest::{self as ingest, Refusal, Reply};
+use bucketsync_ingest::{self as ingest, Reply};
 use bucketsync_model::{Checksum, OpId};
 use bucketsync_store::PastChecksum;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use tracing::info;
 
+use super::handler::{Answer, Refused, Shared, ask_ingest};
 use super::{access, deploy, erase, explain, metrics, status, verify};
 use crate::node::{self, Node, Reloaded, blocking};
 
 /// The largest body of an admin request: room for a sync config of 4 MiB, escaped as JSON.
 const MAX_BODY_BYTES: usize = 8 << 20;
-const INGEST_LIMIT: Duration = Duration::from_secs(90);
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
-
-pub type Shared = State<Arc<Node>>;
-pub type Answer<T> = Result<Json<T>, Refused>;
 
 pub fn routes(node: Arc<Node>) -> Router {
     Router::new()
@@ -81,50 +76,6 @@ fn file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<Node
         (header::CACHE_CONTROL, "no-cache"),
     ];
     get(async move || (headers, text))
-}
-
-/// The body of a refusal.
-#[derive(Serialize, Deserialize)]
-pub struct Problem {
-    pub error: String,
-}
-
-pub struct Refused(pub(super) StatusCode, pub(super) String);
-
-impl Refused {
-    pub fn invalid(why: impl ToString) -> Self {
-        Self(StatusCode::BAD_REQUEST, why.to_string())
-    }
-
-    pub fn unavailable(why: impl ToString) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, why.to_string())
-    }
-
-    pub fn unexpected_reply() -> Self {
-        Self(StatusCode::BAD_GATEWAY, "the leader answered another question".into())
-    }
-}
-
-impl From<Refusal> for Refused {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Invalid(why) => Self::invalid(why),
-            other => Self::unavailable(other),
-        }
-    }
-}
-
-impl IntoResponse for Refused {
-    fn into_response(self) -> Response {
-        (self.0, Json(Problem { error: self.1 })).into_response()
-    }
-}
-
-/// Asks the leader's ingest, with a time limit. Use it for requests that are quick unless the source hangs.
-pub async fn ask_ingest(node: &Node, request: ingest::Request) -> Result<Reply, Refused> {
-    let late =
-        |_| Refused::unavailable("the leader did not answer in time; `status` shows how the source is");
-    Ok(timeout(INGEST_LIMIT, node.ingest.request(request)).await.map_err(late)??)
 }
 
 #[derive(Default, Serialize, Deserialize)]

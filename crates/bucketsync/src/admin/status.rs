@@ -1,8 +1,7 @@
 //! The state of the whole cluster, as one node can gather it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -15,17 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use super::agreement::{SharedSettings, disagreements};
 use super::figures::Figures;
-use super::history::Sample;
-use super::routes::Shared;
-use crate::node::{Node, Question, blocking};
+use super::handler::Shared;
+use crate::node::{Node, Question, Sample};
 
 const PEER_LIMIT: Duration = Duration::from_secs(1);
 /// A node that is further behind the source than this has a problem. Ingest's heartbeat alone accounts for up to 1.5 s,
 /// and an election for some more.
 const STALE_SECONDS: f64 = 5.0;
-const BIGGEST_KEPT: usize = 8;
-/// How long a ranking of the biggest buckets is reused, since making one visits every head.
-const BIGGEST_REFRESH: Duration = Duration::from_secs(5);
 
 /// One node, as it sees itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -202,19 +197,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
     problems
 }
 
-/// The last ranking by size, and when it was made.
-#[derive(Default)]
-pub struct Biggest(tokio::sync::Mutex<Option<(Instant, Vec<BucketStats>)>>);
-
-async fn rankings(node: &Arc<Node>) -> Rankings {
-    let mut cached = node.biggest.0.lock().await;
-    if cached.as_ref().is_none_or(|(made, buckets)| buckets.is_empty() || made.elapsed() > BIGGEST_REFRESH) {
-        let store = node.machine.store.clone();
-        *cached = Some((
-            Instant::now(),
-            blocking(move || store.biggest_buckets(BIGGEST_KEPT).unwrap_or_default()).await,
-        ));
-    }
-    let biggest = cached.iter().flat_map(|(_, buckets)| buckets.clone()).collect();
+async fn rankings(node: &Node) -> Rankings {
+    let biggest = node.biggest.of(&node.machine.store).await;
     Rankings { biggest, busiest: node.machine.activity.lock().busiest() }
 }

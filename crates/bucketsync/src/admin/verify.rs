@@ -18,7 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::routes::{Answer, Refused, Shared};
+use super::handler::{Answer, Refused, Shared};
 use crate::node::{Node, Question, TOTALS_LEASE, blocking, scrub_index};
 
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);

@@ -10,6 +10,7 @@ use bucketsync_cluster::Peering;
 use clap::Args;
 
 use super::ConfigFile;
+use crate::admin::AdminService;
 use crate::node::{self, ServeOptions};
 
 /// Only ever a variable, since any user of the machine can read a command line.
@@ -69,7 +70,7 @@ impl Serve {
                 ..Peering::new(listen, peers, secret)
             })
         });
-        node::serve(ServeOptions {
+        let options = ServeOptions {
             peering: peering.transpose()?,
             loaded,
             data_dir: self.data_dir,
@@ -77,6 +78,7 @@ impl Serve {
             admin_listen: self.admin_listen,
             drain_notice: Duration::from_secs(self.drain_notice.into()),
             reload: Arc::new(move || self.config.load()),
-        })
+        };
+        node::serve(options, &AdminService)
     }
 }

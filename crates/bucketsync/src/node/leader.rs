@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
-pub use self::fitness::{Trial, nobody_reaches_source};
+pub use self::fitness::nobody_reaches_source;
+use super::language::check_language;
 use super::peer::{self, Question};
 use super::{Node, repair, settings};
 
@@ -147,7 +148,7 @@ pub async fn offer_config(node: &Arc<Node>) -> Result<()> {
     let Some(file) = &node.config.sync_config else { return Ok(()) };
     let (previous, previous_version) = node.data_dir.offered_config();
     let request = Request::OfferConfig { config: file.text.clone(), previous, previous_version };
-    while let Err(why) = crate::admin::check_language(node, file.text.clone()).await {
+    while let Err(why) = check_language(node, file.text.clone()).await {
         info!("any edit of {} waits: {why}", file.origin);
         sleep(UPGRADE_PAUSE).await;
     }

@@ -6,11 +6,13 @@
 
 mod activity;
 mod backend;
+mod biggest;
 mod chores;
 mod data_dir;
 pub mod erasure;
 mod freshness;
 mod index_cache;
+mod language;
 mod leader;
 mod machine;
 mod memory;
@@ -20,6 +22,7 @@ mod ready_peers;
 mod releases;
 mod reload;
 mod repair;
+mod samples;
 mod serve;
 pub mod settings;
 mod signals;
@@ -30,22 +33,37 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Router;
 use bucketsync_cluster::Cluster;
 use bucketsync_config::Config;
 use bucketsync_server::{Server, Unavailable};
 use bucketsync_stream::Hub;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::freshness::Freshness;
+pub use self::language::check_language;
 pub use self::leader::{Ingest, nobody_reaches_source};
 pub use self::machine::Machine;
-pub use self::peer::Question;
+pub use self::peer::{Question, encode};
 pub use self::reload::{Reloaded, reload};
 pub use self::repair::scrub_index;
+pub use self::samples::Sample;
 pub use self::serve::{ServeOptions, serve};
 pub use self::totals::TOTALS_LEASE;
-use crate::admin::{Biggest, SampleHistory};
+
+/// What a node tells operators and lets them do. It is built on the node, which therefore knows it only by this.
+pub trait Admin: Sync {
+    fn routes(&self, node: Arc<Node>) -> Router;
+
+    fn answer<'a>(&self, node: &'a Arc<Node>, question: Question) -> BoxFuture<'a, Bytes>;
+
+    /// Its background work. With a `listener`, it serves its routes there.
+    fn run<'a>(&self, node: &'a Arc<Node>, listener: Option<TcpListener>) -> BoxFuture<'a, ()>;
+}
 
 pub struct Node {
     /// As it was at the start. The server and the reloader have the current keys and tokens.
@@ -61,10 +79,11 @@ pub struct Node {
     pub server: Server,
     pub readiness: watch::Sender<Result<(), Unavailable>>,
     pub freshness: Arc<Freshness>,
-    pub history: SampleHistory,
-    pub biggest: Biggest,
+    pub history: samples::SampleHistory,
+    pub biggest: biggest::Biggest,
     /// Cancelling it makes the node hand over its work and exit.
     pub draining: CancellationToken,
+    admin: &'static dyn Admin,
     data_dir: data_dir::DataDir,
     has_peers: bool,
     /// Tells this process from the node's others.

@@ -18,9 +18,8 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::leader::Trial;
+use super::samples::Sample;
 use super::{Node, erasure};
-use crate::admin::{self, Report, Sample};
 
 const FORMAT: u8 = 1;
 
@@ -60,20 +59,23 @@ pub enum Question {
     Trial(Trial),
 }
 
+/// What a leader needs to be able to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trial {
+    ReachSource,
+    KeepTime,
+}
+
 impl Question {
     pub(super) fn encode(&self) -> Bytes {
         encode(Ok(self))
     }
 }
 
-fn encode(message: Result<impl Serialize, Refusal>) -> Bytes {
+pub fn encode(message: Result<impl Serialize, Refusal>) -> Bytes {
     let mut bytes = vec![FORMAT];
     serde_json::to_writer(&mut bytes, &message).expect("messages are plain data");
     bytes.into()
-}
-
-fn unavailable(error: anyhow::Error) -> Refusal {
-    Refusal::Unavailable(format!("{error:#}"))
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
@@ -89,7 +91,7 @@ impl Node {
             let node = node.clone();
             let task = runtime.spawn(async move {
                 match decode(&question) {
-                    Ok(question) => node.answer(question).await,
+                    Ok(question) => node.admin.answer(&node, question).await,
                     Err(refusal) => encode(Err::<(), _>(refusal)),
                 }
             });
@@ -97,32 +99,6 @@ impl Node {
                 .map(|answer| answer.unwrap_or_else(|_| encode(Err::<(), _>(Refusal::NotLeader))))
                 .boxed()
         }));
-    }
-
-    async fn answer(self: &Arc<Self>, question: Question) -> Bytes {
-        match question {
-            Question::Ingest(request) => encode(match self.ingest.local() {
-                Some(ingest) => ingest.request(request).await,
-                None => Err(Refusal::NotLeader),
-            }),
-            Question::Report => encode(Ok(Report::of(self))),
-            Question::Sample { name, sample } => encode(Ok(self.history.exchange(name, sample))),
-            Question::Trial(trial) => encode(Ok(trial.take(self).await)),
-            Question::Tablets => encode(Ok(admin::sample_tablets(self.clone()).await)),
-            Question::Connections { user } => encode(Ok(admin::explain::connections(self, &user))),
-            Question::KeepTotals => {
-                let machine = self.machine.clone();
-                super::blocking(move || machine.keep_totals()).await;
-                encode(Ok(()))
-            }
-            Question::Audit { checkpoint } => encode(admin::audit(self, checkpoint).await),
-            Question::Strays { checkpoint, prefixes } => {
-                encode(admin::find_strays(self, checkpoint, prefixes).await.map_err(unavailable))
-            }
-            Question::SealForErasure => encode(erasure::seal(self).await.map_err(unavailable)),
-            Question::EraseFiles(order) => encode(erasure::erase(self, *order).await.map_err(unavailable)),
-            Question::ConfirmErasure(of) => encode(erasure::confirm(self, of).await.map_err(unavailable)),
-        }
     }
 
     /// Gives the leader this node's sample, for the cluster's.
@@ -162,7 +138,7 @@ impl Node {
         limit: Duration,
     ) -> Result<T, Refusal> {
         if name == self.cluster.status().name {
-            return decode(&self.answer(question).await);
+            return decode(&self.admin.answer(self, question).await);
         }
         let answer = timeout(limit, self.cluster.ask(name, question.encode())).await;
         let answer = answer.map_err(|_| Refusal::Unavailable("it did not answer in time".into()))?;

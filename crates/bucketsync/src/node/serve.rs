@@ -29,8 +29,8 @@ use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
-use super::{Ingest, Node, freshness, index_cache, leader, open_files, releases, repair, settings};
-use crate::{admin, logging};
+use super::{Admin, Ingest, Node, freshness, index_cache, leader, open_files, releases, repair, settings};
+use crate::logging;
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -50,7 +50,7 @@ pub struct ServeOptions {
 }
 
 /// Runs a node until it has drained, or cannot go on.
-pub fn serve(options: ServeOptions) -> Result<()> {
+pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let ServeOptions { loaded, reload, data_dir, listen, admin_listen, drain_notice, peering } = options;
     let Loaded { mut config, notices } = loaded;
     check_sync_config(&mut config)?;
@@ -70,14 +70,14 @@ pub fn serve(options: ServeOptions) -> Result<()> {
     let data_dir = DataDir::open(&data_dir)?;
     let socket = bind(listen.unwrap_or((Ipv4Addr::UNSPECIFIED, config.port).into()))?;
     let (address, admin_socket) = (socket.local_addr()?, admin_listen.map(bind).transpose()?);
-    let node = within(&tablets, || assemble(config, reload, data_dir, address, peering))?;
+    let node = within(&tablets, || assemble(config, reload, data_dir, address, peering, admin))?;
     // Only now, since a load balancer tries another node when it is refused, and waits when it is merely queued.
     let listener = within(&tablets, || open(socket))?;
     let admin_listener = within(&control, || admin_socket.map(open).transpose())?;
     info!(version = crate::VERSION, commit = crate::COMMIT, address = %node.address, name = node.cluster.status().name, "started");
 
     let (maintenance, holder) = (Maintenance::spawn(node.machine.store.clone()), node.clone());
-    let routes = if admin_listener.is_some() { Router::new() } else { admin::routes(node.clone()) };
+    let routes = if admin_listener.is_some() { Router::new() } else { admin.routes(node.clone()) };
     let server = node.server.clone();
     let serving = tablets.spawn(async move { server.serve(listener, routes).await });
     // On a worker, since each of its timers would otherwise wake a worker and then this thread.
@@ -152,6 +152,7 @@ fn assemble(
     data_dir: DataDir,
     address: SocketAddr,
     peering: Option<Peering>,
+    admin: &'static dyn Admin,
 ) -> Result<Arc<Node>> {
     let (started, has_peers) = (Instant::now(), peering.is_some());
     let cluster_secret = peering.as_ref().map_or(String::new(), |peering| peering.secret.clone());
@@ -199,6 +200,7 @@ fn assemble(
         history: Default::default(),
         biggest: Default::default(),
         draining: CancellationToken::new(),
+        admin,
         data_dir,
         has_peers,
         nonce: rand::random(),
@@ -219,10 +221,7 @@ async fn run(
             backend::track_readiness(node).map(Ok),
             freshness::track(node).map(Ok),
             releases::track(node).map(Ok),
-            admin::record_history(node).map(Ok),
-            admin::hand_over_if_misconfigured(node).map(Ok),
-            admin::serve_admin(node, admin_listener).map(Ok),
-            admin::serve_metrics(node).map(Ok),
+            node.admin.run(node, admin_listener).map(Ok),
             index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
             repair::watch(node),
             repair::scrub(node),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::verdict::Finding;
 use self::verdict::{Basis, Facts};
-use super::routes::{Answer, Refused, Shared, ask_ingest};
+use super::handler::{Answer, Refused, Shared, ask_ingest};
 use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(2);

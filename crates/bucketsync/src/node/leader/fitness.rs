@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
+use crate::node::peer::Trial;
 use crate::node::{Node, Question, blocking};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,13 +31,6 @@ const NAP: Duration = Duration::from_millis(10);
 /// quotas of processor time would otherwise pass the lead round for as long as they are overloaded.
 const FIRST_REST: Duration = Duration::from_secs(10);
 const LAST_REST: Duration = Duration::from_secs(600);
-
-/// What a leader needs to be able to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Trial {
-    ReachSource,
-    KeepTime,
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Outcome {

@@ -7,11 +7,18 @@ use std::time::Duration;
 
 use bucketsync_ingest::Refusal;
 use bucketsync_rules::{Plan, Revision};
+use serde::Deserialize;
 
-use super::Report;
-use crate::node::{Node, Question, blocking};
+use super::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(3);
+
+/// Part of a node's report. Release 0.3 leaves it out.
+#[derive(Deserialize)]
+struct Language {
+    #[serde(default)]
+    language_revision: u32,
+}
 
 /// A config that does not compile passes, since the leader says what is wrong with it.
 pub async fn check_language(node: &Arc<Node>, config: String) -> Result<(), Refusal> {
@@ -20,7 +27,7 @@ pub async fn check_language(node: &Arc<Node>, config: String) -> Result<(), Refu
         return Ok(());
     }
     let names = node.member_names().await;
-    let reports = node.ask_each::<Report>(&names, Question::Report, PEER_LIMIT).await;
+    let reports = node.ask_each::<Language>(&names, Question::Report, PEER_LIMIT).await;
     match names.iter().zip(reports).find(|(_, it)| it.as_ref().is_ok_and(|it| it.language_revision < needed))
     {
         Some((name, _)) => Err(Refusal::Invalid(format!(
