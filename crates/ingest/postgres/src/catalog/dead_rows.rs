@@ -65,7 +65,7 @@ pub(super) async fn keys_among(
 
 /// Stops counting the dead rows that no slot or snapshot needs any more. A plain index scan marks their entries, which
 /// would otherwise stay until the catalog is vacuumed.
-async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
+pub(super) async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
     let sql = format!(
         "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off;
          SET LOCAL jit = off; {}",

@@ -224,6 +224,12 @@ async fn validation_reports_the_server_and_what_cannot_be_streamed() {
     }
 }
 
+/// A vacuum that has not come to its end has left no trace in the counters.
+fn vacuum_without_a_trace(db: &Db) {
+    db.sql("VACUUM (INDEX_CLEANUP on) pg_depend");
+    db.sql("SELECT pg_stat_reset_single_table_counters('pg_depend'::regclass)");
+}
+
 /// The versions before a table passes, after it, and a probe later. A vacuum has removed as many dead rows as it left.
 async fn versions_around_a_vacuum(is_running: bool) -> [u64; 3] {
     let db =
@@ -232,11 +238,7 @@ async fn versions_around_a_vacuum(is_running: bool) -> [u64; 3] {
         (db.source.catalog_probe().await.unwrap(), CatalogReader::new(db.source.clone(), PUBLICATION));
     let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
     let mut version = async || probe.version(&scope, &mut catalog).await.unwrap().passing_tables;
-    // A vacuum that has not come to its end has left no trace in the counters.
-    let vacuum = || {
-        db.sql("VACUUM (INDEX_CLEANUP on) pg_depend");
-        db.sql("SELECT pg_stat_reset_single_table_counters('pg_depend'::regclass)");
-    };
+    let vacuum = || vacuum_without_a_trace(&db);
     let pass = || db.sql("BEGIN; CREATE TABLE passing (); ROLLBACK");
     vacuum();
     pass();
@@ -258,10 +260,45 @@ async fn a_table_that_passes_during_a_vacuum_is_noticed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a cancelled vacuum hid a passing table")]
-async fn known_issue_a_vacuum_that_is_cancelled_between_two_probes_hides_a_passing_table() {
-    let [before, after, _] = versions_around_a_vacuum(false).await;
-    assert_ne!(after, before, "known issue: a cancelled vacuum hid a passing table");
+async fn a_vacuum_that_is_cancelled_between_two_probes_hides_no_passing_table() {
+    let [before, after, later] = versions_around_a_vacuum(false).await;
+    assert_ne!(after, before);
+    assert_eq!(later, after);
+}
+
+#[tokio::test]
+async fn a_dead_row_that_becomes_removable_hides_no_passing_table() {
+    // A slot, a snapshot or a savepoint keeps it at first.
+    let slot = "SELECT pg_create_logical_replication_slot('keeper', 'pgoutput')";
+    for (keep, kill, release) in [
+        (slot, "DROP TABLE old", "SELECT pg_drop_replication_slot('keeper')"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", "DROP TABLE old", "COMMIT"),
+        (
+            "BEGIN; SAVEPOINT s; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+            "SELECT",
+            "ROLLBACK TO s",
+        ),
+    ] {
+        let schema = "CREATE PUBLICATION powersync; CREATE TABLE old ()";
+        let db = Db::build(Postgres::builder().setting("autovacuum", "off"), schema).await;
+        let (mut probe, mut catalog) =
+            (db.source.catalog_probe().await.unwrap(), CatalogReader::new(db.source.clone(), PUBLICATION));
+        let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
+        let mut version = async || probe.version(&scope, &mut catalog).await.unwrap().passing_tables;
+        vacuum_without_a_trace(&db);
+        let keeper = db.postgres.client().await.unwrap();
+        keeper.batch_execute(keep).await.unwrap();
+        db.sql(kill);
+        let before = version().await;
+        let app = db.postgres.client().await.unwrap();
+        app.batch_execute("CREATE TEMP TABLE scratch (); DROP TABLE scratch").await.unwrap();
+        assert_eq!(version().await, before, "a temporary table counts after {keep}");
+
+        keeper.batch_execute(release).await.unwrap();
+        vacuum_without_a_trace(&db);
+        db.sql("CREATE TABLE passing (); DROP TABLE passing");
+        assert_ne!(version().await, before, "{keep}");
+    }
 }
 
 #[tokio::test]
