@@ -114,7 +114,7 @@ impl Driver {
             let raised = record::raise_write_ceiling(connection, incarnation, wanted).await?;
             self.pipeline.note_write_ceiling(raised);
         }
-        self.pipeline.take_up_masks(record::masks(&record)?);
+        self.pipeline.take_up_schema(record::schema(&record)?);
         connection.drop_era_marks().await?;
         let history = self.pipeline.history();
         if let Some(replaced) =

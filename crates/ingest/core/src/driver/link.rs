@@ -201,8 +201,8 @@ impl SourceLink {
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
-            Action::WriteMasks(masks) => self.call(async move {
-                record::write_masks(&*connection, incarnation, &masks).await.map(|()| Event::MasksWritten)
+            Action::WriteSchema(schema) => self.call(async move {
+                record::write_schema(&*connection, incarnation, &schema).await.map(|()| Event::SchemaWritten)
             }),
             Action::FindChangedTables { commit, xid, delivered } => self.call(async move {
                 Ok(Event::ChangedTables(connection.tables_changed(commit, xid, delivered).await?))

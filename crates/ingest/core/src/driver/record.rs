@@ -6,12 +6,12 @@ use bucketsync_postgres_api::{Connection, Error, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Watermarks;
-use crate::recorder::OWNER_FIELD;
-use crate::schema::masks::{MaskedColumn, Pin};
+use crate::recorder::{OWNER_FIELD, SchemaRecord};
+use crate::schema::masks::MaskedColumn;
 use crate::stop::{Result, Stop};
 
 const WATERMARKS_FIELD: &str = "watermarks";
-const PINS_FIELD: &str = "pins";
+const SCHEMA_FIELD: &str = "schema";
 /// Only earlier releases write it.
 const MASKS_FIELD: &str = "masks";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
@@ -40,16 +40,16 @@ pub fn write_ceiling(record: &Record) -> Result<u64> {
 }
 
 /// A record travels with a dump, so its masks are of the database that its watermarks name.
-pub fn masks(record: &Record) -> Result<(Vec<Pin>, Vec<MaskedColumn>)> {
+pub fn schema(record: &Record) -> Result<(SchemaRecord, Vec<MaskedColumn>)> {
     let mut masks: Vec<MaskedColumn> = record.get(MASKS_FIELD)?.unwrap_or_default();
     if let Some(found) = watermarks(record)? {
         masks.iter_mut().for_each(|mask| mask.locate(found.origin.database));
     }
-    Ok((record.get(PINS_FIELD)?.unwrap_or_default(), masks))
+    Ok((record.get(SCHEMA_FIELD)?.unwrap_or_default(), masks))
 }
 
-pub async fn write_masks(connection: &dyn Connection, incarnation: u64, pins: &[Pin]) -> Result {
-    update(connection, incarnation, PINS_FIELD, |_| Ok(pins)).await.map(drop)
+pub async fn write_schema(connection: &dyn Connection, incarnation: u64, schema: &SchemaRecord) -> Result {
+    update(connection, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
 }
 
 /// Fails if the watermarks are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
@@ -87,7 +87,7 @@ pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Resul
         let record = connection.record().await?;
         let Some(found) = watermarks(&record)? else { return Ok(connection.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
-        masks(&record).and(write_ceiling(&record))?;
+        schema(&record).and(write_ceiling(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (WATERMARKS_FIELD, serde_json::json!(renewed)),

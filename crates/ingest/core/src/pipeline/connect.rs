@@ -9,8 +9,8 @@ use crate::clock::Now;
 use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
-use crate::recorder::{Aftermath, SourceFacts, ensure_config_is_current};
-use crate::schema::masks::{MaskedColumn, Pin};
+use crate::recorder::{Aftermath, SchemaRecord, SourceFacts, ensure_config_is_current};
+use crate::schema::masks::MaskedColumn;
 use crate::stop::Result;
 
 impl Pipeline {
@@ -93,8 +93,8 @@ impl Pipeline {
         self.write_checkpoints.note_raised(ceiling);
     }
 
-    pub fn take_up_masks(&mut self, recorded: (Vec<Pin>, Vec<MaskedColumn>)) {
-        self.masks.take_up(&mut self.writer, recorded);
+    pub fn take_up_schema(&mut self, recorded: (SchemaRecord, Vec<MaskedColumn>)) {
+        self.schema.take_up(&mut self.writer, recorded);
     }
 
     /// Fails while the source's record names a deploy that the log has lost.

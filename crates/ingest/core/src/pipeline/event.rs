@@ -13,11 +13,11 @@ use crate::api::request::Responder;
 use crate::identity::Watermarks;
 use crate::index::overlay::EntryNumber;
 use crate::reconcile::{ReconciliationId, Start, Step};
+use crate::recorder::SchemaRecord;
 use crate::recorder::WatermarkWrite;
 use crate::rows::census::{Census, Count};
 use crate::rows::prepare::{Changes, Layouts};
 use crate::rows::rules::{ReaderIndex, Rules};
-use crate::schema::masks::Pin;
 use crate::tidy::Scan;
 
 pub enum Event {
@@ -42,7 +42,7 @@ pub enum Event {
     MarkerSent,
     WatermarksWritten(Watermarks),
     WriteCeilingRaised(u64),
-    MasksWritten,
+    SchemaWritten,
     /// Answers [`Action::FindChangedTables`].
     ChangedTables(Option<Vec<ObjectId>>),
 }
@@ -73,8 +73,8 @@ pub enum Action {
     WriteWatermarks(Box<WatermarkWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
-    /// Replace the masks' pins in the source's record.
-    WriteMasks(Vec<Pin>),
+    /// Replace the schema's past in the source's record.
+    WriteSchema(SchemaRecord),
     StartReconciliation(Start),
     /// End any scan of the row index that is under way, and start this one.
     Scan(Option<Scan>),

@@ -54,7 +54,7 @@ use crate::clock::Now;
 use crate::deploy::Deploys;
 use crate::index::overlay::EntryNumber;
 use crate::reconcile::Copies;
-use crate::recorder::{RecordedMasks, Recorder};
+use crate::recorder::{Recorder, SchemaRecorder};
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
@@ -73,7 +73,7 @@ pub struct Pipeline {
     writer: Writer,
     actions: Vec<Action>,
     recorder: Recorder,
-    masks: RecordedMasks,
+    schema: SchemaRecorder,
     write_checkpoints: WriteCheckpoints,
     markers: Markers,
     deploys: Deploys,
@@ -113,7 +113,7 @@ impl Pipeline {
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
             deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
             recorder: Recorder::new(incarnation, address, options),
-            masks: RecordedMasks::default(),
+            schema: SchemaRecorder::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
             copies: Copies::new(options.copy_connections),
             waits: Waits::open(&writer),
@@ -256,6 +256,7 @@ impl Pipeline {
                 if let Some(publication) = session.catalog.publication().filter(is_new) {
                     session.stream.note_review(deploys.rules(), publication.clone());
                     deploys.note_review(writer, publication.clone());
+                    self.schema.note_review();
                     // It takes even an idle stream past the description.
                     if writer.state().schema.transient_hold().is_some() {
                         markers.request();
@@ -267,7 +268,7 @@ impl Pipeline {
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
             (Event::WatermarksWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
-            (Event::MasksWritten, _) => self.masks.note_written(),
+            (Event::SchemaWritten, _) => self.schema.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
                 return Err(session.stream.skip_transaction(writer, copies, tables));
             }
@@ -280,7 +281,7 @@ impl Pipeline {
         let Self { writer, actions, recorder, write_checkpoints, markers, deploys, copies, .. } = self;
         if let Some(session) = &mut self.session {
             if writer.is_reviewed {
-                actions.extend(self.masks.tend(writer, deploys.rules()).map(Action::WriteMasks));
+                actions.extend(self.schema.tend(writer, deploys.rules()).map(Action::WriteSchema));
             }
             session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
             tend_eras(recorder, writer, actions)?;

@@ -1,13 +1,13 @@
 //! Keeps the source's copy of the watermarks ahead of the log's, and carries out what follows from the two.
 
 mod eras;
-mod masks;
+mod schema;
 
 use bucketsync_model::{Era, Event, OpId};
 use bucketsync_postgres_api::{ObjectId, Position, Server};
 
 use self::eras::{Eras, ensure_ids_are_left};
-pub use self::masks::RecordedMasks;
+pub use self::schema::{SchemaRecord, SchemaRecorder};
 use crate::api::request::Responder;
 use crate::identity::{
     self, ConfigMark, Database, Found, Known, Origin, Settings, Succession, Successor, Watermarks,

@@ -21,6 +21,7 @@ pub mod names;
 pub mod partition_names;
 mod renames;
 mod review;
+mod served;
 pub mod shape;
 pub mod source_tables;
 mod state;
@@ -29,5 +30,6 @@ pub mod tables;
 mod transient;
 
 pub use review::Review;
+pub use served::ServedTables;
 pub use state::SchemaState;
 pub use transient::has_open_names;

@@ -12,6 +12,7 @@ use itertools::Itertools;
 
 use super::drift::{self, Comparison, Upkeep};
 use super::names::{Subject, Unresolved, unresolved};
+use super::served::followed_names;
 use super::state::{SchemaState, UnresolvedDefinition};
 use super::successors::SeenRenames;
 use super::{faults, masks, partition_names, renames, transient};
@@ -244,17 +245,20 @@ impl Review<'_> {
         let may_be_succeeded = !names.is_empty() && self.has_renamed_a_stranger(state, tables);
         for Unresolved { definition, subject, finding } in names {
             let Some(target) = self.rules.active_target(*definition) else { continue };
-            let was_lost = |name| state.unresolved.get(&target.id).is_some_and(|it| it.tables.contains(name));
+            let was_lost = |name| {
+                state.unresolved.get(&target.id).is_some_and(|it| it.tables.contains(name))
+                    || state.served_before.was_lost(name)
+            };
+            let relations =
+                |name| followed.get(name).copied().into_iter().chain(state.served_before.relations(name));
             let lives_on = |name| {
-                followed
-                    .get(name)
-                    .is_some_and(|oid| may_be_succeeded || self.publication.existing.contains(oid))
+                relations(name).any(|oid| may_be_succeeded || self.publication.existing.contains(&oid))
             };
             let lost = match subject {
                 Subject::Column | Subject::Output(_) => Vec::new(),
                 Subject::Table(name) => Vec::from_iter((was_lost(name) || lives_on(name)).then_some(name)),
                 Subject::Unpublished(names) => {
-                    names.iter().filter(|name| was_lost(name) || followed.contains_key(name)).collect()
+                    names.iter().filter(|name| was_lost(name) || relations(name).next().is_some()).collect()
                 }
             };
             if *subject == Subject::Column || !lost.is_empty() {
@@ -273,6 +277,7 @@ impl Review<'_> {
         state
             .seen_renames
             .iter()
+            .chain(state.served_before.seen_renames.iter().filter(|_| !state.served_before.is_within(tables)))
             .flat_map(|seen| seen.later(self.publication))
             .any(|oid| !known.contains(&oid))
     }
@@ -375,16 +380,6 @@ fn departed_tables(
         let is_same = |now: &&Table| now.oid == then.oid && !evolution.may_be_renumbered(then, now);
         (!wanted.get(&then.name).is_some_and(is_same)).then(|| (then.clone(), evolution.clone()))
     })
-}
-
-/// Each name under which rows have been followed, with a relation that held them.
-fn followed_names(tables: &Tables) -> BTreeMap<&TableName, ObjectId> {
-    let mut names = BTreeMap::new();
-    for table in tables.with_parked().flat_map(|(_, it)| &it.description) {
-        names.extend(table.names().map(|name| (name, table.oid)));
-        names.extend(table.heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)));
-    }
-    names
 }
 
 fn missing_tables(names: &[Unresolved]) -> Vec<String> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::masks::Masks;
 use super::renames;
+use super::served::ServedTables;
 use super::successors::SeenRenames;
 use super::transient::TransientHold;
 use crate::config::deployed::Takeover;
@@ -25,6 +26,9 @@ pub struct SchemaState {
     /// The definitions with a mask whose pin is not in the source's record yet.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unrecorded_masks: BTreeSet<DefinitionId>,
+    /// From the source's record, between a connect and the first review of the active config.
+    #[serde(skip)]
+    pub served_before: ServedTables,
     unseen: Vec<u32>,
     #[serde(default)]
     pub(super) restart_stream_at: Option<Position>,

@@ -7,6 +7,7 @@ mod copies;
 mod copy_ddl;
 mod crashes;
 mod deploys;
+mod empty_disks;
 mod faults;
 mod holds;
 mod identity;

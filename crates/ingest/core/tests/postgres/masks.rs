@@ -369,7 +369,7 @@ async fn an_upgrade_pins_what_was_being_served_and_sends_nothing_again() {
         *entry = bytes.into();
     }
     assert_ne!(entries, *rig.disks.entries.lock());
-    set_in_record(&rig, "pins", Value::Null).await;
+    set_in_record(&rig, "schema", Value::Null).await;
     rig.disks = Disks::holding(&entries);
     let ops = rig.ops();
     rig.sql("ALTER TABLE people ADD copy text; UPDATE people SET copy = tax_id");

@@ -1,0 +1,68 @@
+//! The tables of which tablets have rows, as the source's record keeps them.
+//!
+//! Only a table that was served holds its readers when it goes out of reach. Nodes with empty or restored disks could not
+//! otherwise tell it from one that was dropped, or never existed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_postgres_api::{ObjectId, TableName};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::SchemaState;
+use super::successors::SeenRenames;
+use crate::schema::tables::Tables;
+
+/// Names are hashed, since there may be thousands and the record is written whole. A collision can at worst hold a
+/// definition whose table is missing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServedTables {
+    followed: BTreeSet<(u32, ObjectId)>,
+    /// Those that hold a definition.
+    lost: BTreeSet<u32>,
+    /// As of the last change to the others.
+    pub(super) seen_renames: Option<SeenRenames>,
+}
+
+impl ServedTables {
+    /// What the record should have in place of this.
+    pub fn updated(&self, schema: &SchemaState, tables: &Tables) -> Self {
+        let followed = hashed(tables);
+        let lost = schema.unresolved.values().flat_map(|it| &it.tables).map(hash).collect();
+        let is_same = (&followed, &lost) == (&self.followed, &self.lost);
+        let seen_renames = if is_same { &self.seen_renames } else { &schema.seen_renames };
+        Self { followed, lost, seen_renames: seen_renames.clone() }
+    }
+
+    /// The relations that held rows under this name.
+    pub(super) fn relations(&self, name: &TableName) -> impl Iterator<Item = ObjectId> + use<'_> {
+        self.followed.range((hash(name), 0)..=(hash(name), ObjectId::MAX)).map(|&(_, oid)| oid)
+    }
+
+    /// Whether the log knows of them all, and so of the renames since.
+    pub(super) fn is_within(&self, tables: &Tables) -> bool {
+        self.followed.is_subset(&hashed(tables))
+    }
+
+    pub(super) fn was_lost(&self, name: &TableName) -> bool {
+        self.lost.contains(&hash(name))
+    }
+}
+
+fn hashed(tables: &Tables) -> BTreeSet<(u32, ObjectId)> {
+    followed_names(tables).into_iter().map(|(name, oid)| (hash(name), oid)).collect()
+}
+
+fn hash(name: &TableName) -> u32 {
+    xxh3_64(format!("{}\0{}", name.schema, name.name).as_bytes()) as u32
+}
+
+/// Each name under which rows have been followed, with a relation that held them.
+pub(super) fn followed_names(tables: &Tables) -> BTreeMap<&TableName, ObjectId> {
+    let mut names = BTreeMap::new();
+    for table in tables.with_parked().flat_map(|(_, it)| &it.description) {
+        names.extend(table.names().map(|name| (name, table.oid)));
+        names.extend(table.heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)));
+    }
+    names
+}
