@@ -2,6 +2,8 @@
 
 **Found by** the project itself, which had written it down as a limit. An independent test by a model then showed it on real processes.
 
+The design below has been [replaced](serving-held-tablets.md) by the one that it rejected.
+
 ## How it showed
 
 A column that filters `news` is renamed, so `news` is held until an operator acts. Ann is then taken out of her crew. She reads `news`

@@ -1,0 +1,149 @@
+//! What a deploy during a hold takes off a held tablet, and what it keeps from a fresh one.
+
+use std::sync::Arc;
+
+use bucketsync_model::HoldKind::{self, AwaitsOperator, Brief, Overdue, Suspended};
+use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, Holds, Row};
+use bucketsync_rules::Plan;
+use bucketsync_store::Store;
+use bucketsync_stream::{Allowance, Hub, Progress, Session};
+use bucketsync_wire::{Body, Encoding, Format};
+use serde_json::Value;
+
+/// A definition's name, which is its prefix too, and its query.
+type Definition = (&'static str, &'static str);
+
+const NEWS: Definition = ("news", "SELECT * FROM news");
+const PAY: Definition = ("pay", "SELECT * FROM pay");
+const EDITED_NEWS: Definition = ("news", "SELECT id FROM news");
+const EDITED_PAY: Definition = ("pay", "SELECT id FROM pay");
+const REPLACED_PAY: Definition = ("wages", "SELECT id FROM pay");
+const REBUILT_PAY: Definition = ("wages", "SELECT * FROM pay");
+
+struct Node {
+    hub: Arc<Hub>,
+    _directory: tempfile::TempDir,
+}
+
+impl Node {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let hub = Hub::new(Store::open(directory.path(), Default::default()).unwrap(), Default::default());
+        let node = Self { hub, _directory: directory };
+        node.deploy(&[NEWS, PAY]);
+        node.insert("1");
+        node
+    }
+
+    fn publish(&self, fill: impl FnOnce(&mut BatchBuilder)) {
+        let store = self.hub.store();
+        let mut batch = BatchBuilder::new(store.published().max(Era::FIRST.start()));
+        fill(&mut batch);
+        store.apply(store.applied() + 1, &batch.finish(true, 0).unwrap().0).unwrap();
+    }
+
+    fn insert(&self, id: &str) {
+        let row = Row { object_type: "t", object_id: id, subkey: id, data: "{}" };
+        for bucket in ["news[]", "pay[]"] {
+            self.publish(|batch| _ = batch.push(bucket, Change::Put { replaces: None }, &row, row.digest()));
+        }
+    }
+
+    /// The buckets that it does not keep are dropped at once.
+    fn deploy(&self, definitions: &[Definition]) {
+        let entries = definitions.iter().map(|(name, query)| format!("  {name}: {{data: [{query}]}}\n"));
+        let config = format!("bucket_definitions:\n{}", entries.collect::<String>());
+        let (plan, earlier) =
+            (Plan::compile(&config).unwrap(), self.hub.store().catalog().unwrap_or_default());
+        let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, it.name.clone())).collect();
+        let (version, language_revision) = (earlier.version + 1, plan.revision() as u32);
+        self.publish(|batch| {
+            batch.event(Event::Activate(Catalog { version, config, language_revision, prefixes }));
+            let gone = earlier.prefixes.values().filter(|it| definitions.iter().all(|(name, _)| name != it));
+            gone.for_each(|prefix| batch.event(Event::DropBuckets { prefix: prefix.clone() }));
+        });
+        self.hub.store().flush().unwrap();
+    }
+
+    fn hold_news(&self, kind: HoldKind) {
+        self.publish(|batch| batch.event(Event::Hold(Holds(["news".into()].into()))));
+        self.hub.report_holds(self.hub.store().published(), [("news".into(), kind)].into());
+    }
+
+    fn connect(&self) -> Session {
+        self.hub.open(serde_json::from_str("{}").unwrap(), Default::default()).unwrap()
+    }
+}
+
+/// The buckets with rows in the checkpoint that the session completes next, if it does.
+fn served(session: &mut Session) -> Option<String> {
+    let mut body = Body::new(Format::Ndjson, Encoding::Identity);
+    loop {
+        let (bytes, reserve) = (usize::MAX, &mut |_| true);
+        let allowance =
+            Allowance { bytes, long_line_bytes: None, may_make_long_line: false, may_block: true, reserve };
+        if session.advance(&mut body, allowance).unwrap() == Progress::Idle && !session.schedule_review() {
+            break;
+        }
+    }
+    let text = String::from_utf8(body.take().concat()).unwrap();
+    assert!(text.lines().last()?.contains("checkpoint_complete"));
+    let first: Value = serde_json::from_str(text.lines().next()?).unwrap();
+    let listed = first["checkpoint"]["buckets"].as_array().unwrap().iter().filter(|it| it["checksum"] != 0);
+    Some(listed.map(|it| it["bucket"].as_str().unwrap()).collect())
+}
+
+#[test]
+fn a_deploy_takes_buckets_away_only_in_a_lasting_hold_and_sends_none_of_their_old_rows() {
+    let (waits, loses_pay, has_both) = (None, Some("news[]"), Some("news[]pay[]"));
+    #[rustfmt::skip]
+    let cases: [(_, &[_], _, _); 12] = [
+        // The hold, the new config, and what a connected tablet and a fresh one get.
+        (Brief,          &[NEWS, PAY],                 waits,     has_both),
+        (AwaitsOperator, &[NEWS, PAY],                 waits,     has_both),
+        (Suspended,      &[NEWS, PAY],                 waits,     waits),
+        (Brief,          &[NEWS],                      waits,     waits),
+        (Overdue,        &[NEWS],                      loses_pay, loses_pay),
+        (Suspended,      &[NEWS],                      loses_pay, waits),
+        (Overdue,        &[NEWS, REPLACED_PAY],        loses_pay, loses_pay),
+        (Overdue,        &[EDITED_NEWS, REPLACED_PAY], waits,     waits),
+        (Overdue,        &[NEWS, EDITED_PAY],          waits,     waits),
+        (AwaitsOperator, &[NEWS, EDITED_PAY],          loses_pay, loses_pay),
+        (AwaitsOperator, &[EDITED_NEWS, PAY],          waits,     waits),
+        (AwaitsOperator, &[NEWS, REBUILT_PAY],         waits,     waits),
+    ];
+    for (kind, config, of_connected, of_fresh) in cases {
+        let node = Node::new();
+        let mut connected = node.connect();
+        assert_eq!(served(&mut connected).as_deref(), has_both);
+        node.hold_news(kind);
+        node.deploy(config);
+        let got = [served(&mut connected), served(&mut node.connect())];
+        assert_eq!(got.each_ref().map(Option::as_deref), [of_connected, of_fresh], "{kind:?} {config:?}");
+    }
+}
+
+#[test]
+fn buckets_that_a_fallback_reads_are_dropped_once_the_hold_ends() {
+    let node = Node::new();
+    node.hold_news(Overdue);
+    node.deploy(&[NEWS]);
+    let store = node.hub.store();
+    assert_eq!(store.head("pay[]").unwrap().live_rows, 1);
+    node.publish(|batch| batch.event(Event::Hold(Holds::default())));
+    store.flush().unwrap();
+    assert_eq!(store.head("pay[]").unwrap().live_rows, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a tablet that cannot be brought to the fallback keeps a lost bucket")]
+fn known_issue_a_revocation_waits_for_a_tablet_with_no_fallback() {
+    let node = Node::new();
+    let mut behind = node.connect();
+    served(&mut behind).unwrap();
+    node.insert("2");
+    node.hold_news(Suspended);
+    node.deploy(&[NEWS]);
+    served(&mut behind)
+        .expect("known issue: a tablet that cannot be brought to the fallback keeps a lost bucket");
+}
