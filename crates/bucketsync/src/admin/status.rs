@@ -41,6 +41,9 @@ pub struct Report {
     /// What will stop the node's store if it goes on.
     #[serde(default)]
     pub storage_problems: Vec<String>,
+    /// Which tablets a limit on their user keeps from syncing.
+    #[serde(default)]
+    pub lockouts: Vec<String>,
     /// The newest revision of the sync config's language that it reads. A node of 0.3.0 does not say.
     #[serde(default)]
     pub language_revision: u32,
@@ -63,6 +66,7 @@ impl Report {
             settings: SharedSettings::of(node),
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
+            lockouts: node.server.lockouts(),
             language_revision: bucketsync_rules::Revision::Current as u32,
         }
     }
@@ -192,6 +196,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
     }
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.storage_problems));
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.keys.problems));
+    problems.extend(once_for_all_nodes(own, nodes, |report| &report.lockouts));
     let settings = nodes.iter().filter_map(|it| Some((&*it.name, it.voter, &it.report.as_ref()?.settings)));
     problems.extend(disagreements(settings));
     problems

@@ -76,6 +76,35 @@ async fn healthy_never_heads_a_stalled_source_or_a_missing_table() {
 }
 
 #[tokio::test]
+async fn status_names_a_user_who_is_locked_out_of_any_node_until_the_user_is_served() {
+    let (cluster, postgres) = start(3).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let lockout = async || {
+        let status = json(cluster.node(1), &["status"]).await;
+        let mut problems = status["problems"].as_array().unwrap().iter().filter_map(Value::as_str);
+        problems.find(|problem| problem.contains("cannot sync")).map(str::to_owned)
+    };
+    let mut connection = device.connect(&node.url()).await.unwrap();
+    device.complete(&mut connection).await.unwrap();
+    let mut sync = async || {
+        let mut connection = device.connect(&node.url()).await?;
+        device.complete(&mut connection).await
+    };
+    for is_connected in [true, false] {
+        postgres.sql("INSERT INTO members SELECT 'ada', n FROM generate_series(1, 10000) n").unwrap();
+        if !is_connected {
+            wait_for("a refusal", async || sync().await.is_none().then_some(())).await.unwrap();
+        }
+        let problem = wait_for("a lockout", lockout).await.unwrap();
+        assert_has(&problem, r#"user "ada" cannot sync: stream `by_crew`"#);
+
+        postgres.sql("DELETE FROM members WHERE crew ~ '^[0-9]'").unwrap();
+        wait_for("a checkpoint", &mut sync).await.unwrap();
+        assert_eq!(lockout().await, None);
+    }
+}
+
+#[tokio::test]
 async fn a_deploy_costs_tablets_only_the_new_rows_and_a_bad_one_changes_nothing() {
     let (cluster, postgres) = start(3).await;
     let follower = cluster.node((cluster.leader().await.unwrap().index() + 1) % 3);

@@ -117,7 +117,7 @@ impl OpenStream {
     /// Records why the stream ends, for operators.
     pub fn note_end(&mut self, metrics: &Metrics, end: End, failure: Option<&Refusal>) {
         metrics.ended.count(end.name());
-        self.registration.end(end.name(), failure.map(|failure| failure.description.to_string()));
+        self.registration.end(end.name(), failure);
     }
 
     /// For a stream that got no session after all.

@@ -204,6 +204,7 @@ impl Applicant {
                 opened.await.map_err(|_| Reason::Failed.because("The request failed"))??;
             shared.catch_ups.charge(output.unsent());
             shared.metrics.streams_started.fetch_add(1, Relaxed);
+            shared.registry.note_served(&record);
             record.note_asker(output.session().asker());
             let lacks_record = !output.session().has_write_record();
             let enrollment = lacks_record.then(|| enrollment::enroll_later(shared, record, is_new));

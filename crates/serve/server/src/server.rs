@@ -157,6 +157,11 @@ impl Server {
         Ok(())
     }
 
+    /// Which tablets a limit on their user keeps from syncing, and why.
+    pub fn lockouts(&self) -> Vec<String> {
+        self.0.registry.lockouts()
+    }
+
     /// What is wrong with the keys that are fetched from URLs.
     pub fn key_health(&self) -> crate::KeyHealth {
         self.0.credentials.authenticator().health()

@@ -1,16 +1,19 @@
 //! The open streams, so that they can be told to end, and the latest ended ones, so that an operator can ask why.
 
 mod end;
+mod lockouts;
 mod stream_info;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use slab::Slab;
 
 pub use self::end::End;
+use self::lockouts::Lockouts;
 use self::stream_info::Outcome;
 pub use self::stream_info::{Origin, STREAM_LOG, StreamInfo};
 use crate::Connection;
@@ -26,6 +29,7 @@ struct Records {
 pub struct Registry {
     records: Mutex<Records>,
     remembered: usize,
+    lockouts: Mutex<Lockouts>,
 }
 
 /// A stream's place among the open ones. Dropping it moves the record to the ended ones.
@@ -39,7 +43,7 @@ pub struct Registration {
 
 impl Registry {
     pub fn new(remembered: usize) -> Arc<Self> {
-        Arc::new(Self { records: Mutex::default(), remembered })
+        Arc::new(Self { records: Mutex::default(), remembered, lockouts: Mutex::default() })
     }
 
     pub fn register(self: &Arc<Self>, origin: Origin, user_id: &str, client_id: &str) -> Registration {
@@ -51,6 +55,16 @@ impl Registry {
 
     pub fn open(&self) -> Vec<Arc<StreamInfo>> {
         self.records.lock().open.iter().map(|(_, record)| record.clone()).collect()
+    }
+
+    /// Notes that a stream has got its session.
+    pub fn note_served(&self, record: &StreamInfo) {
+        self.lockouts.lock().note_served(record.client());
+    }
+
+    /// As [`Server::lockouts`](crate::Server::lockouts).
+    pub fn lockouts(&self) -> Vec<String> {
+        self.lockouts.lock().problems(Instant::now())
     }
 
     /// Dismisses up to `count` more of the open streams.
@@ -101,12 +115,15 @@ impl Registry {
 
 impl Registration {
     /// Notes why it ends, for when it is dropped.
-    pub fn end(&mut self, reason: &'static str, detail: Option<String>) {
-        (self.reason, self.detail) = (reason, detail);
+    pub fn end(&mut self, reason: &'static str, failure: Option<&Refusal>) {
+        (self.reason, self.detail) = (reason, failure.map(|failure| failure.description.to_string()));
+        if let Some(failure) = failure {
+            self.registry.lockouts.lock().note_refused(self.record.client(), failure, Instant::now());
+        }
     }
 
     pub fn refuse(&mut self, refusal: &Refusal) {
-        self.end(refusal.reason.name(), Some(refusal.description.to_string()));
+        self.end(refusal.reason.name(), Some(refusal));
     }
 }
 
