@@ -36,8 +36,7 @@ with it, and the next request would not have raised it.
 ## What is left
 
 An independent check of this fix, by a model, cut a tablet off after the line that carried its number, and then lost that entry. Its positions
-show no loss, so its older record is trusted: `known_issue_a_chosen_number_that_was_only_announced_goes_back`. Renewing every record from before
-a loss would mend it, and would make every returning tablet wait for Postgres after each such start. That was not tried.
+show no loss, so its older record was trusted. [A later fix](bug-write-checkpoints-early-or-lost.md) mends that, and ends the limit of 3 s after a loss.
 
 ## Cost
 
