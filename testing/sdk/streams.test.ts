@@ -1,3 +1,4 @@
+import { randomUUID } from 'node:crypto';
 import { describe, expect, test } from 'vitest';
 import { CLIENTS } from './support/clients.ts';
 import { useCluster } from './support/world.ts';
@@ -82,6 +83,26 @@ describe.each(CLIENTS)('$name', (client) => {
     await device.app.subscribe('todos', { list });
     await device.connect({ includeDefaultStreams: false });
     await expect.poll(() => device.app.tables()).toEqual({ ...(await source.expected(user)), lists: [] });
+  });
+
+  test('shows a change at priority 0 while an upload is stuck', async () => {
+    const { user, list } = await source.user(3);
+    const device = await newDevice(client, user);
+    await device.app.subscribe('todos', { list }, 0);
+    await device.connect();
+    await device.expectSynced({ todosOf: [list] });
+
+    device.acceptsUploads = false;
+    await device.addTodo(randomUUID(), list, 'stuck');
+    const data = { list_id: list, title: 'evacuate', done: 0 };
+    await source.apply([{ table: 'todos', op: 'PUT', id: randomUUID(), data }]);
+    await expect
+      .poll(async () => (await device.app.tables()).todos)
+      .toContainEqual(expect.objectContaining({ title: 'evacuate' }));
+    expect(await device.app.queuedWrites()).toBe(1);
+
+    device.acceptsUploads = true;
+    await device.expectSynced({ todosOf: [list] });
   });
 
   test('shows urgent streams while the rest is still downloading', async () => {
