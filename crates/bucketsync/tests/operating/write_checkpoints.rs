@@ -121,3 +121,15 @@ async fn a_first_choice_is_above_an_assigned_number_that_was_lost() {
     let (_, had) = device_whose_record_is_lost(&cluster, &postgres).await;
     assert!(choose(&cluster, 1).await > had);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a number of which a loss leaves no sign goes back")]
+async fn known_issue_a_number_of_which_a_loss_leaves_no_sign_goes_back() {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let had = choose(&cluster, 1 << 62).await;
+    device.sync(node, &postgres).await;
+    restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
+    let carried = first_carried(&cluster, &device.tablet.connect()).await;
+    assert!(carried >= Some(had), "known issue: a number of which a loss leaves no sign goes back");
+}
