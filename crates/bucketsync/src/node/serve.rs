@@ -67,6 +67,7 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let control =
         runtime::Builder::new_multi_thread().thread_name("control").worker_threads(2).enable_all().build()?;
     let signals = within(&control, Signals::catch)?;
+    control.spawn(crate::allocator::keep_within(settings::memory_budget(&config)));
     let data_dir = DataDir::open(&data_dir)?;
     let socket = bind(listen.unwrap_or((Ipv4Addr::UNSPECIFIED, config.port).into()))?;
     let (address, admin_socket) = (socket.local_addr()?, admin_listen.map(bind).transpose()?);

@@ -14,9 +14,12 @@ fn reveal(secret: &Secret) -> String {
     secret.0.clone()
 }
 
+pub fn memory_budget(config: &Config) -> u64 {
+    config.tuning.memory_bytes.unwrap_or_else(memory::default_budget)
+}
+
 fn shares(config: &Config) -> Shares {
-    let tuning = &config.tuning;
-    Shares::of(tuning.memory_bytes.unwrap_or_else(memory::default_budget), tuning.page_cache_bytes)
+    Shares::of(memory_budget(config), config.tuning.page_cache_bytes)
 }
 
 pub fn auth(config: &Config) -> AuthOptions {

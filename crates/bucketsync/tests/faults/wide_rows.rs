@@ -12,8 +12,7 @@ fn anonymous_mb(process: u32) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: wide rows take a node past its budget")]
-async fn known_issue_wide_rows_pass_the_memory_budget() {
+async fn wide_rows_keep_within_the_memory_budget() {
     let postgres = Postgres::start().unwrap();
     postgres
         .sql("CREATE TABLE scans (id int PRIMARY KEY, image text); CREATE PUBLICATION powersync FOR ALL TABLES")
@@ -32,5 +31,5 @@ async fn known_issue_wide_rows_pass_the_memory_budget() {
         (has_all || peak.get() > BUDGET_MB).then_some(())
     };
     wait_for("the rows", is_over).await.unwrap();
-    assert!(peak.get() <= BUDGET_MB, "known issue: wide rows take a node past its budget");
+    assert!(peak.get() <= BUDGET_MB, "wide rows took the node to {} MB", peak.get());
 }

@@ -21,6 +21,8 @@ use crate::standbys::{Feedback, FeedbackLimit};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
 const QUEUED_BATCHES: usize = 8;
+/// A batch waits until the queue has a free place for each part of it of this size. So about 8 MB are queued, or one row.
+const BYTES_PER_PLACE: usize = 512 << 10;
 /// The longest that an acknowledgement waits to be sent.
 const TICK: Duration = Duration::from_millis(50);
 
@@ -100,6 +102,7 @@ impl Stream {
             feedback_limit: replication.feedback_limit,
             delivered: start,
             transaction: None,
+            batch_bytes: 0,
             reply_due: true,
             reported_at: Instant::now(),
             heard_at: Instant::now(),
@@ -145,6 +148,8 @@ struct Reader {
     delivered: Lsn,
     /// When the transaction that is being received committed.
     transaction: Option<SystemTime>,
+    /// The size of the batch that is being gathered.
+    batch_bytes: usize,
     pace: Pace,
     /// The size that the socket was last given.
     receive_buffer: Option<usize>,
@@ -198,6 +203,7 @@ impl Reader {
                 std::thread::sleep(read_at.saturating_duration_since(Instant::now()));
                 self.size_receive_buffer()?;
             }
+            let places = (self.batch_bytes / BYTES_PER_PLACE).clamp(1, QUEUED_BATCHES);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -208,8 +214,9 @@ impl Reader {
                     self.check_silence().await?;
                     self.parse_received(&mut batch)?;
                 }
-                permit = out.reserve(), if !batch.is_empty() => {
-                    let Ok(permit) = permit else { return Ok(()) };
+                permits = out.reserve_many(places), if !batch.is_empty() => {
+                    let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
+                    self.batch_bytes = 0;
                     let next = Vec::with_capacity(batch.len());
                     permit.send(Ok(std::mem::replace(&mut batch, next)));
                 }
@@ -251,7 +258,10 @@ impl Reader {
                 attempt.note_report(&net::server_error(&body));
             }
             match tag {
-                Frame::COPY_DATA => batch.extend(self.parse(body)?),
+                Frame::COPY_DATA => {
+                    self.batch_bytes += body.len();
+                    batch.extend(self.parse(body)?);
+                }
                 Frame::ERROR => {
                     let error = net::server_error(&body);
                     if self.transaction.is_none() || !error.is_unprintable() {

@@ -82,6 +82,10 @@ impl Fences {
         self.all.len()
     }
 
+    pub fn last_key(&self, block: usize) -> Key {
+        self.all[block].key()
+    }
+
     /// Where a block starts, or where the one before it ends.
     fn start(&self, block: usize) -> u64 {
         block.checked_sub(1).map_or(0, |before| self.all[before].end)

@@ -4,8 +4,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use super::block::Entries;
 use super::buffer::Buffer;
-use super::merge::{Blocks, Merged};
+use super::merge::{Block, Blocks, Merged};
 use super::run::Run;
 use crate::key::Key;
 
@@ -41,8 +42,10 @@ impl Layers {
 
     /// Later changes do not affect the result. It may also yield keys near the range, whose values mean nothing.
     pub fn snapshot(&self, keys: &RangeInclusive<Key>) -> Merged {
-        let buffers =
-            self.buffers().map(|buffer| Box::new([Ok(buffer.to_block(keys))].into_iter()) as Blocks);
+        let buffers = self.buffers().map(|buffer| {
+            Box::new([Entries::new(buffer.to_block(keys)).map(Block::Read).map_err(Into::into)].into_iter())
+                as Blocks
+        });
         Merged::new(buffers.chain(blocks_of(&self.runs, keys)))
     }
 }

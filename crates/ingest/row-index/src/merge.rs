@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use bucketsync_model::codec::Malformed;
+
 use super::IndexError;
 use super::block::Entries;
 use super::run::Listing;
@@ -22,22 +24,47 @@ const LEAST_WEIGHT: u64 = 1 << 20;
 const REMOVAL_WEIGHT: u64 = 48;
 
 /// One layer's blocks, in key order.
-pub type Blocks = Box<dyn Iterator<Item = Result<Vec<u8>, IndexError>> + Send>;
+pub type Blocks = Box<dyn Iterator<Item = Result<Block, IndexError>> + Send>;
+type ReadBlock = Box<dyn FnOnce() -> Result<Entries<Vec<u8>>, IndexError> + Send>;
+
+pub enum Block {
+    Read(Entries<Vec<u8>>),
+    /// One large value. It is read when its key's turn comes, so that a merge does not hold one for each run.
+    Large(Key, ReadBlock),
+}
 
 struct Cursor {
     blocks: Blocks,
     entries: Entries<Vec<u8>>,
+    unread: Option<(Key, ReadBlock)>,
 }
 
 impl Cursor {
     fn advance(&mut self) -> Result<Option<Key>, IndexError> {
+        // A scrub checks the values that are hidden too.
+        self.read_large()?;
         loop {
             if let Some(key) = self.entries.advance()? {
                 return Ok(Some(key));
             }
-            let Some(block) = self.blocks.next() else { return Ok(None) };
-            self.entries = Entries::new(block?)?;
+            self.entries = Entries::default();
+            match self.blocks.next().transpose()? {
+                None => return Ok(None),
+                Some(Block::Read(entries)) => self.entries = entries,
+                Some(Block::Large(key, read)) => return Ok(Some(self.unread.insert((key, read)).0)),
+            }
         }
+    }
+
+    #[inline]
+    fn read_large(&mut self) -> Result<(), IndexError> {
+        if let Some((key, read)) = self.unread.take() {
+            self.entries = read()?;
+            if self.entries.advance()? != Some(key) {
+                return Err(Malformed("a block that its fence does not describe").into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -52,7 +79,7 @@ pub struct Merged {
 
 impl Merged {
     pub fn new(newest_first: impl IntoIterator<Item = Blocks>) -> Self {
-        let cursor = |blocks| Cursor { blocks, entries: Entries::default() };
+        let cursor = |blocks| Cursor { blocks, entries: Entries::default(), unread: None };
         let cursors: Vec<_> = newest_first.into_iter().map(cursor).collect();
         Self { heads: (0..cursors.len()).map(|layer| Reverse((None, layer))).collect(), cursors, last: None }
     }
@@ -62,6 +89,7 @@ impl Merged {
             let Reverse((key, layer)) = *head;
             if key != self.last {
                 self.last = key;
+                self.cursors[layer].read_large()?;
                 return Ok(key.map(|key| (key, self.cursors[layer].entries.value())));
             }
             match self.cursors[layer].advance()? {
@@ -99,6 +127,30 @@ pub fn due(newest_first: &[Listing], includes_oldest: bool) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_value_is_read_only_at_its_turn_and_also_if_it_is_hidden() {
+        let (sender, reads) = std::sync::mpsc::channel();
+        let layer = |keys: [u128; 2], value: u8| {
+            let sender = sender.clone();
+            Box::new(keys.into_iter().map(move |number| {
+                let (key, sender, mut block) =
+                    (Key::from_bits(number), sender.clone(), crate::Changes::default());
+                block.put(key, &[value]);
+                let read = move || {
+                    sender.send(number).unwrap();
+                    Ok(Entries::new(block.finish())?)
+                };
+                Ok(Block::Large(key, Box::new(read)))
+            })) as Blocks
+        };
+        let mut merged = Merged::new([layer([1, 2], 10), layer([2, 3], 20)]);
+        for (key, value, read) in [(1, 10, &[1][..]), (2, 10, &[2]), (3, 20, &[2, 3])] {
+            assert_eq!(merged.next().unwrap(), Some((Key::from_bits(key), &[value][..])));
+            assert_eq!(Vec::from_iter(reads.try_iter()), read);
+        }
+        assert_eq!(merged.next().unwrap(), None);
+    }
 
     #[test]
     fn runs_stay_few_and_each_byte_is_rewritten_a_few_times() {

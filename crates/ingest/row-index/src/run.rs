@@ -16,6 +16,7 @@ use super::block::{Builder, Entries, unframe, write_framed};
 use super::cache::{Allowance, CHUNK_BLOCKS, Chunks};
 use super::fences::{BlockSearch, Fences};
 use super::manifest::run_name;
+use super::merge::Block;
 use super::residency::{PART_BYTES, Residency};
 use super::{IndexError, Value};
 use crate::key::Key;
@@ -238,17 +239,24 @@ impl Run {
     pub fn blocks(
         self: Arc<Self>,
         keys: &RangeInclusive<Key>,
-    ) -> impl Iterator<Item = Result<Vec<u8>, IndexError>> + use<> {
+    ) -> impl Iterator<Item = Result<Block, IndexError>> + use<> {
         let fences = &self.fences;
         let blocks = fences.block_of(*keys.start())..fences.len().min(fences.block_of(*keys.end()) + 1);
         let (limit, mut span, mut span_start) = (fences.span(blocks.clone()).end, Vec::new(), 0);
         blocks.map(move |block| {
             let Range { start, end } = self.fences.span(block..block + 1);
+            // Only a block of one value is much over `BLOCK_BYTES`.
+            if end - start > SPAN_BYTES as u64 {
+                let run = self.clone();
+                let read = move || Ok(Entries::framed(read(&run.file, start..end)?)?);
+                return Ok(Block::Large(self.fences.last_key(block), Box::new(read)));
+            }
             if end > span_start + span.len() as u64 {
                 span = read(&self.file, start..(start + SPAN_BYTES as u64).clamp(end, limit))?;
                 span_start = start;
             }
-            Ok(unframe(&span[(start - span_start) as usize..(end - span_start) as usize])?.to_vec())
+            let framed = span[(start - span_start) as usize..(end - span_start) as usize].to_vec();
+            Ok(Block::Read(Entries::framed(framed)?))
         })
     }
 }

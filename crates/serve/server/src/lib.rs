@@ -49,6 +49,7 @@ mod write_batch;
 
 pub use auth::{KeyHealth, bearer_token, development_token, supabase_jwks_uri};
 pub use backend::{Backend, Unavailable, WriteRefusal};
+pub use budget::resident_bytes;
 pub use drain::Drain;
 pub use options::{AuthOptions, InvalidOptions, Limits, Options, SnapshotOptions, Timeouts, TlsOptions};
 pub use overload::{Load, Resource};

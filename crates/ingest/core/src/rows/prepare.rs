@@ -19,6 +19,8 @@ use bucketsync_row_index::Key;
 /// Rules can multiply a row many times. Past this, the rest of a chunk is left to the ordered stage, which
 /// holds one row at a time.
 const MAX_OUTPUT_BYTES: usize = 8 << 20;
+/// So is a larger row. Prepared, it would wait in each queue at three times its size: the tuple, its data and its kept values.
+const MAX_ROW_BYTES: usize = 2 << 20;
 
 pub type Layouts = HashMap<ObjectId, Arc<Layout>>;
 
@@ -105,7 +107,9 @@ impl Preparer {
         let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
         let mut prepare = |message: &Message| {
             let RowMessage { table, old, new, .. } = RowMessage::of(message)?;
-            let layout = layouts.get(&table).filter(|_| outputs.bytes() < MAX_OUTPUT_BYTES)?;
+            let layout = layouts
+                .get(&table)
+                .filter(|_| outputs.bytes() < MAX_OUTPUT_BYTES && !new.is_some_and(is_wide))?;
             let change =
                 layout.change(old, new).ok().filter(|change| layout.holes(&change.fields).is_empty())?;
             Some(PreparedChange {
@@ -143,7 +147,7 @@ impl Preparer {
             let fields = layout.fields(tuple)?;
             may_name_unwatched |= layout.may_name_unwatched(&fields);
             let key = layout.key(&fields);
-            if outputs.bytes() >= MAX_OUTPUT_BYTES {
+            if outputs.bytes() >= MAX_OUTPUT_BYTES || is_wide(tuple) {
                 rows.push((key, Err(tuple.clone())));
                 continue;
             }
@@ -165,7 +169,12 @@ impl Preparer {
     }
 }
 
+fn is_wide(tuple: &Tuple) -> bool {
+    tuple.byte_len() > MAX_ROW_BYTES
+}
+
 fn room_for<'a>(tuples: impl Iterator<Item = &'a Tuple>) -> Outputs {
+    let tuples = tuples.filter(|tuple| !is_wide(tuple));
     let (rows, bytes) = tuples.fold((0, 0), |(rows, bytes), tuple| (rows + 1, bytes + tuple.byte_len()));
     Outputs::for_rows(rows, bytes.min(MAX_OUTPUT_BYTES))
 }

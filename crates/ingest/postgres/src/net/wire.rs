@@ -231,7 +231,17 @@ impl Connection {
 
     pub async fn receive_up_to(&mut self, limit: usize) -> Result<usize> {
         if self.received.capacity() - self.received.len() < BUFFER_BYTES / 16 {
-            self.received.reserve(BUFFER_BYTES.max(self.received.len()));
+            // A large frame gets a buffer of its own size. Growing this one would take up to twice that.
+            let header = self.received.first_chunk::<HEADER_BYTES>();
+            let frame = header.map_or(0, |&[_, length @ ..]| 1 + u32::from_be_bytes(length) as usize);
+            let unread = self.received.len();
+            let wanted = frame.min(MAX_FRAME_BYTES).max(unread) + BUFFER_BYTES;
+            if wanted > 2 * BUFFER_BYTES {
+                let earlier = std::mem::replace(&mut self.received, BytesMut::with_capacity(wanted));
+                self.received.extend_from_slice(&earlier);
+            } else {
+                self.received.reserve(BUFFER_BYTES);
+            }
         }
         match self.socket.read_buf(&mut (&mut self.received).limit(limit)).await? {
             0 => Err(Error::Connection("the server closed the connection".into())),
