@@ -4,8 +4,11 @@
 //! sync. A read replica appends with no callback, and writes in bulk. After any failed write the log refuses
 //! every later one, because what the file then holds is unknown. Reopening recovers a sound prefix.
 //!
+//! Trimmed files pass into the backlog, from which peers can still be fed until it is trimmed in its turn.
+//!
 //! Ranges and progress are given by their *end*: the index after the last entry.
 
+mod backlog;
 pub mod format;
 mod index;
 mod log;

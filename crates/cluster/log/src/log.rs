@@ -2,7 +2,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, Mode};
 use bucketsync_recovery::Lineage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -11,7 +11,7 @@ use crate::Workers;
 use crate::index::Index;
 use crate::manifest::{Contents, Manifest};
 use crate::packed::Data;
-use crate::segments::{RecordLocation, Segments};
+use crate::segments::{RecordLocation, Segments, name_of};
 use crate::types::{LogEntry, LogId, Membership, Payload, Position};
 
 #[derive(Clone, Copy, Debug)]
@@ -28,8 +28,27 @@ pub struct Sizes {
 pub struct Progress {
     pub durable: u64,
     pub committed: u64,
+    /// Of the log's files, and of the backlog's.
     pub bytes: u64,
+    pub backlog_bytes: u64,
+    /// Of the log's files.
     pub oldest_file: Option<FileSpan>,
+    /// The first entry in any file.
+    pub first_on_disk: Option<u64>,
+    sound_from: u64,
+}
+
+impl Progress {
+    fn with_files(self, files: &Segments) -> Self {
+        Self {
+            bytes: files.bytes(),
+            backlog_bytes: files.backlog.bytes(),
+            oldest_file: files.oldest(),
+            first_on_disk: files.start(),
+            sound_from: files.backlog.sound_from,
+            ..self
+        }
+    }
 }
 
 /// The entries that a file holds, trimmed or not.
@@ -91,12 +110,8 @@ impl Log {
             index.push(entry, Some(place));
             index.evict(sizes.cache_bytes);
         })?;
-        let progress = Progress {
-            durable: index.range().end,
-            committed: first,
-            bytes: segments.bytes(),
-            oldest_file: segments.oldest(),
-        };
+        let progress = Progress { durable: index.range().end, committed: first, ..Progress::default() }
+            .with_files(&segments);
         Ok(Arc::new(Self {
             dir,
             workers,
@@ -220,6 +235,46 @@ impl Log {
         if needs_disk { self.workers.run(load).await } else { load() }
     }
 
+    /// The first entry that [`Self::read_retained`] can give.
+    pub fn first_retained(&self) -> u64 {
+        let (first, progress) = (self.range().start, self.progress());
+        progress.first_on_disk.map_or(first, |start| start.max(progress.sound_from).min(first))
+    }
+
+    /// As [`Self::read`], but it also reaches into the backlog.
+    pub async fn read_retained(self: &Arc<Self>, range: Range<u64>) -> io::Result<Vec<LogEntry>> {
+        let (log, first) = (self.clone(), self.range().start);
+        if range.start >= first {
+            return self.read(range).await;
+        }
+        self.workers.run(move || log.read_trimmed(range.start..range.end.min(first))).await
+    }
+
+    /// Damage here is no fault of the log, since this node needs none of these entries.
+    fn read_trimmed(&self, range: Range<u64>) -> io::Result<Vec<LogEntry>> {
+        let gone = || io::Error::other("the log no longer reaches back far enough");
+        let guard = self.files.lock();
+        let files = guard.as_ref().ok_or_else(gone)?;
+        let (held, resets) = (files.file_of_trimmed(range.start).ok_or_else(gone)?, files.resets);
+        let mut cursor = files.backlog.cursor(held.start, range.start);
+        let file = self.dir.open(&name_of(held.start), Mode::Read).map_err(io::Error::from);
+        drop(guard);
+
+        let end = range.end.min(held.end);
+        let entries = file.and_then(|file| cursor.read(&file, range.start..end, self.sizes.batch_bytes));
+        if let Some(files) = self.files.lock().as_mut().filter(|files| files.resets == resets) {
+            match &entries {
+                Ok(_) => files.backlog.remember(cursor),
+                Err(error) => {
+                    tracing::warn!(index = cursor.index, %error, "the backlog is damaged here; dropping it this far");
+                    files.backlog.sound_from = files.backlog.sound_from.max(end);
+                    self.progress.send_modify(|progress| *progress = progress.with_files(files));
+                }
+            }
+        }
+        entries
+    }
+
     /// `None` if the entry was truncated while it was being read.
     fn load(&self, id: LogId, place: &RecordLocation) -> io::Result<Option<LogEntry>> {
         let error = match place.read() {
@@ -302,7 +357,7 @@ impl Log {
         .await
     }
 
-    /// Forgets the entries before `first`, which the machine must hold durably.
+    /// Passes to the backlog the entries before `first`, which the machine must hold durably.
     pub async fn trim(self: &Arc<Self>, first: u64) -> io::Result<()> {
         self.write(move |log, files| {
             let Some(base) = log.position(first) else { return Ok(()) };
@@ -311,9 +366,30 @@ impl Log {
             log.fault.send_if_modified(|fault| {
                 fault.take_if(|fault| matches!(*fault, Fault::Damaged(at) if at < first)).is_some()
             });
-            files.trim(first..log.progress().durable)
+            files.trim(first..log.progress().durable);
+            Ok(())
         })
         .await
+    }
+
+    /// Durably removes the backlog's files, oldest first, until one `is_wanted`. That is given the file's entries, and the
+    /// backlog's size. Appends go on between two files.
+    pub async fn trim_backlog(
+        self: &Arc<Self>,
+        is_wanted: impl Fn(Range<u64>, u64) -> bool + Copy + Send + 'static,
+    ) -> io::Result<()> {
+        while self.has_backlog() && self.write(move |_, files| files.trim_backlog(is_wanted)).await? {}
+        Ok(())
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        let progress = self.progress();
+        progress.first_on_disk != progress.oldest_file.map(|file| file.start)
+    }
+
+    /// Blocks.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.dir.free_bytes()?)
     }
 
     /// Puts later entries in a new file, so that trimming can remove all earlier ones from the disk.
@@ -373,7 +449,7 @@ impl Log {
             };
             let result = log.write_waiting(files).and_then(|()| change(&log, files));
             log.progress.send_if_modified(|progress| {
-                (progress.bytes, progress.oldest_file) = (files.bytes(), files.oldest());
+                *progress = progress.with_files(files);
                 false
             });
             if let Err(error) = &result {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bucketsync_disk::{Dir, File, Mode, frame};
 
 use crate::FileSpan;
+use crate::backlog::Backlog;
 use crate::format::{self, EntryRecord, Unreadable};
 use crate::types::LogEntry;
 
@@ -43,6 +44,9 @@ struct Segment {
 pub struct Segments {
     dir: Dir,
     segments: VecDeque<Segment>,
+    pub backlog: Backlog,
+    /// How often all files have been removed. A name may then be used again.
+    pub resets: u64,
     segment_bytes: u64,
     /// The next append begins a new file.
     pub is_sealed: bool,
@@ -56,7 +60,7 @@ const BUFFER_BYTES: usize = 4 << 20;
 /// Opening reads this much at a time, into the same memory. Whole files would each take fresh pages.
 const OPENING_PIECE_BYTES: usize = 512 << 10;
 
-fn name_of(first: u64) -> String {
+pub fn name_of(first: u64) -> String {
     format!("{first:020}.log")
 }
 
@@ -123,13 +127,19 @@ impl Segments {
             }
             segments.push_back(Segment { first, file, size: offset as u64 });
         }
-        for first in
-            firsts.into_iter().rev().filter(|&first| !segments.iter().any(|kept| kept.first == first))
-        {
+        // Earlier files are of use only if they lead up to the log.
+        let log_start = segments.front().map_or(start, |oldest| oldest.first);
+        let earlier = &firsts[..firsts.partition_point(|&first| first < log_start && next >= start)];
+        let mut backlog = Backlog::default();
+        for (&first, &end) in earlier.iter().zip(earlier.iter().skip(1).chain([&log_start])) {
+            backlog.push(first..end, dir.open(&name_of(first), Mode::Read)?.size()?);
+        }
+        let is_kept = |first| segments.iter().any(|kept| kept.first == first);
+        for &first in firsts[earlier.len()..].iter().rev().filter(|&&first| !is_kept(first)) {
             dir.remove(&name_of(first))?;
         }
         dir.sync()?;
-        Ok(Self { dir, segments, segment_bytes, is_sealed: false, buffer: Vec::new() })
+        Ok(Self { dir, segments, backlog, resets: 0, segment_bytes, is_sealed: false, buffer: Vec::new() })
     }
 
     /// The log is trimmed a file at a time, so a short log has small files.
@@ -192,17 +202,38 @@ impl Segments {
         Ok(())
     }
 
-    /// Durably removes the files that hold none of the entries in `kept`, which runs to the end of the last.
-    pub fn trim(&mut self, kept: Range<u64>) -> io::Result<()> {
-        while self.oldest().is_some_and(|oldest| oldest.end.unwrap_or(kept.end) <= kept.start) {
-            self.dir.remove(&name_of(self.segments[0].first))?;
-            self.segments.pop_front();
+    /// Passes to the backlog the files that hold none of the entries in `kept`, which runs to the end of the last.
+    pub fn trim(&mut self, kept: Range<u64>) {
+        while let Some(end) =
+            self.oldest().map(|it| it.end.unwrap_or(kept.end)).filter(|&end| end <= kept.start)
+        {
+            let oldest = self.segments.pop_front().expect("there is an oldest");
+            self.backlog.push(oldest.first..end, oldest.size);
         }
-        Ok(self.dir.sync()?)
+    }
+
+    /// Durably removes the backlog's oldest file, unless it `is_wanted`. Returns whether it did.
+    pub fn trim_backlog(&mut self, is_wanted: impl Fn(Range<u64>, u64) -> bool) -> io::Result<bool> {
+        let Some(first) = self.backlog.pop_unless(is_wanted) else { return Ok(false) };
+        self.dir.remove(&name_of(first))?;
+        self.dir.sync()?;
+        Ok(true)
+    }
+
+    /// The first entry in any file, trimmed or not.
+    pub fn start(&self) -> Option<u64> {
+        self.backlog.start().or(self.oldest().map(|oldest| oldest.start))
+    }
+
+    /// The entries of the file that holds a trimmed entry. The log's oldest file may begin with some.
+    pub fn file_of_trimmed(&self, index: u64) -> Option<Range<u64>> {
+        let oldest = self.oldest().map(|it| it.start..it.end.unwrap_or(u64::MAX));
+        self.backlog.file_of(index).or(oldest.filter(|entries| entries.contains(&index)))
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
-        self.segments.clear();
+        (self.segments, self.backlog) = Default::default();
+        self.resets += 1;
         Self::remove_all(&self.dir)
     }
 

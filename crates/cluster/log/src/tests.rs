@@ -277,7 +277,48 @@ async fn trimming_every_entry_leaves_no_file_of_them() {
     let dir = TempDir::new().unwrap();
     let (log, _) = filled(dir.path()).await;
     log.trim(30).await.unwrap();
+    log.trim_backlog(|_, _| false).await.unwrap();
     assert_eq!(files(dir.path()), [dir.path().join("manifest")]);
     log.append_durably(vec![entry(1, 30)]).await.unwrap();
     assert_eq!(contents(&open(dir.path())).await, [entry(1, 30)]);
+}
+
+async fn retained(log: &Arc<Log>, from: u64) -> io::Result<Vec<LogEntry>> {
+    let mut entries = Vec::new();
+    while from + (entries.len() as u64) < log.range().end {
+        entries.extend(log.read_retained(from + entries.len() as u64..u64::MAX).await?.into_iter().take(2));
+    }
+    Ok(entries)
+}
+
+#[tokio::test]
+async fn trimmed_entries_are_read_from_the_backlog_across_a_restart() {
+    for first in [17, 30] {
+        let dir = TempDir::new().unwrap();
+        let (log, entries) = filled(dir.path()).await;
+        log.trim(first).await.unwrap();
+        assert_eq!(retained(&log, 1).await.unwrap(), entries[1..]);
+        log.close();
+        let log = open(dir.path());
+        assert_eq!((log.range().start, log.first_retained()), (first, 0));
+        log.trim_backlog(|file, _| file.end > 9).await.unwrap();
+        assert!((1..=9).contains(&log.first_retained()) && retained(&log, 0).await.is_err());
+        assert_eq!(retained(&log, 9).await.unwrap(), entries[9..]);
+    }
+}
+
+#[tokio::test]
+async fn damage_in_the_backlog_costs_only_the_backlog_before_it() {
+    let dir = TempDir::new().unwrap();
+    let (log, entries) = filled(dir.path()).await;
+    log.trim(25).await.unwrap();
+    log.close();
+    fs::write(dir.path().join(crate::segments::name_of(0)), "noise").unwrap();
+    let log = open(dir.path());
+    assert!(retained(&log, 0).await.is_err() && log.fault().borrow().is_none());
+    let first = log.first_retained();
+    assert!((1..25).contains(&first));
+    assert_eq!(retained(&log, first).await.unwrap(), entries[first as usize..]);
+    log.trim_backlog(|_, _| true).await.unwrap();
+    assert_eq!(log.progress().first_on_disk, Some(first));
 }

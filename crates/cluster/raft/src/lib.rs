@@ -16,7 +16,8 @@
 //! | `supervisor`, `service` | Moves the node between phases, and answers peers |
 //! | `recovery`, `replica`, `health` | Rejoins after a restart, follows as a read replica, and checks that the node keeps up |
 //! | `membership` | Reports, surveys, gossip and changes of voters |
-//! | `feeding`, `copying`, `retention` | Sends entries, sends and receives whole machines, and trims the log |
+//! | `feeding`, `copying` | Moves entries outside Raft, and whole machines |
+//! | `retention` | Trims the log and its backlog |
 //! | `consensus` | Raft, elections and read barriers |
 //! | `storage` | The log and the machine together |
 //! | `peer`, `identity`, `witness`, `tasks` and the rest | Messages, this node's name, the record in the source, and plain types |

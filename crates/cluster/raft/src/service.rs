@@ -15,11 +15,12 @@ use crate::identity::NodeIdentity;
 use crate::log::Log;
 use crate::membership::change::Reconfigurer;
 use crate::membership::gossip::Gossip;
-use crate::membership::known_replicas::KnownReplicas;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
 use crate::peer::{self, Call, Refusal, Reply, Request, revision};
+use crate::retention::backlog::BacklogRetention;
+use crate::storage::known_replicas::KnownReplicas;
 use crate::tasks::Tasks;
 use crate::types::named;
 use crate::{Error, MAX_ENTRY_BYTES};
@@ -41,6 +42,7 @@ pub struct Service {
     pub leadership: Arc<Leadership>,
     pub reconfigurer: Arc<Reconfigurer>,
     pub known_replicas: Arc<KnownReplicas>,
+    pub backlog: Arc<BacklogRetention>,
     pub tasks: Tasks,
     pub handler: Mutex<Option<Handler>>,
 }
@@ -129,6 +131,7 @@ impl Connection {
                 Ok(Reply::Gossip(gossip.exchange(loads)))
             }
             Request::Pull(pull) => feeder.answer(pull).await.map(Reply::Pulled),
+            Request::CatchUp(request) => feeder.answer_voter(request).await,
             Request::StartCopy { caller, with_voter_part } => {
                 Ok(Reply::Offer(exporter.start(&caller, with_voter_part).await?.into()))
             }
@@ -157,7 +160,7 @@ impl peer::Service for Connection {
         if revision::is_from_too_old_a_release(&call) {
             return Err(Refusal::Invalid(revision::too_old("the caller")));
         }
-        let Call { to, mut request, history } = call;
+        let Call { to, mut request, history, tail } = call;
         let Service { identity, log, lifecycle, known_replicas, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
@@ -181,6 +184,9 @@ impl peer::Service for Connection {
         };
         if lifecycle.voter().is_some() {
             known_replicas.add(replica.cloned());
+        }
+        if let Some((caller, tail)) = request.caller().zip(tail) {
+            self.service.backlog.note_tail(caller, tail);
         }
         Ok(self.dispatch(&to, request).await?)
     }

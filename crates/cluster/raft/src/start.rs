@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use crate::consensus::barrier::Barrier;
 use crate::consensus::phase::Lifecycle;
 use crate::copying::{Exporter, Importer};
+use crate::feeding::catch_up::VoterCatchUp;
 use crate::feeding::feeder::Feeder;
 use crate::health::probe::Prober;
 use crate::health::watchdog;
@@ -20,7 +21,6 @@ use crate::log::Log;
 use crate::machine::end_of;
 use crate::membership::change::{MAX_VOTERS, Reconfigurer, check_name};
 use crate::membership::gossip::Gossip;
-use crate::membership::known_replicas::KnownReplicas;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
@@ -30,10 +30,12 @@ use crate::recovery::discovery::Discovery;
 use crate::recovery::rejoin::Rejoiner;
 use crate::replica::Replica;
 use crate::retention::age::Age;
+use crate::retention::backlog::BacklogRetention;
 use crate::retention::trim::Trimmer;
 use crate::service::{Connection, Service};
 use crate::storage::Storage;
 use crate::storage::apply::Applier;
+use crate::storage::known_replicas::KnownReplicas;
 use crate::storage::sidecar::Sidecar;
 use crate::storage::sync_state::SyncState;
 use crate::supervisor::Supervisor;
@@ -155,10 +157,22 @@ pub fn start(
         staging: Default::default(),
         backoff: Default::default(),
     });
+    let backlog = Arc::new(BacklogRetention {
+        identity: identity.clone(),
+        log: log.clone(),
+        machine: applier.machine(),
+        known_replicas: known_replicas.clone(),
+        pins: pins.clone(),
+        workers: workers.clone(),
+        least_free_bytes: 2 * tuning.retain_bytes,
+        end_at_start: log.range().end,
+        tails: Default::default(),
+    });
     let trimmer = Arc::new(Trimmer {
         log: log.clone(),
         applier: applier.clone(),
         lifecycle: lifecycle.clone(),
+        backlog: backlog.clone(),
         pins,
         workers: workers.clone(),
         tuning: if identity.is_alone() { Tuning { retain_bytes: 0, ..tuning } } else { tuning },
@@ -213,6 +227,12 @@ pub fn start(
         sync_state: sync_state.clone(),
         peers: peers.clone(),
         surveyor: surveyor.clone(),
+        catch_up: VoterCatchUp {
+            lifecycle: lifecycle.clone(),
+            storage: storage.clone(),
+            trimmer: trimmer.clone(),
+            peers: peers.clone(),
+        },
         importer: importer.clone(),
         leadership: leadership.clone(),
         discovery: discovery.clone(),
@@ -232,6 +252,7 @@ pub fn start(
         exporter: exporter.clone(),
         leadership: leadership.clone(),
         reconfigurer,
+        backlog,
         known_replicas: known_replicas.clone(),
         tasks: tasks.clone(),
         handler: Default::default(),

@@ -12,6 +12,7 @@ use crate::consensus::election;
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::consensus::voter::{Enrolment, Voter};
 use crate::copying::{Fetched, Importer, end_of_offer};
+use crate::feeding::catch_up::VoterCatchUp;
 use crate::identity::NodeIdentity;
 use crate::log::Contents;
 use crate::membership::leadership::{Leadership, Superseded};
@@ -31,6 +32,7 @@ pub struct Supervisor {
     pub sync_state: Arc<SyncState>,
     pub peers: Arc<Peers>,
     pub surveyor: Arc<Surveyor>,
+    pub catch_up: VoterCatchUp,
     pub importer: Arc<Importer>,
     pub leadership: Arc<Leadership>,
     pub discovery: Arc<Discovery>,
@@ -99,6 +101,14 @@ impl Supervisor {
         let mut is_behind = false;
         loop {
             self.lifecycle.enter(Phase::Preparing(Some(enrolment.admission.admission_point())));
+            if is_behind {
+                self.sync_state.set(false);
+                tokio::select! {
+                    biased;
+                    () = self.interruption() => return Ok(Exit::Other),
+                    has_grown = self.catch_up.run(&enrolment.name, &sponsor) => is_behind = !has_grown?,
+                }
+            }
             let lineage = &enrolment.admission.lineage;
             let conform = || self.storage.conform(lineage, Contents::Whole);
             let is_ready =

@@ -20,10 +20,15 @@ pub enum Phase {
     Following { path: Vec<String>, leader: Option<String> },
 }
 
+struct Wait {
+    reason: String,
+    progress: Option<String>,
+}
+
 /// Only the supervisor's task changes the phase. Any part may read it.
 pub struct Lifecycle {
     phase: Mutex<Phase>,
-    waiting_for: Mutex<Option<String>>,
+    waiting_for: Mutex<Option<Wait>>,
     is_stalled: AtomicBool,
 }
 
@@ -96,17 +101,27 @@ impl Lifecycle {
     }
 
     pub fn waiting_for(&self) -> Option<String> {
-        self.waiting_for.lock().clone()
+        self.waiting_for.lock().as_ref().map(|Wait { reason, progress }| match progress {
+            Some(progress) => format!("{reason}: {progress}"),
+            None => reason.clone(),
+        })
     }
 
     /// Tells the operator what holds the node up. A reason is logged once, however long it lasts.
     pub fn wait_for(&self, reason: impl Into<Option<String>>) {
         let (reason, mut current) = (reason.into(), self.waiting_for.lock());
         if let Some(reason) = &reason
-            && current.as_ref() != Some(reason)
+            && current.as_ref().is_none_or(|current| current.reason != *reason)
         {
             tracing::info!("waiting for {reason}");
         }
-        *current = reason;
+        *current = reason.map(|reason| Wait { reason, progress: None });
+    }
+
+    /// Adds how the present wait is going. That is not logged.
+    pub fn set_progress(&self, progress: String) {
+        if let Some(wait) = self.waiting_for.lock().as_mut() {
+            wait.progress = Some(progress);
+        }
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use crate::leases::Leases;
 
 /// For how long a peer whose copy failed is asked only after the others.
@@ -17,6 +19,7 @@ pub struct Backoff {
     shunned: Leases<()>,
     /// Each doubles the patience, since the link or the disks may only be slow.
     timeouts: AtomicU32,
+    pub last_failure: Mutex<Option<String>>,
 }
 
 impl Backoff {
@@ -38,5 +41,6 @@ impl Backoff {
 
     pub fn note_success(&self) {
         self.timeouts.store(0, Relaxed);
+        *self.last_failure.lock() = None;
     }
 }

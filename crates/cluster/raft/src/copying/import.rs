@@ -1,6 +1,7 @@
 //! The receiving side. The machine is given up only once the whole copy is on this node's disk and has been checked,
 //! unless the disk cannot hold both.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::backoff::Backoff;
 use super::export::Exporter;
+use super::progress::Progress;
 use crate::consensus::phase::Lifecycle;
 use crate::host::Workers;
 use crate::identity::NodeIdentity;
@@ -86,7 +88,13 @@ impl Importer {
             match timeout(self.backoff.patience(), self.ask_for_offer(source, &caller, contents)).await {
                 Ok(Ok(offer)) if is_wanted(&offer) => {
                     self.lifecycle.wait_for(format!("a copy of the data from {source}"));
-                    self.take(source, &caller, offer, contents).await?
+                    let total_bytes = offer.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+                    let progress = parking_lot::Mutex::new(Progress::new(total_bytes));
+                    tokio::select! {
+                        biased;
+                        copied = self.take(source, &caller, offer, contents, &progress) => copied?,
+                        never = self.show(&progress) => match never {},
+                    }
                 }
                 Ok(Ok(_)) => {
                     Err(Fault::Sender(Error::unavailable("the peer is in another incarnation, or behind")))
@@ -109,11 +117,19 @@ impl Importer {
             return Ok(Fetched::Copied);
         };
         tracing::warn!(source, error = %fault, "could not copy the data; will try again");
+        *self.backoff.last_failure.lock() = Some(fault.to_string());
         if !matches!(fault, Fault::Local(_)) {
             self.backoff.note_failure(source);
         }
         sleep(RETRY).await;
         Ok(Fetched::Failed)
+    }
+
+    async fn show(&self, progress: &parking_lot::Mutex<Progress>) -> Infallible {
+        loop {
+            self.lifecycle.set_progress(progress.lock().describe(self.backoff.last_failure.lock().clone()));
+            sleep(RETRY).await;
+        }
     }
 
     fn give_up(&self) -> Error {
@@ -137,27 +153,30 @@ impl Importer {
         caller: &str,
         offer: Offer,
         contents: Contents,
+        progress: &parking_lot::Mutex<Progress>,
     ) -> io::Result<Result<(), Fault>> {
         let Offer { id, files, base, lineage } = offer.clone();
         let manifest = match base.try_into() {
             Ok(base) => Manifest { base, lineage, contents },
             Err(error) => return Ok(Err(Fault::Sender(Error::unavailable(error)))),
         };
-        let heard = parking_lot::Mutex::new(Instant::now());
-        let fetch = async |wanted| {
+        let fetch = async |wanted: Wanted| {
+            progress.lock().awaited += 1;
             let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
             let mut call = pin!(self.peers.call(source, TrafficClass::Copy, request));
             let reply = loop {
                 // Pieces queue behind each other, so only the time since the last one counts.
                 match timeout(self.backoff.patience(), &mut call).await {
-                    Ok(reply) => break reply?,
-                    Err(_) if heard.lock().elapsed() >= self.backoff.patience() => {
-                        return Err(self.give_up());
+                    Ok(reply) => break reply,
+                    Err(_) if progress.lock().moved_at.elapsed() >= self.backoff.patience() => {
+                        break Err(self.give_up());
                     }
                     Err(_) => {}
                 }
             };
-            *heard.lock() = Instant::now();
+            progress.lock().awaited -= 1;
+            let reply = reply?;
+            progress.lock().note_piece(wanted.bytes);
             match reply {
                 Reply::Piece(piece) => Ok(piece),
                 _ => Err(unexpected_reply()),
@@ -174,7 +193,9 @@ impl Importer {
         };
 
         self.make_room(&files).await?;
-        let outcome = match self.download(source, offer, contents, fetch).await {
+        let downloaded = self.download(source, offer, contents, fetch).await;
+        progress.lock().has_arrived = downloaded.is_ok();
+        let outcome = match downloaded {
             Ok(()) => tokio::select! {
                 biased;
                 outcome = self.check_and_import(manifest) => outcome?,
@@ -189,8 +210,9 @@ impl Importer {
         Ok(outcome)
     }
 
-    /// Deletes the machine if the disk cannot hold the copy beside it. A voter's data goes only if that is enough.
+    /// Deletes the backlog, and the machine too if the disk cannot hold the copy beside it. A voter's data goes only if that is enough.
     async fn make_room(&self, files: &[Listed]) -> io::Result<()> {
+        self.storage.log().trim_backlog(|_, _| false).await?;
         let (machine, files) = (self.storage.applier().machine(), files.to_vec());
         let is_dear =
             self.storage.log().contents() == Contents::Whole && self.storage.applier().machine_end() > 0;

@@ -3,6 +3,7 @@
 mod backoff;
 mod export;
 mod import;
+mod progress;
 
 pub use export::{Exporter, MAX_COPIES, end_of_offer};
 pub use import::{Fetched, Importer};

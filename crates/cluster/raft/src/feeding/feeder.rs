@@ -1,4 +1,5 @@
-//! Feeds committed entries to a read replica, without their voters' part. Any node can do it.
+//! Feeds committed entries to a read replica, without their voters' part. Any node can do it. A voter also
+//! feeds another that is too far behind for Raft.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use crate::consensus::phase::{Lifecycle, Phase};
 use crate::feeding::batching::Batching;
 use crate::leases::{Leases, Pins};
 use crate::log::Log;
-use crate::peer::{Peers, Pull, Pulled};
+use crate::peer::{CatchUp, Peers, Pull, Pulled, Reply};
 use crate::storage::sync_state::SLOW_DISK;
 use crate::tasks::until;
 use crate::types::Payload;
@@ -59,7 +60,7 @@ impl Feeder {
         if self.log.incarnation() != Some(pull.incarnation) {
             return Err(Error::unavailable("the peer is in another incarnation"));
         }
-        if pull.from < self.log.range().start {
+        if pull.from < self.log.first_retained() {
             return Err(Error::unavailable("the peer's log no longer reaches back far enough"));
         }
         Ok(path)
@@ -68,6 +69,24 @@ impl Feeder {
     /// Sends the entries before `end` without delay, since a read barrier is waiting for them.
     pub fn hurry(&self, end: u64) {
         self.batching.release(end);
+    }
+
+    pub async fn answer_voter(&self, request: CatchUp) -> Result<Reply, Error> {
+        let check = || {
+            let voter =
+                self.lifecycle.voter().filter(|it| it.admission_point().incarnation == request.incarnation);
+            voter.map(drop).ok_or_else(|| Error::unavailable("the peer does not vote in this incarnation"))
+        };
+        check()?;
+        let (from, committed) = (request.from.max(self.log.first_retained()), self.log.progress().committed);
+        if from > request.end {
+            return Err(Error::unavailable("the peer's log no longer reaches back far enough"));
+        }
+        self.pins.renew(&request.caller, from, SLOW_DISK);
+        let entries = self.log.read_retained(from..committed).await.map_err(Error::unavailable)?;
+        let entries =
+            entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        check().map(|()| Reply::Entries { entries, committed })
     }
 
     pub async fn answer(&self, pull: Pull) -> Result<Pulled, Error> {
@@ -95,7 +114,7 @@ impl Feeder {
         if pull.from < end {
             self.batching.release(end);
         }
-        let mut entries = self.log.read(pull.from..end).await.map_err(Error::unavailable)?;
+        let mut entries = self.log.read_retained(pull.from..end).await.map_err(Error::unavailable)?;
         for entry in &mut entries {
             if let Payload::Normal(data) = &mut entry.payload {
                 data.drop_voter_part();

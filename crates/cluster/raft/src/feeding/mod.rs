@@ -1,4 +1,5 @@
-//! Sends committed entries to the read replicas that pull them. `replica` is the other end.
+//! Committed entries that travel outside Raft: to read replicas, and to a voter that is far behind.
 
 mod batching;
+pub mod catch_up;
 pub mod feeder;

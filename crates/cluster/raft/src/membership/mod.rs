@@ -2,7 +2,6 @@
 
 pub mod change;
 pub mod gossip;
-pub mod known_replicas;
 pub mod leadership;
 pub mod report;
 pub mod survey;

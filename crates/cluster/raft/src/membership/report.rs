@@ -93,7 +93,7 @@ impl Reporter {
 
     pub fn details(&self) -> Details {
         Details {
-            first: self.storage.log().range().start,
+            first: self.storage.log().first_retained(),
             is_in_sync: self.sync_state.is_in_sync(),
             path: self.feeder.path(),
             callers: self.callers(),
@@ -128,7 +128,7 @@ impl Reporter {
             history: log.manifest().lineage.history().map(|history| format!("{history:016x}")),
             in_sync: self.sync_state.is_in_sync(),
             applied: self.storage.applier().end().saturating_sub(1),
-            log_bytes: log.progress().bytes,
+            log_bytes: log.progress().bytes + log.progress().backlog_bytes,
             upstream,
             waiting_for: self.lifecycle.waiting_for(),
             snapshots_received: self.storage.copies(),

@@ -28,6 +28,17 @@ pub struct Call {
     /// The history of the caller's log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<u64>,
+    /// Comes with the calls that every node keeps making to the voters, so that they know what to keep for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tail: Option<LogTail>,
+}
+
+/// After a crash, a node would need the log from somewhere between these two ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogTail {
+    /// Of the entries that it holds durably, and knows to be committed.
+    pub committed: u64,
+    pub end: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +81,8 @@ pub enum Request {
         may_relay: bool,
     },
     Pull(Pull),
+    /// Answered with [`Reply::Entries`].
+    CatchUp(CatchUp),
     /// Answered with an [`Offer`].
     StartCopy {
         caller: String,
@@ -111,6 +124,7 @@ impl Request {
             Self::Admit { caller, .. }
             | Self::Raft(RaftCall { caller, .. })
             | Self::Pull(Pull { caller, .. })
+            | Self::CatchUp(CatchUp { caller, .. })
             | Self::StartCopy { caller, .. }
             | Self::Piece { caller, .. }
             | Self::EndCopy { caller, .. }
@@ -136,6 +150,11 @@ pub enum Reply {
     Raft(RaftReply),
     ReadPoint(ReadPoint),
     Pulled(Pulled),
+    Entries {
+        entries: Vec<EntryRecord>,
+        /// The end of all that the peer could have sent.
+        committed: u64,
+    },
     Offer(Box<Offer>),
     Piece(Piece),
     Answer(Bytes),
@@ -152,7 +171,7 @@ pub struct Rumour(pub String, pub u64, pub u64, pub u32, pub Bytes);
 /// What a node says of itself beyond its [`Report`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Details {
-    /// The index of its log's first entry.
+    /// The first entry that it can feed.
     pub first: u64,
     #[serde(rename = "is_in_touch")]
     pub is_in_sync: bool,
@@ -207,6 +226,16 @@ pub struct Pull {
     pub incarnation: u64,
     pub from: u64,
     pub even_if_full: bool,
+}
+
+/// Asks a voter for committed entries with their voters' part.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CatchUp {
+    pub caller: String,
+    pub incarnation: u64,
+    /// The entries start as soon after this as they can, and no later than `end`.
+    pub from: u64,
+    pub end: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

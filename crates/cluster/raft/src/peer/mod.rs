@@ -16,7 +16,8 @@ pub use consensus::{
     Append, Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transfer, Transferred,
 };
 pub use message::{
-    Call, Details, Display, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal, Reply, Request, Rumour,
+    Call, CatchUp, Details, Display, LogTail, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal,
+    Reply, Request, Rumour,
 };
 
 use crate::leases::Leases;
@@ -54,8 +55,12 @@ impl Peers {
             .connections
             .as_ref()
             .ok_or_else(|| Error::refused("this node was started without --peers"))?;
+        let tail = matches!(request, Request::Report { .. } | Request::Gossip { .. }).then(|| {
+            let progress = self.log.progress();
+            LogTail { committed: progress.committed.min(progress.durable), end: self.log.range().end }
+        });
         match peers
-            .call(name, class, Call { to: name.to_owned(), request, history: self.log.history() })
+            .call(name, class, Call { to: name.to_owned(), request, history: self.log.history(), tail })
             .await
         {
             Ok(Ok(reply)) => Ok(reply),
@@ -77,7 +82,8 @@ impl Peers {
         let is_supported = match self.probed.current().remove(name) {
             Some((probed, is_supported)) if probed == process => is_supported,
             _ => {
-                let call = Call { to: name.to_owned(), request: revision::probe(), history: None };
+                let call =
+                    Call { to: name.to_owned(), request: revision::probe(), history: None, tail: None };
                 let is_supported = match peers.call(name, TrafficClass::Control, call).await {
                     Ok(_) => true,
                     Err(error) if revision::fails_probe(&error) => {

@@ -9,7 +9,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::consensus::voter::Enrolment;
-use crate::membership::known_replicas::KnownReplicas;
 use crate::membership::survey::{Answers, Reach};
 use crate::peer::roster::Roster;
 use crate::peer::{Peers, Reply, Request, TrafficClass};
@@ -17,6 +16,7 @@ use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::{Discovery, Observations};
 use crate::recovery::witness_polling::WitnessPolling;
 use crate::storage::Storage;
+use crate::storage::known_replicas::KnownReplicas;
 use crate::tasks::Tasks;
 use crate::types::{Vote, id_of};
 

@@ -1,4 +1,5 @@
 //! How much of the log is kept, by size and by age.
 
 pub mod age;
+pub mod backlog;
 pub mod trim;

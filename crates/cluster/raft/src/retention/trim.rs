@@ -1,7 +1,8 @@
 //! Keeps the log level. An entry goes once the machine holds it durably, Raft has let go of it, and no
 //! peer is likely to ask for it.
 //!
-//! The log is sized by the machine: a peer that has missed half as much as the machine holds may as well copy it.
+//! The log is indexed in memory and read at each start, so it stays short. Peers that are further behind are fed from the
+//! backlog, which trimmed entries pass into.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -20,6 +21,7 @@ use crate::leases::Pins;
 use crate::log::{Contents, Log};
 use crate::machine::end_of;
 use crate::retention::age::Age;
+use crate::retention::backlog::BacklogRetention;
 use crate::storage::apply::Applier;
 use crate::storage::sync_state::SLOW_DISK;
 
@@ -32,6 +34,7 @@ pub struct Trimmer {
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub lifecycle: Arc<Lifecycle>,
+    pub backlog: Arc<BacklogRetention>,
     pub pins: Arc<Pins>,
     pub workers: Arc<dyn Workers>,
     pub tuning: Tuning,
@@ -68,10 +71,11 @@ impl Trimmer {
         let mut ends = VecDeque::from(vec![0; SLOW_DISK.div_duration_f32(INTERVAL) as usize]);
         loop {
             sleep(INTERVAL).await;
-            let expired = age.expired().await?;
+            let expired = age.expired().await?.max(self.unwanted.load(Ordering::SeqCst));
             ends.push_back(self.log.range().end);
             let recent = ends.pop_front().expect("one was just added");
-            self.trim(expired.max(self.unwanted.load(Ordering::SeqCst)), recent).await?;
+            self.trim(expired, recent, false).await?;
+            self.backlog.trim(expired).await?;
         }
     }
 
@@ -79,17 +83,23 @@ impl Trimmer {
     /// the machine first.
     pub async fn discard_before(&self, end: u64) {
         self.unwanted.fetch_max(end, Ordering::SeqCst);
-        while self.log.progress().oldest_file.is_some_and(|file| file.start < end) {
+        while self.log.progress().first_on_disk.is_some_and(|first| first < end) {
             sleep(INTERVAL).await;
         }
     }
 
+    /// For a voter that takes in entries outside Raft. Nothing else trims its log then.
+    pub async fn trim_while_catching_up(self: &Arc<Self>) -> io::Result<()> {
+        self.trim(0, u64::MAX, true).await
+    }
+
     /// A peer stays in sync through [`SLOW_DISK`], so the entries of that time, from `recent` on, wait for it whatever they weigh.
-    async fn trim(self: &Arc<Self>, expired: u64, recent: u64) -> io::Result<()> {
+    async fn trim(self: &Arc<Self>, expired: u64, recent: u64, is_catching_up: bool) -> io::Result<()> {
         let gate = Arc::new(self.applier.proceed().await);
         let voter = match self.lifecycle.phase() {
             Phase::Voting(voter) => Some(voter),
             Phase::Following { .. } => None,
+            Phase::Preparing(_) if is_catching_up => None,
             Phase::Recovering { .. } | Phase::Preparing(_) => return Ok(()),
         };
         let (worker, worker_gate) = (self.clone(), gate.clone());

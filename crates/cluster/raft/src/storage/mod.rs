@@ -3,6 +3,7 @@
 //! Each pauses applying, and none may run beside Raft.
 
 pub mod apply;
+pub mod known_replicas;
 pub mod sidecar;
 pub mod sync_state;
 
@@ -87,6 +88,16 @@ impl Storage {
         self.log.truncate(end).await?;
         self.applier.restart_at(paused, end.min(self.applier.end()));
         Ok(())
+    }
+
+    /// Durably writes committed entries, in the place of any uncommitted ones from the first one's index on.
+    pub async fn overwrite_tail(&self, entries: Vec<LogEntry>) -> io::Result<()> {
+        let Some(start) = entries.first().map(|first| first.log_id.index) else { return Ok(()) };
+        if start < self.log.range().end {
+            assert!(start >= self.log.progress().committed, "committed entries never differ");
+            self.truncate(&self.applier.pause().await, start).await?;
+        }
+        self.log.append_durably(entries).await
     }
 
     /// Durably marks the machine as not to be trusted.

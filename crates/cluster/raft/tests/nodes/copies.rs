@@ -61,8 +61,10 @@ async fn replicas_that_start_together_pass_a_copy_on_while_it_arrives() {
         nodes.start(at);
     }
     let has_begun = |at| nodes.routes(at).received.load(SeqCst) > bytes / 4;
-    let source =
-        |at| Some(nodes.at(at).status().waiting_for?.strip_prefix("a copy of the data from ")?.to_owned());
+    let source = |at| {
+        let reason = nodes.at(at).status().waiting_for?;
+        Some(reason.strip_prefix("a copy of the data from ")?.split_once(": ")?.0.to_owned())
+    };
     let sources = || (3..12).map(|at| source(at).filter(|_| has_begun(at))).collect::<Option<Vec<_>>>();
     let sources = eventually("every copy to begin", sources).await;
     assert!(!sources.contains(&nodes.nodes[leader].name), "{sources:?}");
@@ -70,6 +72,14 @@ async fn replicas_that_start_together_pass_a_copy_on_while_it_arrives() {
     nodes.write(20).await;
     nodes.agree().await;
     assert!((3..12).all(|at| nodes.at(at).status().snapshots_received == 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_names_a_copy_that_has_stalled() {
+    let (mut nodes, at, bytes) = emptied().await;
+    nodes.routes(at).pauses_at.store(bytes / 2, SeqCst);
+    nodes.start(at);
+    nodes.waiting_for(at, "stalled by the peer or the link").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -33,8 +33,12 @@ pub struct List {
     pub hangs: AtomicBool,
     /// Nor does `export` while this is.
     pub export_hangs: AtomicBool,
+    /// Nor does `scrub_staged` while this is, unless the test has long failed.
+    pub scrub_hangs: AtomicBool,
     /// The disk has no room for a copy while the list holds anything.
     pub is_cramped: AtomicBool,
+    /// What it says that it takes on disk.
+    pub size: OnceLock<u64>,
 }
 
 impl List {
@@ -45,6 +49,7 @@ impl List {
             items: Mutex::new(items),
             durable: Mutex::new(durable),
             staging: self.staging.clone(),
+            size: self.size.clone(),
             ..Self::default()
         })
     }
@@ -80,9 +85,9 @@ impl Machine for List {
         Ok(())
     }
 
-    /// Large enough for the log to be as long as its tuning allows.
+    /// By default, so large that the log is as long as its tuning allows, and that no disk has room for a backlog.
     fn disk_bytes(&self) -> u64 {
-        u64::MAX
+        self.size.get().copied().unwrap_or(u64::MAX)
     }
 
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
@@ -109,6 +114,10 @@ impl Machine for List {
     }
 
     fn scrub_staged(&self, _: bool) -> io::Result<()> {
+        let began = Instant::now();
+        while self.scrub_hangs.load(Ordering::SeqCst) && began.elapsed() < Duration::from_secs(120) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         Ok(())
     }
 

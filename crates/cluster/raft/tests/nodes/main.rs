@@ -1,5 +1,6 @@
 //! Clusters of real nodes in one process: real threads, files and sockets.
 
+mod backlog;
 mod basics;
 mod copies;
 mod full_disk;
