@@ -14,10 +14,7 @@ use crate::node::{Node, Question, blocking, encode, erasure};
 
 pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
     match question {
-        Question::Ingest(request) => encode(match node.ingest.local() {
-            Some(ingest) => ingest.request(request).await,
-            None => Err(Refusal::NotLeader),
-        }),
+        Question::Ingest(request) => encode(node.ingest.request_here(request).await),
         Question::Report => encode(Ok(Report::of(node))),
         Question::Sample { name, sample } => encode(Ok(node.history.exchange(name, sample))),
         Question::Trial(trial) => encode(Ok(trial.take(node).await)),

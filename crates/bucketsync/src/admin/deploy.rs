@@ -13,7 +13,7 @@ use bucketsync_rules::{Asker, Limits};
 use serde::{Deserialize, Serialize};
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
-use crate::node::{Node, Question, blocking, check_language};
+use crate::node::{Node, Question, blocking};
 
 const PEER_LIMIT: Duration = Duration::from_secs(5);
 /// The largest request of a tablet's that a dry run samples. The whole sample then fits in 4 MiB.
@@ -28,7 +28,6 @@ pub struct DeployRequest {
 }
 
 pub async fn post(State(node): Shared, Json(request): Json<DeployRequest>) -> Answer<DeployReply> {
-    check_language(&node, request.config.clone()).await?;
     let request = match request.before_migration {
         true => Request::DeployBeforeMigration { config: request.config },
         false => Request::Deploy { config: request.config },
@@ -54,7 +53,6 @@ pub async fn client_schema(State(node): Shared) -> Answer<ClientSchema> {
 }
 
 pub async fn dry_run(State(node): Shared, Json(request): Json<DeployRequest>) -> Answer<Preview> {
-    check_language(&node, request.config.clone()).await?;
     let names = node.member_names().await;
     let answers = node.ask_each::<Sample>(&names, Question::Tablets, PEER_LIMIT).await;
     let silent = names.iter().zip(&answers).filter(|(_, answer)| answer.is_err());

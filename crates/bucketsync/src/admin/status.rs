@@ -44,9 +44,6 @@ pub struct Report {
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
-    /// The newest revision of the sync config's language that it reads. A node of 0.3.0 does not say.
-    #[serde(default)]
-    pub language_revision: u32,
 }
 
 impl Report {
@@ -67,7 +64,6 @@ impl Report {
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
             lockouts: node.server.lockouts(),
-            language_revision: bucketsync_rules::Revision::Current as u32,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Runs ingest for each term in which this node leads, and reaches it from any node.
 
 mod fitness;
+mod language;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,13 +20,11 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 pub use self::fitness::nobody_reaches_source;
-use super::language::check_language;
 use super::peer::{self, Question};
 use super::{Node, repair, settings};
 
 /// How long a request looks for a leader: several elections' worth.
 const LEADER_SEARCH: Duration = Duration::from_secs(8);
-const UPGRADE_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The cluster's ingest, wherever it runs. Cheap to clone.
@@ -48,12 +47,21 @@ impl Ingest {
         self.local.read().clone()
     }
 
+    /// Fails unless this node leads.
+    pub async fn request_here(&self, request: Request) -> Result<Reply, Refusal> {
+        let handle = self.local().ok_or(Refusal::NotLeader)?;
+        if let Some(config) = language::proposed_config(&request) {
+            language::check(&self.cluster, config.to_owned()).boxed().await?;
+        }
+        handle.request(request).await
+    }
+
     /// Follows a change of leader, since every request is safe to repeat. The caller sets the time limit.
     pub async fn request(&self, request: Request) -> Result<Reply, Refusal> {
         let deadline = Instant::now() + LEADER_SEARCH;
         loop {
             let outcome = match self.local() {
-                Some(handle) => Ok(handle.request(request.clone()).await),
+                Some(_) => Ok(self.request_here(request.clone()).await),
                 None => self.forward(request.clone()).boxed().await,
             };
             let trouble = match outcome {
@@ -144,14 +152,10 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
 
 /// Offers the cluster this node's sync config file. The hash of the previous start's file goes with it, so
 /// that an edited file is deployed while an old one, on a node that merely restarts, is not.
-pub async fn offer_config(node: &Arc<Node>) -> Result<()> {
+pub async fn offer_config(node: &Node) -> Result<()> {
     let Some(file) = &node.config.sync_config else { return Ok(()) };
     let (previous, previous_version) = node.data_dir.offered_config();
     let request = Request::OfferConfig { config: file.text.clone(), previous, previous_version };
-    while let Err(why) = check_language(node, file.text.clone()).await {
-        info!("any edit of {} waits: {why}", file.origin);
-        sleep(UPGRADE_PAUSE).await;
-    }
     loop {
         match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
             Ok(Ok(Reply::Deploy(reply))) => {

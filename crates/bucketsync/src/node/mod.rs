@@ -12,7 +12,6 @@ mod data_dir;
 pub mod erasure;
 mod freshness;
 mod index_cache;
-mod language;
 mod leader;
 mod machine;
 mod memory;
@@ -45,7 +44,6 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::freshness::Freshness;
-pub use self::language::check_language;
 pub use self::leader::{Ingest, nobody_reaches_source};
 pub use self::machine::Machine;
 pub use self::peer::{Question, encode};

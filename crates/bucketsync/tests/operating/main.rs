@@ -23,5 +23,6 @@ mod stored_config;
 mod stored_mistakes;
 mod strays;
 mod support;
+mod trees_and_denials;
 mod upgrade;
 mod write_checkpoints;

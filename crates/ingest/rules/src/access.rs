@@ -6,7 +6,6 @@
 use std::collections::{BTreeSet, HashMap};
 
 use crate::expr::Expr;
-use crate::plan::Step;
 use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Plan, SourceTable, StarLimit};
 
@@ -71,10 +70,7 @@ impl Plan {
 
     fn offers(&self) -> impl Iterator<Item = Offer<'_>> {
         self.described_grants().flat_map(|(grant, route)| {
-            let lookups = Vec::from_iter(grant.route.steps.iter().filter_map(|step| match step {
-                Step::Lookup { definition, .. } => Some(*definition),
-                Step::Require(_) | Step::Each(_) => None,
-            }));
+            let lookups = grant.route.lookups();
             self.definitions[grant.definition].selections.iter().map(move |selection| Offer {
                 definition: grant.definition,
                 selection,
@@ -84,8 +80,11 @@ impl Plan {
         })
     }
 
-    /// Whether every result of our lookup is one of theirs, under the same key.
+    /// Whether every result of our lookup is one of theirs, under the same key. One that denies must also find no less.
     fn finds_no_more(&self, ours: usize, other: &Self, theirs: usize) -> bool {
+        if self.definitions[ours].denies() {
+            return self.definitions[ours].fingerprint == other.definitions[theirs].fingerprint;
+        }
         self.definitions[ours].selections.iter().all(|ours| {
             other.definitions[theirs].selections.iter().any(|theirs| {
                 matches!((&ours.shape, &theirs.shape), (Shape::Tuple(a), Shape::Tuple(b)) if a == b)

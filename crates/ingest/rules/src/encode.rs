@@ -7,6 +7,13 @@ use bucketsync_model::Value;
 
 use crate::expr::{Failure, exact_integer, json};
 
+/// A row is left out of a bucket whose parameters are longer.
+pub const MAX_PARAMETER_BYTES: usize = 8 << 10;
+/// Stands in a lookup for results that cannot be known. It grants nothing, and a denial that meets it holds.
+pub const UNKNOWN_ROW: &str = "null";
+/// Where a denial's lookup has an [`UNKNOWN_ROW`] whose key is not known either. No other key has a NULL.
+pub const UNKNOWN_KEY: &str = "[null]";
+
 /// Appends a value so that [`read_tuple`] gives it back. A blob becomes `{"hex":"…"}`.
 pub fn push_value(out: &mut String, value: &Value) {
     match value {

@@ -29,7 +29,6 @@
 
 mod access;
 mod compile;
-mod denial;
 mod diagnostic;
 mod edit;
 mod encode;
@@ -42,10 +41,12 @@ mod rows;
 mod selection;
 mod synced_query;
 mod upgrade;
+mod wording;
 
 pub use access::{Excess, Schema};
 pub use compile::{ClientType, ColumnType, Fault, SourceColumn, SourceTable};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
+pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
 pub use masks::{Mask, MaskId, MaskKind, StarLimit};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};

@@ -36,7 +36,7 @@ pub enum Revision {
     Original = 0,
     /// Follows PowerSync's editions.
     Editions = 1,
-    /// Adds `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
+    /// Adds trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
     /// as [`Revision::Editions`], which nodes of 0.3.0 can read.
     #[default]
     Current = 2,
@@ -132,6 +132,13 @@ pub struct Definition {
     pub(crate) selections: Vec<Selection>,
 }
 
+impl Definition {
+    /// Whether a denial reads it. A row that such a lookup lacks can give somebody more buckets.
+    pub fn denies(&self) -> bool {
+        self.selections.iter().any(|selection| selection.denies)
+    }
+}
+
 #[derive(Debug)]
 pub struct Stream {
     /// Where the config names it.
@@ -177,6 +184,49 @@ pub enum Step {
     Each(Expr<Slot>),
     /// Goes on once for each distinct row of a lookup bucket.
     Lookup { definition: usize, key: Vec<Expr<Slot>> },
+    /// Goes on once for each distinct row of a recursive query.
+    Tree(Tree),
+    /// Goes on only if none of these holds.
+    Unless(Vec<Denial>),
+}
+
+/// A recursive query. Each of its routes ends in one of its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Tree {
+    pub seeds: Vec<Route>,
+    /// These are followed from each row, whose columns are their arguments.
+    pub rounds: Vec<Route>,
+}
+
+/// One branch of a negated subquery. It holds if its route ends in the `probe`, or if that cannot be told.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Denial {
+    pub arguments: Vec<Expr<Slot>>,
+    pub route: Route,
+    pub probe: Vec<Expr<Slot>>,
+}
+
+impl Route {
+    /// The definition of each lookup on it, and in its trees and denials.
+    pub fn lookups(&self) -> Vec<usize> {
+        let of_step = |step: &Step| match step {
+            Step::Require(_) | Step::Each(_) => Vec::new(),
+            Step::Lookup { definition, .. } => vec![*definition],
+            Step::Tree(tree) => tree.lookups(),
+            Step::Unless(denials) => denials.iter().flat_map(|it| it.route.lookups()).collect(),
+        };
+        self.steps.iter().flat_map(of_step).collect()
+    }
+
+    pub fn has_inner_routes(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Tree(_) | Step::Unless(_)))
+    }
+}
+
+impl Tree {
+    pub fn lookups(&self) -> Vec<usize> {
+        self.seeds.iter().chain(&self.rounds).flat_map(Route::lookups).collect()
+    }
 }
 
 /// What an expression can read on a [`Route`].
@@ -188,6 +238,8 @@ pub enum Slot {
     Subscription(usize),
     /// A value that an earlier step produced.
     Produced { step: usize, column: usize },
+    /// A value that the route of a [`Tree`] or a [`Denial`] is given.
+    Argument(usize),
 }
 
 /// A part of a query that needs only the request. It is evaluated once, and the request is then dropped.

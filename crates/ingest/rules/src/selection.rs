@@ -71,6 +71,8 @@ pub struct Selection {
     pub order: usize,
     /// Above 0 for a repeat of an earlier selection that needs a place, and so buckets, of its own.
     pub repeat: usize,
+    /// Whether a denial reads it. A row on which it fails then gives an [`UNKNOWN_ROW`](crate::UNKNOWN_ROW).
+    pub denies: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -119,9 +121,10 @@ impl Selection {
     pub fn canonical(&self) -> String {
         let mut filters = texts(&self.filters);
         filters.sort();
+        let denies = if self.denies { " DENIES" } else { "" };
         let repeat = if self.repeat > 0 { format!(" REPEAT {}", self.repeat) } else { String::new() };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {}{repeat};",
+            "{} FROM {}.{} EACH {} WHERE {} KEY {}{repeat}{denies};",
             self.shape.canonical(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),

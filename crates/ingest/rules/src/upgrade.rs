@@ -108,6 +108,7 @@ fn describe(plan: &Plan, stream: &Stream, grant: &Grant) -> String {
                     stream.subscription_inputs[index].value.map_leaves(&mut |it| Expr::Leaf(it.to_string()))
                 }
                 Slot::Produced { step, column } => Expr::Leaf(format!("{step}.{column}")),
+                Slot::Argument(index) => Expr::Leaf(index.to_string()),
             });
             spelt.to_string()
         });
@@ -116,6 +117,8 @@ fn describe(plan: &Plan, stream: &Stream, grant: &Grant) -> String {
     let steps = grant.route.steps.iter().map(|step| match step {
         Step::Require(conditions) => format!("require {:?}", text(conditions)),
         Step::Each(array) => format!("each {:?}", text(std::slice::from_ref(array))),
+        // The stored reading has none of these.
+        Step::Tree(_) | Step::Unless(_) => format!("{step:?}"),
         Step::Lookup { definition, key } => {
             format!("{:?} {:?}", plan.definitions[*definition].fingerprint, text(key))
         }

@@ -18,7 +18,8 @@ use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// One lookup, nested ones, one that reads a lookup twice, and one that leads to the same buckets as the first at another priority.
+/// One lookup, nested ones, one that reads a lookup twice, one that leads to the same buckets as the first at another priority,
+/// and a tree and a denial that share lookups and buckets with those.
 const CONFIG: &str = "
 config: {edition: 3}
 streams:
@@ -34,6 +35,10 @@ streams:
     priority: 1
     accept_potentially_dangerous_queries: true
     query: SELECT * FROM a WHERE x IN (SELECT x FROM one WHERE k = subscription.parameter('k'))
+  tree:
+    query: SELECT * FROM b WHERE x IN (WITH RECURSIVE r AS (SELECT x FROM three WHERE k = auth.user_id() UNION SELECT two.x FROM two JOIN r ON two.k = r.x) SELECT x FROM r)
+  denied:
+    query: SELECT * FROM b WHERE x IN (SELECT x FROM one WHERE k = auth.user_id()) AND NOT EXISTS (SELECT 1 FROM seven WHERE k = auth.user_id() AND seven.x = b.x)
 ";
 
 /// Each bucket's priority and subscriptions.
@@ -182,12 +187,12 @@ async fn each_checkpoint_has_the_grants_of_its_own_rows_while_large_shared_looku
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn each_checkpoint_has_the_grants_of_its_own_rows_while_many_small_lookups_change() {
-    follow_random_changes(8, 0..70).await;
+    follow_random_changes(12, 0..70).await;
 }
 
 /// Each lookup starts with these `rows`. The last ten of them change, and so do fifteen more.
 async fn follow_random_changes(tablets: usize, rows: Range<u32>) {
-    const ASKED: [&[&str]; 8] = [
+    const ASKED: [&[&str]; 12] = [
         &["direct"],
         &["nested"],
         &["direct", "direct"],
@@ -196,6 +201,10 @@ async fn follow_random_changes(tablets: usize, rows: Range<u32>) {
         &["deep", "deep"],
         &["twice"],
         &["nested", "twice"],
+        &["tree"],
+        &["denied"],
+        &["deep", "tree"],
+        &["nested", "denied"],
     ];
     let (mut node, mut random) = (Node::new(Limits::default()), StdRng::seed_from_u64(14));
     (0..3).for_each(|key| node.fill(key, rows.clone(), |id| if id < 60 { 100 + id } else { id % 3 }));

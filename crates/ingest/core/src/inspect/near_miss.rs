@@ -102,8 +102,13 @@ impl Inspector {
             (nearly, missed) = search.resolve(true)?;
         }
         let granting = search.resolve(false)?.0;
-        let found = if granting.is_empty() { nearly } else { granting };
-        Ok(found.into_iter().map(|it| search.describe(it)).sorted().dedup().collect())
+        let (is_granted, found) = if granting.is_empty() { (false, nearly) } else { (true, granting) };
+        // The middle of a long way through a tree is not recorded, and the row that is passed over may be there.
+        let found = found
+            .into_iter()
+            .map(|it| search.describe(it))
+            .filter(|it| is_granted || !it.passed_over.is_empty());
+        Ok(found.sorted().dedup().collect())
     }
 }
 
@@ -120,6 +125,7 @@ impl Search<'_> {
                         missed.insert(lookup);
                         return;
                     };
+                    let with_passed_over = with_passed_over && !self.plan.definitions()[lookup.0].denies();
                     rows.iter()
                         .filter(|(_, why)| with_passed_over || why.is_none())
                         .for_each(|(row, _)| visit(row));

@@ -26,6 +26,11 @@ use crate::validate::admission::{self, IfMissing};
 /// One for each bit of a set of tablets, but the stranger's.
 pub const SAMPLED_TABLETS: usize = STRANGER.trailing_zeros() as usize;
 
+/// A tree takes a pass for each of its levels. So from this pass on, lookups are kept whole, while they fit in these bytes.
+const FIRST_WHOLE_PASS: usize = 4;
+const MAX_WHOLE_BYTES: usize = 128 << 20;
+const ROW_OVERHEAD_BYTES: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PreviewRequest {
     pub config: String,
@@ -38,6 +43,15 @@ pub struct PreviewRequest {
 
 /// The rows under each key of each lookup.
 type Lookups = HashMap<Fingerprint, HashMap<String, BTreeSet<String>>>;
+
+/// What one pass over the lookups' tables finds.
+struct Pass {
+    /// Under the keys that were asked for.
+    missed: Lookups,
+    /// Under all other keys, unless there is no `room` left.
+    others: Lookups,
+    room: Option<usize>,
+}
 
 /// The configs that are compared, the active one first if there is one.
 struct Comparison<'a> {
@@ -106,6 +120,7 @@ impl Comparison<'_> {
     async fn resolve(&self, request: &PreviewRequest) -> Result<([Readers; 2], Tablets), Refusal> {
         let (mut known, stranger) =
             (Lookups::default(), stranger(self.plans.iter().map(|(_, plan, _)| *plan)));
+        let (mut whole, mut passes, mut room) = (BTreeSet::new(), 0, Some(MAX_WHOLE_BYTES));
         loop {
             let (mut readers, mut refused) = (<[Readers; 2]>::default(), [0; 2]);
             let mut missed = Lookups::default();
@@ -120,6 +135,7 @@ impl Comparison<'_> {
                             .and_then(|keys| keys.get(key))
                         {
                             Some(rows) => rows.iter().for_each(|row| visit(row)),
+                            None if whole.contains(&fingerprint(definition)) => {}
                             None => {
                                 _ = missed
                                     .entry(fingerprint(definition))
@@ -142,17 +158,46 @@ impl Comparison<'_> {
                 return Ok((readers, refused[Side::New as usize] & !refused[Side::Old as usize]));
             }
             let wanted: BTreeSet<_> = missed.keys().copied().collect();
-            let keep = |missed: &mut Lookups, _, fingerprint, output: Output| {
-                let rows = missed.get_mut(&fingerprint).and_then(|keys| keys.get_mut(output.parameters));
+            passes += 1;
+            let mut pass = Pass {
+                missed,
+                others: Lookups::default(),
+                room: room.filter(|_| passes >= FIRST_WHOLE_PASS),
+            };
+            let keep = |Pass { missed, others, room }: &mut Pass, _, fingerprint, output: Output| {
+                let rows = missed
+                    .get_mut(&fingerprint)
+                    .and_then(|keys| keys.get_mut(output.parameters))
+                    .or_else(|| {
+                        *room = (*room)?
+                            .checked_sub(ROW_OVERHEAD_BYTES + output.parameters.len() + output.data.len());
+                        Some(
+                            others
+                                .entry(fingerprint)
+                                .or_default()
+                                .entry(output.parameters.into())
+                                .or_default(),
+                        )
+                    });
                 if let Some(rows) = rows.filter(|rows| rows.len() <= request.limits.lookup_results) {
                     rows.insert(output.data.to_owned());
                 }
             };
             for table in &self.publication.tables {
-                self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut missed, keep, |_| {})
+                self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_| {})
                     .await?;
             }
-            missed.into_iter().for_each(|(lookup, keys)| known.entry(lookup).or_default().extend(keys));
+            if passes >= FIRST_WHOLE_PASS {
+                room = pass.room;
+            }
+            match pass.room {
+                Some(_) => whole.extend(wanted),
+                None => pass.others.clear(),
+            }
+            pass.missed
+                .into_iter()
+                .chain(pass.others)
+                .for_each(|(lookup, keys)| known.entry(lookup).or_default().extend(keys));
         }
     }
 

@@ -18,6 +18,7 @@ use crate::rows::rules::{Binding, Rules, decode_row};
 use crate::table::{NewLabels, Tracked};
 use crate::writer::NewRow;
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
 
 // One row's ops and index changes must fit in one entry of 64 MiB: its data, its kept values, and its names
 // three times over (the PUTs, the REMOVEs of its last version, and its record).
@@ -25,7 +26,6 @@ const MAX_VALUE_BYTES: usize = 15 << 20;
 const MAX_KEPT_BYTES: usize = 16 << 20;
 const MAX_DATA_BYTES: usize = 30 << 20;
 const MAX_NAME_BYTES: usize = 4 << 20;
-const MAX_PARAMETER_BYTES: usize = 8 << 10;
 /// Roughly what an op takes besides its strings.
 const OP_OVERHEAD_BYTES: usize = 64;
 
@@ -390,7 +390,7 @@ impl Layout {
             _ => (&column.ty, None),
         });
         let row = decode_row(columns, *values);
-        let mut outcome = Ok(());
+        let (mut outcome, mut in_doubt) = (Ok(()), None);
         let evaluated = table.evaluate_without(&row, unknown, scratch, |output| {
             let Some(target) = &targets[output.definition] else { return };
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
@@ -402,7 +402,21 @@ impl Layout {
             } else {
                 room.data_bytes -= output.data.len();
                 room.name_bytes -= name_bytes;
-                out.push(key, &self.name.name, target, output);
+                return out.push(key, &self.name.name, target, output);
+            }
+            // A denial must not take the row for absent. It knows by itself that a key may be too long.
+            if table.denies(output.definition)
+                && output.parameters.len() <= MAX_PARAMETER_BYTES
+                && in_doubt.replace(target.id) != Some(target.id)
+            {
+                // The rules' own sign of this kind has the discriminator 0.
+                let sign = bucketsync_rules::Output {
+                    parameters: UNKNOWN_KEY,
+                    data: UNKNOWN_ROW,
+                    discriminator: 1,
+                    ..output
+                };
+                out.push(key, &self.name.name, target, sign);
             }
         });
         outcome?;

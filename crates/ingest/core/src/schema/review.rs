@@ -261,7 +261,9 @@ impl Review<'_> {
                     names.iter().filter(|name| was_lost(name) || relations(name).next().is_some()).collect()
                 }
             };
-            if *subject == Subject::Column || !lost.is_empty() {
+            // A denial must not take rows that are out of reach for absent.
+            let denies = self.rules.active_plan().is_some_and(|it| it.definitions()[*definition].denies());
+            if *subject == Subject::Column || denies || !lost.is_empty() {
                 let first = || UnresolvedDefinition { why: finding.to_string(), tables: BTreeSet::new() };
                 held.entry(target.id).or_insert_with(first).tables.extend(lost.into_iter().cloned());
             }

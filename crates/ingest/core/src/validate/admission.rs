@@ -94,6 +94,7 @@ fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> 
         // A misspelt table in an edited definition would take that definition's rows off every tablet.
         let blocks = match &name.subject {
             Subject::Column | Subject::Output(_) => true,
+            _ if definition.denies() => true,
             Subject::Table(_) => replaces,
             Subject::Unpublished(tables) => replaces && tables.iter().any(is_whole_table),
         };

@@ -11,6 +11,7 @@ use super::branch::{Branch, branches};
 use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
 use super::cut::Part;
+use super::denials::untie_from_output;
 use super::lower::{Context, Language, lower};
 use super::order::bridge;
 use super::output::Output;
@@ -87,9 +88,16 @@ fn attempt(config: &Config, planning: Revision, repeats: &mut Repeats, report: &
 
 /// Checks the first set of `with` entries, even those that nothing uses.
 fn check_named_queries(config: &Config, with: &[&NamedQueries], report: &mut Report) {
-    let Config { dialect, options, fixed_json_extract, .. } = *config;
-    let context =
-        Context { language: Language::Stream, dialect, options, fixed_json_extract, with, is_named: true };
+    let Config { revision, dialect, options, fixed_json_extract, .. } = *config;
+    let context = Context {
+        language: Language::Stream,
+        revision,
+        dialect,
+        options,
+        fixed_json_extract,
+        with,
+        is_named: true,
+    };
     for sql in with[0].values() {
         each_branch(sql, context, report, |_, _, _| Ok(()));
     }
@@ -106,7 +114,8 @@ fn each_branch(
         return None;
     }
     let result = lower(sql, context, report).and_then(|mut query| {
-        let branches = branches(&mut query, report)?;
+        let branches =
+            branches(&query.condition, &query.span, query.dialect.logic(), &mut query.sources, report)?;
         for branch in &branches {
             report.spend(query.weight_of_a_branch(), &query.span)?;
             visit(&query, branch.clone(), report)?;
@@ -167,8 +176,8 @@ impl Registry for Builder<'_> {
 
 impl Builder<'_> {
     fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w> {
-        let Config { dialect, options, fixed_json_extract, .. } = *self.config;
-        Context { language, dialect, options, fixed_json_extract, with, is_named: false }
+        let Config { revision, dialect, options, fixed_json_extract, .. } = *self.config;
+        Context { language, revision, dialect, options, fixed_json_extract, with, is_named: false }
     }
 
     fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
@@ -201,10 +210,23 @@ impl Builder<'_> {
         !matches!(self.entry.body, Body::Stream { auto_subscribe: false, .. })
     }
 
-    fn check_trust(&self, query: &Query, branch: &Branch, parameters: &[Scalar], report: &mut Report) {
-        let arrays = branch.sources.iter().filter_map(|id| query.sources.array(*id));
-        let values: Vec<_> =
-            branch.tests.iter().map(|test| &test.value).chain(arrays).chain(parameters).collect();
+    fn check_trust(
+        &self,
+        query: &Query,
+        sources: &Sources,
+        branch: &Branch,
+        parameters: &[Scalar],
+        report: &mut Report,
+    ) {
+        // A denial protects nothing from a user whom it does not name.
+        let inner = Vec::from_iter(branch.inner(sources).into_iter().filter(|it| !it.is_negated));
+        let branches = || inner.iter().map(|it| it.branch).chain([branch]);
+        let arrays = branches().flat_map(|it| &it.sources).filter_map(|id| sources.array(*id));
+        let selected =
+            inner.iter().filter_map(|it| it.selected).flat_map(|(values, _)| values).chain(parameters);
+        let values = Vec::from_iter(
+            branches().flat_map(|it| &it.tests).map(|test| &test.value).chain(arrays).chain(selected),
+        );
         let trusts_client =
             values.iter().any(|it| reads_the_client(it)) && !values.iter().any(|it| needs_a_claim(it));
         if trusts_client && !self.entry.accepts_danger {
@@ -238,18 +260,21 @@ impl Builder<'_> {
                     let output = Output::of(query, report)?;
                     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
                     part.merge_keys(&mut branch);
+                    let keys = part.keys.len();
+                    let untied = (!branch.denials.is_empty())
+                        .then(|| untie_from_output(&mut part, &mut branch, &query.sources, report));
+                    let sources = untied.as_ref().unwrap_or(&query.sources);
                     let selection = self.shared.numbered(output.selection(&part, query), report);
                     let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
-                    self.check_trust(query, &branch, &parameters, report);
+                    self.check_trust(query, sources, &branch, &parameters, report);
                     let bridged = match self.planning {
                         Revision::Original => None,
-                        _ => bridge(&part, &mut branch, &query.sources),
+                        // Keys for denials come with a bridge.
+                        _ if part.keys.len() > keys => None,
+                        _ => bridge(&part, &mut branch, sources),
                     };
-                    let route = routes.entry(self.route(
-                        bridged.as_ref().unwrap_or(&query.sources),
-                        branch,
-                        &parameters,
-                    ));
+                    let route =
+                        routes.entry(self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters));
                     let order = selection.order;
                     let (selection, reached_by) =
                         reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
@@ -309,7 +334,7 @@ impl Builder<'_> {
                         ));
                     }
                     let values: Vec<_> = values.into_values().collect();
-                    self.check_trust(query, &branch, &values, report);
+                    self.check_trust(query, &query.sources, &branch, &values, report);
                     routes.push((self.route(&query.sources, branch, &values), priority, origin(sql, report)));
                     Ok(())
                 },

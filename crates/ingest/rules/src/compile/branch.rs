@@ -8,28 +8,89 @@ use std::collections::BTreeSet;
 use bucketsync_model::Value;
 
 use super::dialect::Logic;
-use super::query::{Condition, Query, Scalar, SourceId, Sources, Term, Test, equal};
+use super::query::{Condition, Scalar, SourceId, Sources, Term, Test, Tree, equal, is_null};
 use super::report::{Checked, Problem, Report, Span};
 use crate::expr::{Expr, Function, Literal, is_true};
 
 const MAX_BRANCHES: usize = 256;
 /// The most tables and arrays in one branch. Each is a nested loop, and a level of recursion, when the plan runs.
 const MAX_SOURCES: usize = 32;
+/// Each tree or denial within another can add as many levels again.
+const MAX_NESTING: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Branch {
     /// The sources that must have a row.
     pub sources: BTreeSet<SourceId>,
     pub tests: Vec<Test>,
+    /// The branches of negated subqueries, none of which may have a row.
+    pub denials: Vec<Branch>,
 }
 
-pub fn branches(query: &mut Query, report: &mut Report) -> Checked<Vec<Branch>> {
-    let Query { condition, span, sources, dialect, .. } = query;
-    let branches =
-        Splitter { sources, report, query: span, logic: dialect.logic() }.condition(condition, false)?;
-    if branches.iter().any(|branch| branch.sources.len() > MAX_SOURCES) {
-        return Err(Problem::new(span.clone(), "the query joins over 32 tables and arrays", "join fewer"));
+/// A branch of a tree or a denial.
+pub struct Inner<'a> {
+    pub branch: &'a Branch,
+    /// What a tree selects there, and where the tree is.
+    pub selected: Option<(&'a [Scalar], &'a Span)>,
+    /// Whether an odd number of denials lie around it.
+    pub is_negated: bool,
+}
+
+impl Branch {
+    fn trees<'a>(&self, sources: &'a Sources) -> impl Iterator<Item = &'a Tree> {
+        self.sources.iter().filter_map(|id| sources.tree(*id))
     }
+
+    /// Every branch within it, at any depth.
+    pub fn inner<'a>(&'a self, sources: &'a Sources) -> Vec<Inner<'a>> {
+        let (mut all, mut nth) = (vec![Inner { branch: self, selected: None, is_negated: false }], 0);
+        while let Some(&Inner { branch, is_negated, .. }) = all.get(nth) {
+            for tree in branch.trees(sources) {
+                all.extend(tree.arms().map(|arm| Inner {
+                    branch: &arm.branch,
+                    selected: Some((&arm.values, &tree.span)),
+                    is_negated,
+                }));
+            }
+            all.extend(branch.denials.iter().map(|branch| Inner {
+                branch,
+                selected: None,
+                is_negated: !is_negated,
+            }));
+            nth += 1;
+        }
+        all.split_off(1)
+    }
+
+    /// How deeply trees and denials lie within each other.
+    pub fn nesting(&self, sources: &Sources) -> usize {
+        let denials = self.denials.iter().map(|it| it.nesting(sources));
+        denials.chain(self.trees(sources).map(|it| it.nesting)).max().map_or(0, |deepest| deepest + 1)
+    }
+
+    pub fn weight(&self) -> usize {
+        let tests = self.tests.iter().map(|test| test.value.weight());
+        self.sources.len() + tests.chain(self.denials.iter().map(Self::weight)).sum::<usize>()
+    }
+
+    /// What it takes to plan its trees and denials. Each of their routes copies the sources.
+    pub fn inner_weight(&self, sources: &Sources) -> usize {
+        let denials = self.denials.iter().map(|it| sources.0.len() + it.inner_weight(sources));
+        denials.chain(self.trees(sources).map(|it| it.weight)).sum()
+    }
+}
+
+/// `span` is that of the whole query.
+pub fn branches(
+    condition: &Condition,
+    span: &Span,
+    logic: Logic,
+    sources: &mut Sources,
+    report: &mut Report,
+) -> Checked<Vec<Branch>> {
+    let mut splitter = Splitter { sources, report, query: span, logic };
+    let branches = splitter.condition(condition, false)?;
+    branches.iter().try_for_each(|branch| splitter.check_size(branch))?;
     Ok(branches)
 }
 
@@ -45,13 +106,19 @@ impl Splitter<'_, '_> {
         match condition {
             Condition::Not(inner) => self.condition(inner, !negated),
             Condition::Test(test) => self.test(&test.value, &test.span, negated),
-            Condition::Present(_, span) if negated => {
-                let fix = "grant what is allowed with IN, rather than exclude what is not";
-                Err(Problem::new(span.clone(), "a subquery cannot be negated", fix))
+            Condition::Present(_, span) if negated => Err(Problem::new(
+                span.clone(),
+                "this subquery cannot be negated",
+                "write NOT EXISTS or NOT IN",
+            )),
+            Condition::Present(id, _) => Ok(vec![Branch { sources: [*id].into(), ..Branch::default() }]),
+            Condition::Subquery { parts, is_membership }
+                if negated && as_scalar(condition, self.logic).is_none() =>
+            {
+                self.denial(parts, *is_membership)
             }
-            Condition::Present(id, _) => Ok(vec![Branch { sources: [*id].into(), tests: Vec::new() }]),
-            Condition::All(parts) | Condition::Any(parts) => {
-                let needs_all = matches!(condition, Condition::All(_)) != negated;
+            Condition::All(parts) | Condition::Any(parts) | Condition::Subquery { parts, .. } => {
+                let needs_all = matches!(condition, Condition::Any(_)) == negated;
                 if !needs_all
                     && let Some(value) = as_scalar(condition, self.logic).filter(|value| self.is_whole(value))
                 {
@@ -60,6 +127,40 @@ impl Splitter<'_, '_> {
                 self.combine(needs_all, parts, |splitter, part| splitter.condition(part, negated))
             }
         }
+    }
+
+    fn denial(&mut self, parts: &[Condition], is_membership: bool) -> Checked<Vec<Branch>> {
+        let denials = match parts {
+            // `NOT IN` holds only if the comparison is false for every row, so a NULL on either side counts as a match.
+            [rows, Condition::Test(Test { value, span })] if is_membership => {
+                let sides = if let Expr::Call(Function::Equal, sides) = value {
+                    sides
+                } else {
+                    std::slice::from_ref(value)
+                };
+                let mut matches = self.test(value, span, false)?;
+                for side in sides.iter().filter(|it| it.as_literal().is_none_or(|it| *it == Value::Null)) {
+                    matches.extend(self.test(&is_null(side.clone()), span, false)?);
+                }
+                let rows = self.condition(rows, false)?;
+                self.product(rows, &matches)?
+            }
+            _ => self.combine(true, parts, |splitter, part| splitter.condition(part, false))?,
+        };
+        denials.iter().try_for_each(|branch| self.check_size(branch))?;
+        self.report.needs_current_revision = true;
+        Ok(vec![Branch { denials, ..Branch::default() }])
+    }
+
+    fn check_size(&mut self, branch: &Branch) -> Checked<()> {
+        let refuse = |message, fix| Err(Problem::new(self.query.clone(), message, fix));
+        if branch.sources.len() > MAX_SOURCES {
+            return refuse("the query joins over 32 tables and arrays", "join fewer");
+        }
+        if branch.nesting(self.sources) > MAX_NESTING {
+            return refuse("recursive and negated subqueries are nested more than 4 deep", "nest fewer");
+        }
+        self.report.spend(branch.inner_weight(self.sources), self.query)
     }
 
     fn test(&mut self, value: &Scalar, span: &Span, negated: bool) -> Checked<Vec<Branch>> {
@@ -97,7 +198,7 @@ impl Splitter<'_, '_> {
             }
             _ => value.clone(),
         };
-        Ok(vec![Branch { sources, tests: vec![Test { value, span: span.clone() }] }])
+        Ok(vec![Branch { sources, tests: vec![Test { value, span: span.clone() }], denials: Vec::new() }])
     }
 
     /// Whether it can stay one test. A bucket's parameters have no values to test, only values to be filed under.
@@ -130,18 +231,16 @@ impl Splitter<'_, '_> {
     }
 
     fn product(&mut self, branches: Vec<Branch>, options: &[Branch]) -> Checked<Vec<Branch>> {
-        let weight = |branch: &Branch| {
-            branch.sources.len() + branch.tests.iter().map(|test| test.value.weight()).sum::<usize>()
-        };
         let mut product = Vec::new();
         for branch in branches {
             if options.len() > 1 {
-                self.report.spend(weight(&branch) * (options.len() - 1), self.query)?;
+                self.report.spend(branch.weight() * (options.len() - 1), self.query)?;
             }
             for (mut both, option) in std::iter::repeat_n(branch, options.len()).zip(options) {
-                self.report.spend(weight(option), self.query)?;
+                self.report.spend(option.weight(), self.query)?;
                 both.sources.extend(&option.sources);
                 both.tests.extend_from_slice(&option.tests);
+                both.denials.extend_from_slice(&option.denials);
                 product.push(both);
             }
         }
@@ -153,7 +252,7 @@ impl Splitter<'_, '_> {
 fn as_scalar(condition: &Condition, logic: Logic) -> Option<Scalar> {
     let all = |parts: &[Condition]| parts.iter().map(|part| as_scalar(part, logic)).collect::<Option<_>>();
     Some(match condition {
-        Condition::All(parts) => Expr::Call(logic.and, all(parts)?),
+        Condition::All(parts) | Condition::Subquery { parts, .. } => Expr::Call(logic.and, all(parts)?),
         Condition::Any(parts) => Expr::Call(logic.or, all(parts)?),
         Condition::Not(inner) => Expr::Call(logic.not, vec![as_scalar(inner, logic)?]),
         Condition::Test(test) => test.value.clone(),

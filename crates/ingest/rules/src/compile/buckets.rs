@@ -56,9 +56,10 @@ pub fn data_selection(
 ) -> Checked<Selection> {
     let output = Output::of(query, report)?;
     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
-    if let Some(other) = branch.sources.first() {
+    if !(branch.sources.is_empty() && branch.denials.is_empty()) {
+        let span = branch.sources.first().map_or(query.span.clone(), |other| query.sources.span(*other));
         let fix = "read the other table in the parameter query, or use a stream";
-        return Err(Problem::new(query.sources.span(*other), "a data query reads only one table", fix));
+        return Err(Problem::new(span, "a data query reads only one table", fix));
     }
     let misused = |span| {
         let fix =

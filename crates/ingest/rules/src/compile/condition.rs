@@ -25,7 +25,10 @@ impl Lowerer<'_, '_, '_> {
                 self.is_under_not = outer;
                 Some((inner?, true))
             }
-            ast::Expr::Exists { subquery, negated } => Some((self.query(subquery)?.1, *negated)),
+            ast::Expr::Exists { subquery, negated } => Some((
+                Condition::Subquery { parts: vec![self.query(subquery)?.1], is_membership: false },
+                *negated,
+            )),
             ast::Expr::In { expr: left, target, negated, global: false } => {
                 let subquery = match target {
                     ast::InTarget::Subquery(subquery) => Some(self.query(subquery)?),
@@ -65,6 +68,9 @@ impl Lowerer<'_, '_, '_> {
         match expr {
             ast::Expr::Nested(inner) => self.subquery(inner),
             ast::Expr::Subquery(subquery) => self.query(subquery).map(Some),
+            ast::Expr::Identifier(name) if let Some(nth) = self.find_inline(&sql::name(name)) => {
+                self.use_inline(nth, false, &self.sql.span(expr)).map(Some)
+            }
             ast::Expr::Identifier(name) => {
                 let named = self.named_query(&sql::name(name), &self.sql.span(expr))?;
                 named.map(|named| self.inline(named)).transpose()
@@ -95,7 +101,11 @@ impl Lowerer<'_, '_, '_> {
         let is_an_array = test == Function::InJson && self.context.dialect != Dialect::Original;
         let other = if is_an_array { self.searchable(other, false, &span)? } else { other };
         let value = self.call(test, vec![value, other], &span)?;
-        Ok(Some(Condition::All(vec![condition, Condition::Test(Test { value, span })])))
+        let parts = vec![condition, Condition::Test(Test { value, span })];
+        Ok(Some(match test {
+            Function::Equal => Condition::Subquery { parts, is_membership: true },
+            _ => Condition::All(parts),
+        }))
     }
 }
 

@@ -105,6 +105,7 @@ impl Part {
             mentions: table.mentions.clone().into_iter().collect(),
             order: 0,
             repeat: 0,
+            denies: false,
         }
     }
 }

@@ -13,8 +13,9 @@ use super::query::{Condition, Form, Item, ItemKind, Query, Source, SourceId, Sou
 use super::report::{Checked, Problem, Report, Span};
 use super::scope::Relation;
 use super::sql::{self, NO_COLUMNS, Sql};
+use super::with::Inline;
 use crate::expr::Function;
-use crate::{TablePattern, ValueOptions};
+use crate::{Revision, TablePattern, ValueOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -26,6 +27,7 @@ pub enum Language {
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub language: Language,
+    pub revision: Revision,
     pub dialect: Dialect,
     pub options: ValueOptions,
     pub fixed_json_extract: bool,
@@ -42,6 +44,10 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         report,
         sources: Sources::default(),
         scopes: Vec::new(),
+        inlines: Vec::new(),
+        users: Vec::new(),
+        nesting: 0,
+        selects: 0,
         keyed_arrays: BTreeSet::new(),
         notes: Vec::new(),
         refusals: Vec::new(),
@@ -76,6 +82,13 @@ pub struct Lowerer<'a, 'r, 't> {
     pub sources: Sources,
     /// The `FROM` list of each enclosing `SELECT`, outermost first.
     pub scopes: Vec<Vec<Relation>>,
+    /// The queries that an enclosing `WITH` names, outermost first.
+    pub inlines: Vec<Inline>,
+    /// The queries through which the current `with` entry was reached.
+    pub users: Vec<&'a Sql>,
+    /// How many named queries, and how many `SELECT`s, are being lowered within each other.
+    pub nesting: usize,
+    pub selects: usize,
     /// Each `json_each` whose `key` is read. Its elements are then pairs, so the query is lowered again.
     pub keyed_arrays: BTreeSet<SourceId>,
     pub notes: Vec<(Form, Test)>,
@@ -130,6 +143,15 @@ impl Lowerer<'_, '_, '_> {
     }
 
     pub fn query(&mut self, query: &ast::Query) -> Checked<(Vec<Item>, Condition)> {
+        self.within(query, Self::body)
+    }
+
+    /// Deals with the clauses around a query's body, and has `lower` deal with that.
+    pub fn within<T>(
+        &mut self,
+        query: &ast::Query,
+        lower: impl FnOnce(&mut Self, &ast::SetExpr) -> Checked<T>,
+    ) -> Checked<T> {
         let ast::Query {
             with,
             body,
@@ -145,11 +167,6 @@ impl Lowerer<'_, '_, '_> {
         let other =
             !locks.is_empty() || for_clause.is_some() || settings.is_some() || format_clause.is_some();
         self.forbid([
-            (
-                self.at(with.as_ref()),
-                "WITH inside a query",
-                "move it to a `with` key of the stream or the config",
-            ),
             (self.at(order_by.as_ref()), "ORDER BY", "remove it, and sort on the device"),
             (self.at(limit_clause.as_ref()), "LIMIT or OFFSET", ONE_ROW_AT_A_TIME),
             (self.at(fetch.as_ref()), "FETCH", ONE_ROW_AT_A_TIME),
@@ -159,7 +176,15 @@ impl Lowerer<'_, '_, '_> {
                 "remove it",
             ),
         ])?;
-        match &**body {
+        let outer = self.inlines.len();
+        with.iter().try_for_each(|with| self.declare(with))?;
+        let lowered = lower(self, body);
+        self.inlines.truncate(outer);
+        lowered
+    }
+
+    pub fn body(&mut self, body: &ast::SetExpr) -> Checked<(Vec<Item>, Condition)> {
+        match body {
             ast::SetExpr::Select(select) => self.select(select),
             ast::SetExpr::Query(inner) => self.query(inner),
             ast::SetExpr::SetOperation { op, right, .. } => Err(self.problem(
@@ -167,7 +192,7 @@ impl Lowerer<'_, '_, '_> {
                 format!("{op} is not supported"),
                 "list the queries separately, or use OR",
             )),
-            _ => Err(self.problem(query, "this is not a SELECT", "start the query with SELECT")),
+            _ => Err(self.problem(body, "this is not a SELECT", "start the query with SELECT")),
         }
     }
 
@@ -195,6 +220,7 @@ impl Lowerer<'_, '_, '_> {
         ])?;
 
         self.scopes.push(Vec::new());
+        self.selects += 1;
         let (mut conditions, mut constraints) = (Vec::new(), Vec::new());
         let is_join = from.len() > 1 || from.iter().any(|table| !table.joins.is_empty());
         for table in from {
@@ -210,6 +236,7 @@ impl Lowerer<'_, '_, '_> {
         }
         self.is_selecting = false;
         self.scopes.pop();
+        self.selects -= 1;
         Ok((items, Condition::All(conditions)))
     }
 
@@ -321,6 +348,10 @@ impl Lowerer<'_, '_, '_> {
                 let items = vec![Item { kind, span: span.clone() }];
                 return Ok((Relation { name, json_each: Some(id), items }, Condition::Present(id, span)));
             }
+            ([table], None) if let Some(nth) = self.find_inline(table) => {
+                let (items, condition) = self.use_inline(nth, true, &span)?;
+                return Ok((Relation { name, json_each: None, items }, condition));
+            }
             ([table], None) if let Some(named) = self.named_relation(table, &span)? => {
                 let is_quoted =
                     path.0.iter().any(|it| it.as_ident().is_some_and(|it| it.quote_style.is_some()));
@@ -403,7 +434,9 @@ impl Lowerer<'_, '_, '_> {
         let name = alias.or(implied_name(expr)).map(sql::name);
         // PowerSync names a computed column after its text as written, less any parentheses around it.
         let is_named_alike = match expr {
-            _ if alias.is_some() || self.scopes.len() > 1 || self.context.is_named => true,
+            _ if alias.is_some() || self.scopes.len() > 1 || self.nesting > 0 || self.context.is_named => {
+                true
+            }
             _ if name.is_some() => !matches!(unnested(expr), ast::Expr::Cast { .. }),
             ast::Expr::Function(_) => self.sql.text.contains(&expr.to_string()),
             _ => false,
@@ -420,7 +453,7 @@ impl Lowerer<'_, '_, '_> {
 }
 
 /// Applies the column list of `(SELECT …) AS name (a, b)`.
-fn rename(items: &mut [Item], columns: &[ast::TableAliasColumnDef], span: &Span) -> Checked<()> {
+pub fn rename(items: &mut [Item], columns: &[ast::TableAliasColumnDef], span: &Span) -> Checked<()> {
     let misfit = || {
         Problem::new(
             span.clone(),

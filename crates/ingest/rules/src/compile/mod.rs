@@ -3,8 +3,10 @@
 //! ```text
 //! yaml, config, sql, grammar               entries, with their queries parsed
 //! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
+//! with                                     inline WITH, and the trees that recursive queries become
 //! branch                                   its ORs multiplied out
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
+//! denials                                  negated subqueries, untied from the rows around them
 //! assemble, repeats                        definitions and streams
 //! review                                   mistakes and differences from PowerSync, given the columns' types
 //! ```
@@ -19,6 +21,7 @@ mod calls;
 mod condition;
 mod config;
 mod cut;
+mod denials;
 mod dialect;
 mod grammar;
 mod lower;
@@ -32,6 +35,7 @@ mod route;
 mod scalar;
 mod scope;
 mod sql;
+mod with;
 mod yaml;
 
 pub use self::dialect::Dialect;

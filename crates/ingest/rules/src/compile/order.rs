@@ -35,6 +35,8 @@ enum Root {
 }
 
 const EVERYONE: Selectivity = Selectivity { root: Root::Everyone, lookups: 0 };
+/// Of what trees and arguments give. They are taken to come from the user's own rows.
+const DERIVED: Selectivity = Selectivity { root: Root::User, lookups: 1 };
 const WHOLE_TABLE: Selectivity = Selectivity { root: Root::Everyone, lookups: 1 };
 
 pub struct Order<'a> {
@@ -65,13 +67,16 @@ impl<'a> Order<'a> {
         self.reached.keys().map(|id| Dependency::Source(*id)).chain([Dependency::Request]).collect()
     }
 
-    /// The source to read next, which from then on counts as read. Arrays come first, since their elements can then
+    /// The source to read next, which from then on counts as read. Arrays and trees come first, since their elements can then
     /// be keys.
     pub fn next(&mut self, branch: &Branch) -> Option<SourceId> {
         let (sources, known) = (self.sources, self.known());
         let is_known = |owners: &Owners| owners.is_subset(&known);
         let unread = |id: &&SourceId| sources.owner_of(**id) == **id && !self.reached.contains_key(id);
         let ranked = branch.sources.iter().filter(unread).filter_map(|&id| {
+            if sources.tree(id).is_some() {
+                return Some((None, id, DERIVED));
+            }
             if let Some(array) = sources.array(id) {
                 return is_known(&sources.owners(array)).then(|| (None, id, self.reach(array)));
             }
@@ -93,12 +98,19 @@ impl<'a> Order<'a> {
         Some(id)
     }
 
+    /// Whether each of the branch's tables is reached from the user.
+    pub fn is_personal(mut self, branch: &Branch) -> bool {
+        while self.next(branch).is_some() {}
+        self.reached.iter().all(|(id, reach)| reach.root == Root::User || self.sources.table(*id).is_none())
+    }
+
     fn reach(&self, value: &Scalar) -> Selectivity {
         if value.is_subject() {
             return Selectivity { root: Root::User, lookups: 0 };
         }
         match value {
             Expr::Literal(_) => EVERYONE,
+            Expr::Leaf(Term::Cell(..) | Term::Argument(_)) => DERIVED,
             Expr::Leaf(Term::Document(Document::Claims)) => Selectivity { root: Root::Claim, lookups: 0 },
             Expr::Leaf(Term::Document(_) | Term::Parameter(_)) => {
                 Selectivity { root: Root::Parameter, lookups: 0 }
@@ -141,32 +153,39 @@ pub fn bridge(output: &Part, branch: &mut Branch, sources: &Sources) -> Option<S
         return None;
     }
 
+    Some(add_copy(output, branch, sources).0)
+}
+
+/// Adds a second copy of the synced table to `branch`, with its tests. Returns the sources with that copy, and what turns a
+/// value of the synced row into the copy's.
+pub fn add_copy(
+    output: &Part,
+    branch: &mut Branch,
+    sources: &Sources,
+) -> (Sources, impl Fn(&Scalar) -> Scalar + use<>) {
     let mut bridged = sources.clone();
-    let originals = || std::iter::once(&output.table).chain(&output.expansions);
-    let copy_of = |id: &SourceId| {
-        sources.0.len()
-            + originals().position(|original| original == id).expect("the value is of the synced row")
-    };
-    let copy = |value: &Scalar| {
+    let originals = Vec::from_iter(std::iter::once(output.table).chain(output.expansions.iter().copied()));
+    let copies = BTreeMap::from_iter(originals.iter().copied().zip(sources.0.len()..));
+    let copy = move |value: &Scalar| {
         value.map_leaves(&mut |term| {
             Expr::Leaf(match term {
-                Term::Field(id, field) => Term::Field(copy_of(id), field.clone()),
-                Term::Element(id) => Term::Element(copy_of(id)),
+                Term::Field(id, field) => Term::Field(copies[id], field.clone()),
+                Term::Element(id) => Term::Element(copies[id]),
                 _ => unreachable!("{term:?} is not of the synced row"),
             })
         })
     };
-    for id in originals() {
-        branch.sources.insert(copy_of(id));
-        bridged.0.push(match &sources.0[*id] {
-            Source::Each { array, owner, span } => {
-                Source::Each { array: copy(array), owner: copy_of(owner), span: span.clone() }
+    for id in originals {
+        branch.sources.insert(bridged.0.len());
+        bridged.0.push(match &sources.0[id] {
+            Source::Each { array, span, .. } => {
+                Source::Each { array: copy(array), owner: sources.0.len(), span: span.clone() }
             }
             table => table.clone(),
         });
     }
     let keys = output.keys.iter().map(|key| equal(copy(&key.row), key.other.value.clone()));
-    let tests = output.filters.iter().map(copy).chain(keys);
+    let tests = output.filters.iter().map(&copy).chain(keys);
     branch.tests.extend(tests.map(|value| Test { value, span: sources.span(output.table) }));
-    Some(bridged)
+    (bridged, copy)
 }

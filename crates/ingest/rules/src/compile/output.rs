@@ -34,7 +34,7 @@ impl Output {
             }
             for id in read {
                 let Some(id) = id else {
-                    let message = "parameters and `json_each` values cannot be synced as columns";
+                    let message = "parameters, and values of `json_each` or of a recursive query, cannot be synced as columns";
                     return Err(Problem::new(span.clone(), message, "select a column of the table instead"));
                 };
                 if *table.get_or_insert(id) != id {

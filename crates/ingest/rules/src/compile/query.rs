@@ -1,10 +1,12 @@
 //! A query with its names resolved and its subqueries flattened into one list of sources and one condition.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bucketsync_model::Value;
 use indexmap::IndexMap;
 
+use super::branch::Branch;
 use super::dialect::Dialect;
 use super::lower::Language;
 use super::report::{Problem, Span};
@@ -26,6 +28,19 @@ pub enum Term {
     Document(Document),
     /// `bucket.name` in a bucket definition's data query.
     Parameter(String),
+    /// A column of a [`Tree`]. Within that tree's rounds, it is of the row that they start from.
+    Cell(SourceId, usize),
+    /// As [`Slot::Argument`](crate::plan::Slot::Argument). It arises only while a route is planned.
+    Argument(usize),
+}
+
+impl Term {
+    pub fn source(&self) -> Option<SourceId> {
+        match self {
+            Self::Field(id, _) | Self::Element(id) | Self::Cell(id, _) => Some(*id),
+            Self::Document(_) | Self::Parameter(_) | Self::Argument(_) => None,
+        }
+    }
 }
 
 impl Scalar {
@@ -44,6 +59,10 @@ impl Scalar {
 
 pub fn equal(a: Scalar, b: Scalar) -> Scalar {
     Expr::Call(Function::Equal, vec![a, b])
+}
+
+pub fn is_null(value: Scalar) -> Scalar {
+    Expr::Call(Function::Is, vec![value, Expr::NULL])
 }
 
 #[derive(Debug)]
@@ -67,6 +86,8 @@ pub enum Form {
     TruthTest,
     /// The column of a subquery that follows `IN` or `&&`.
     SubqueryColumn,
+    /// The name of a `with` entry in another's `FROM`, as text.
+    EntryInEntry,
 }
 
 impl Query {
@@ -75,6 +96,7 @@ impl Query {
         let of_source = |source: &Source| match source {
             Source::Table(table) => 1 + table.mentions.len(),
             Source::Each { array, .. } => array.weight(),
+            Source::Tree(_) => 1,
         };
         self.items.iter().map(Item::weight).chain(self.sources.0.iter().map(of_source)).sum()
     }
@@ -115,13 +137,20 @@ pub enum Condition {
     Test(Test),
     /// The source has a row, and the conditions joined to this one by `AND` are about that same row.
     Present(SourceId, Span),
+    /// Some row meets the conditions. If `is_membership`, the last is the test of an `IN`, which may be NULL.
+    Subquery {
+        parts: Vec<Condition>,
+        is_membership: bool,
+    },
 }
 
 impl Condition {
     /// The first source that passes `test` and that every branch has.
     pub fn first_required(&self, test: &impl Fn(SourceId) -> bool) -> Option<SourceId> {
         match self {
-            Self::All(parts) => parts.iter().find_map(|part| part.first_required(test)),
+            Self::All(parts) | Self::Subquery { parts, .. } => {
+                parts.iter().find_map(|part| part.first_required(test))
+            }
             Self::Present(id, _) => Some(*id).filter(|id| test(*id)),
             _ => None,
         }
@@ -130,7 +159,7 @@ impl Condition {
     /// The condition's text, from its first part to its last.
     pub fn span(&self) -> Option<Span> {
         match self {
-            Self::All(parts) | Self::Any(parts) => {
+            Self::All(parts) | Self::Any(parts) | Self::Subquery { parts, .. } => {
                 parts.iter().filter_map(Self::span).reduce(|all, next| all.start..next.end.max(all.end))
             }
             Self::Not(inner) => inner.span(),
@@ -149,6 +178,34 @@ pub struct Test {
 pub enum Source {
     Table(Table),
     Each { array: Scalar, owner: SourceId, span: Span },
+    Tree(Arc<Tree>),
+}
+
+/// A recursive query. It reads no row of the queries around it.
+#[derive(Debug, Default)]
+pub struct Tree {
+    pub seeds: Vec<Arm>,
+    /// The arms that read the tree itself.
+    pub rounds: Vec<Arm>,
+    pub span: Span,
+    /// Whether a column may have its value from a claim.
+    pub has_claims: bool,
+    /// As [`Branch::nesting`] and [`Branch::inner_weight`].
+    pub nesting: usize,
+    pub weight: usize,
+}
+
+/// One branch of one side of a tree's `UNION`, and its columns.
+#[derive(Debug)]
+pub struct Arm {
+    pub branch: Branch,
+    pub values: Vec<Scalar>,
+}
+
+impl Tree {
+    pub fn arms(&self) -> impl Iterator<Item = &Arm> {
+        self.seeds.iter().chain(&self.rounds)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -189,10 +246,15 @@ impl Sources {
         if let Source::Each { array, .. } = &self.0[id] { Some(array) } else { None }
     }
 
+    pub fn tree(&self, id: SourceId) -> Option<&Tree> {
+        if let Source::Tree(tree) = &self.0[id] { Some(tree) } else { None }
+    }
+
     pub fn span(&self, id: SourceId) -> Span {
         match &self.0[id] {
             Source::Table(table) => table.pattern.place.bytes.clone(),
             Source::Each { span, .. } => span.clone(),
+            Source::Tree(tree) => tree.span.clone(),
         }
     }
 
@@ -203,10 +265,9 @@ impl Sources {
     pub fn owners(&self, value: &Scalar) -> Owners {
         let mut owners = Owners::new();
         value.visit_leaves(&mut |term| {
-            owners.insert(match term {
-                Term::Field(id, _) | Term::Element(id) => Dependency::Source(self.owner_of(*id)),
-                Term::Document(_) | Term::Parameter(_) => Dependency::Request,
-            });
+            owners.insert(
+                term.source().map_or(Dependency::Request, |id| Dependency::Source(self.owner_of(id))),
+            );
         });
         owners
     }

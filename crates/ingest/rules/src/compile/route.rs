@@ -4,11 +4,12 @@ use indexmap::IndexSet;
 
 use super::branch::Branch;
 use super::cut::Part;
+use super::denials::{Untied, any_term, substitute};
 use super::order::Order;
-use super::query::{Dependency, Owners, Scalar, SourceId, Sources, Term};
+use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, is_null};
 use crate::Revision;
 use crate::expr::{Expr, Function};
-use crate::plan::{Document, Input, Route, Slot, Step};
+use crate::plan::{Denial, Document, Input, Route, Slot, Step, Tree};
 use crate::selection::{Selection, Shape};
 
 /// Where a route registers the lookups and inputs that it shares with others.
@@ -25,7 +26,30 @@ pub fn route(
     revision: Revision,
     registry: &mut impl Registry,
 ) -> Route {
-    let mut router = Router { sources, registry, steps: Vec::new(), stops: Vec::new() };
+    // A NULL among the parameters gives no bucket in any case.
+    let nulls = Vec::from_iter(parameters.iter().cloned().map(is_null));
+    branch.denials.retain(|denial| !denial.tests.iter().any(|test| nulls.contains(&test.value)));
+    plan(branch, parameters, sources, Setting { revision, denies: false, is_given_claims: false }, registry)
+}
+
+#[derive(Clone, Copy)]
+struct Setting {
+    revision: Revision,
+    /// Whether the route is within a denial.
+    denies: bool,
+    /// Whether an argument may come from a claim.
+    is_given_claims: bool,
+}
+
+fn plan(
+    mut branch: Branch,
+    parameters: &[Scalar],
+    sources: &Sources,
+    setting: Setting,
+    registry: &mut impl Registry,
+) -> Route {
+    let Setting { revision, denies, .. } = setting;
+    let mut router = Router { sources, setting, registry, steps: Vec::new(), stops: Vec::new() };
     let mut order = Order::new(&branch, parameters, sources, revision);
     loop {
         let known = order.known();
@@ -34,11 +58,23 @@ pub fn route(
         if !conditions.is_empty() {
             router.steps.push(Step::Require(conditions));
         }
+        let is_unknown = |term: &Term| term.source().is_some_and(|id| branch.sources.contains(&id));
+        let ready = branch.denials.extract_if(.., |denial| !any_term(denial, sources, &is_unknown));
+        let denials: Vec<_> = ready.map(|denial| router.denial(&denial)).collect();
+        if !denials.is_empty() {
+            router.steps.push(Step::Unless(denials));
+        }
         let Some(source) = order.next(&branch) else { break };
         let (step, part) = match sources.array(source) {
             Some(array) => {
                 branch.sources.remove(&source);
                 (Step::Each(router.on_route(array, true)), None)
+            }
+            None if let Some(tree) = sources.tree(source) => {
+                branch.sources.remove(&source);
+                let [seeds, rounds] = [&tree.seeds, &tree.rounds]
+                    .map(|arms| arms.iter().map(|arm| router.arm(source, arm)).collect());
+                (Step::Tree(Tree { seeds, rounds }), None)
             }
             None => {
                 let part = Part::take(source, &mut branch, sources, |owners| owners.is_subset(&known));
@@ -47,7 +83,7 @@ pub fn route(
                 (Step::Lookup { definition: usize::MAX, key }, Some(part))
             }
         };
-        let is_of_claims = sources.array(source).is_some_and(|array| router.reads_claims(array));
+        let is_of_claims = sources.array(source).is_some_and(|array| router.may_read_claims(array));
         router.stops.push(Producer {
             source,
             is_of_claims,
@@ -57,14 +93,18 @@ pub fn route(
         });
         router.steps.push(step);
     }
-    assert!(branch.tests.is_empty() && branch.sources.is_empty(), "a route must cover its whole branch");
+    assert!(
+        branch.tests.is_empty() && branch.sources.is_empty() && branch.denials.is_empty(),
+        "a route must cover its whole branch"
+    );
 
     let parameters = parameters.iter().map(|parameter| router.on_route(parameter, false)).collect();
     let Router { mut steps, stops, .. } = router;
     for Producer { step, part, results, .. } in stops {
         if let (Some(part), Step::Lookup { definition, .. }) = (part, &mut steps[step]) {
             let results = results.iter().map(|result| part.on_row(result)).collect();
-            *definition = registry.lookup(part.selection(Shape::Tuple(results), sources));
+            *definition =
+                registry.lookup(Selection { denies, ..part.selection(Shape::Tuple(results), sources) });
         }
     }
     Route { steps, parameters }
@@ -72,6 +112,7 @@ pub fn route(
 
 struct Router<'a, R> {
     sources: &'a Sources,
+    setting: Setting,
     registry: &'a mut R,
     steps: Vec<Step>,
     stops: Vec<Producer>,
@@ -89,6 +130,42 @@ struct Producer {
 }
 
 impl<R: Registry> Router<'_, R> {
+    /// A user's own deny list is read whole, in a few lookups. Any other is looked up anew for each outer value.
+    fn denial(&mut self, denial: &Branch) -> Denial {
+        let (list, setting) =
+            (Untied::new(denial, self.sources, true), Setting { denies: true, ..self.setting });
+        let is_personal = list.arguments.is_empty()
+            && Order::new(&list.branch, &list.results, &list.sources, setting.revision)
+                .is_personal(&list.branch);
+        let Untied { branch, sources, arguments, results, probe } =
+            if is_personal { list } else { Untied::new(denial, self.sources, false) };
+        let setting =
+            Setting { is_given_claims: arguments.iter().any(|it| self.may_read_claims(it)), ..setting };
+        Denial {
+            arguments: arguments.iter().map(|it| self.on_route(it, false)).collect(),
+            route: plan(branch, &results, &sources, setting, self.registry),
+            probe: probe.iter().map(|it| self.on_route(it, false)).collect(),
+        }
+    }
+
+    fn arm(&mut self, tree: SourceId, Arm { branch, values }: &Arm) -> Route {
+        let (mut branch, mut sources) = (branch.clone(), self.sources.clone());
+        let setting = Setting { is_given_claims: self.has_claims(tree), ..self.setting };
+        let mut with_arguments = |value: &Scalar| {
+            value.map_leaves(&mut |term| match *term {
+                Term::Cell(id, column) if id == tree => Expr::Leaf(Term::Argument(column)),
+                _ => Expr::Leaf(term.clone()),
+            })
+        };
+        substitute(
+            std::slice::from_mut(&mut branch),
+            &mut sources,
+            &|term| term.source() == Some(tree),
+            &mut with_arguments,
+        );
+        plan(branch, &Vec::from_iter(values.iter().map(with_arguments)), &sources, setting, self.registry)
+    }
+
     fn on_route(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
         self.with_slots(&self.with_numeric_claims(value), is_expanded)
     }
@@ -99,16 +176,22 @@ impl<R: Registry> Router<'_, R> {
         let Expr::Call(function, arguments) = value else { return value.clone() };
         let call = Expr::Call(*function, arguments.iter().map(|it| self.with_numeric_claims(it)).collect());
         match function {
-            Less | LessOrEqual | Greater | GreaterOrEqual if self.reads_claims(value) => {
+            Less | LessOrEqual | Greater | GreaterOrEqual if self.may_read_claims(value) => {
                 Expr::Call(Function::Numerically, vec![call])
             }
             _ => call,
         }
     }
 
-    fn reads_claims(&self, value: &Scalar) -> bool {
+    fn has_claims(&self, tree: SourceId) -> bool {
+        self.sources.tree(tree).is_some_and(|it| it.has_claims)
+    }
+
+    fn may_read_claims(&self, value: &Scalar) -> bool {
         value.any_leaf(|term| match term {
             Term::Element(id) => self.stops.iter().any(|stop| stop.source == *id && stop.is_of_claims),
+            Term::Cell(id, _) => self.has_claims(*id),
+            Term::Argument(_) => self.setting.is_given_claims,
             term => *term == Term::Document(Document::Claims),
         })
     }
@@ -121,7 +204,10 @@ impl<R: Registry> Router<'_, R> {
                 |term| matches!(term, Term::Document(name) if (*name == Document::Subscription) == wanted),
             )
         };
-        if owners == Owners::from([Dependency::Request]) && reads(true) != reads(false) {
+        if owners == Owners::from([Dependency::Request])
+            && reads(true) != reads(false)
+            && !value.any_leaf(|term| matches!(term, Term::Argument(_)))
+        {
             let value = value.map_leaves(&mut |term| match term {
                 Term::Document(document) => Expr::Leaf(*document),
                 _ => unreachable!("{term:?} is not of a request"),
@@ -130,7 +216,8 @@ impl<R: Registry> Router<'_, R> {
         }
         let source = match (self.sources.sole_table(&owners), value) {
             (Some(table), _) => table,
-            (None, Expr::Leaf(Term::Element(each))) => *each,
+            (None, Expr::Leaf(Term::Element(id) | Term::Cell(id, _))) => *id,
+            (None, Expr::Leaf(Term::Argument(index))) => return Expr::Leaf(Slot::Argument(*index)),
             (None, Expr::Leaf(term)) => unreachable!("{term:?} is not on a route"),
             (None, Expr::Literal(literal)) => return Expr::Literal(literal.clone()),
             (None, Expr::Call(function, arguments)) => {
@@ -142,6 +229,10 @@ impl<R: Registry> Router<'_, R> {
         };
         let stop =
             self.stops.iter_mut().find(|stop| stop.source == source).expect("a source precedes its uses");
-        Expr::Leaf(Slot::Produced { step: stop.step, column: stop.results.insert_full(value.clone()).0 })
+        let column = match value {
+            Expr::Leaf(Term::Cell(_, column)) => *column,
+            _ => stop.results.insert_full(value.clone()).0,
+        };
+        Expr::Leaf(Slot::Produced { step: stop.step, column })
     }
 }

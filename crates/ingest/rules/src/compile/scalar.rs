@@ -315,7 +315,8 @@ impl Lowerer<'_, '_, '_> {
         };
         for operand in operands {
             if let ast::Expr::Identifier(name) = operand
-                && self.named_query(&sql::name(name), &UNPLACED)?.is_some()
+                && (self.find_inline(&sql::name(name)).is_some()
+                    || self.named_query(&sql::name(name), &UNPLACED)?.is_some())
             {
                 return Ok(true);
             }

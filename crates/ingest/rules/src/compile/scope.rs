@@ -1,10 +1,12 @@
 //! What names mean: tables and their columns, innermost `SELECT` first, and `with` entries.
 
+use super::config::NamedQueries;
 use super::dialect::Dialect;
 use super::lower::{Language, Lowerer};
-use super::query::{Condition, Item, ItemKind, Scalar, Source, SourceId, Term};
+use super::query::{Condition, Form, Item, ItemKind, Scalar, Source, SourceId, Term, Test};
 use super::report::{Checked, Problem, Span};
 use super::sql::Sql;
+use crate::Revision;
 use crate::expr::{Expr, Function};
 use crate::selection::Field;
 
@@ -29,47 +31,68 @@ impl<'a> Lowerer<'a, '_, '_> {
     }
 
     /// Case does not matter, but for telling apart two entries that differ in nothing else.
-    fn entries_named(&self, name: &str) -> impl Iterator<Item = &'a Sql> {
+    fn entries_named(&self, name: &str, among: &'a [&'a NamedQueries]) -> impl Iterator<Item = &'a Sql> {
         let ignores_case = self.context.dialect != Dialect::Original;
-        self.context.with.iter().filter_map(move |entries| {
+        among.iter().filter_map(move |entries| {
             let alike = || entries.iter().find(|(other, _)| ignores_case && other.eq_ignore_ascii_case(name));
             entries.get(name).or_else(|| Some(alike()?.1))
         })
     }
 
-    /// The `with` entry that a name in `FROM` stands for. Inside an entry, every such name is a table.
+    /// The `with` entry that a name in `FROM` stands for. Inside an entry, PowerSync takes every such name for a table. So one
+    /// that is sure to be a table's too, since its entry reads that table, stays the table.
     pub fn named_relation(&mut self, name: &str, span: &Span) -> Checked<Option<&'a Sql>> {
         match self.named_query(name, span) {
-            Err(_) if self.context.dialect != Dialect::Original => {
-                let message =
-                    format!("one `with` entry cannot use another, so this reads the whole table `{name}`");
-                let fix = format!("repeat the other entry's query here, or write `public.{name}`");
-                self.report.warn(Problem::new(span.clone(), message, fix));
-                Ok(None)
+            Ok(Some(entry)) if self.context.is_named => {
+                if !entry.read_names.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+                    self.notes
+                        .push((Form::EntryInEntry, Test { value: Expr::text(name), span: span.clone() }));
+                    return Ok(Some(entry));
+                }
             }
-            found => found,
+            Err(_) if self.context.dialect != Dialect::Original => {}
+            found => return found,
         }
+        let message = format!("this reads the whole table `{name}`, and not the `with` entry of that name");
+        let fix = format!(
+            "write `public.{name}`; for the entry, give it a name that no table has, and put it beside this one"
+        );
+        self.report.warn(Problem::new(span.clone(), message, fix));
+        Ok(None)
     }
 
     /// The `with` entry of this name. Inside an entry, its own name is the table that it shadows.
     pub fn named_query(&self, name: &str, span: &Span) -> Checked<Option<&'a Sql>> {
-        let entries = || self.entries_named(name);
-        match entries().next() {
-            Some(_) if entries().any(|entry| std::ptr::eq(entry, self.sql)) => Ok(None),
-            Some(_) if self.context.is_named => Err(Problem::new(
-                span.clone(),
-                format!("one `with` entry cannot use another, and `{name}` is one"),
-                format!("repeat its query here, or write `public.{name}` if you mean the table"),
-            )),
+        let (all, is_own) = (self.context.with, |entry: &Sql| std::ptr::eq(entry, self.sql));
+        match self.entries_named(name, all).next() {
+            Some(_) if self.entries_named(name, all).any(is_own) => Ok(None),
+            Some(_) if self.context.is_named => {
+                let level = all.iter().position(|entries| entries.values().any(is_own));
+                let level = level.filter(|_| self.context.revision == Revision::Current).unwrap_or(all.len());
+                self.entries_named(name, &all[level..]).next().map(Some).ok_or_else(|| {
+                    let message =
+                        format!("a `with` entry of the config cannot use a stream's, and `{name}` is one");
+                    Problem::new(span.clone(), message, "put both under one `with` key")
+                })
+            }
             found => Ok(found),
         }
     }
 
     pub fn inline(&mut self, named: &'a Sql) -> Checked<(Vec<Item>, Condition)> {
-        let outer = (self.sql, self.context, std::mem::take(&mut self.scopes));
+        if self.users.iter().any(|user| std::ptr::eq(*user, named)) {
+            let fix =
+                "write one entry with WITH RECURSIVE; for a table of an entry's name, write `public.name`";
+            return Err(Problem::new(named.whole(), "this `with` entry uses itself, through another", fix));
+        }
+        self.report.needs_current_revision |= self.context.is_named;
+        let outer =
+            (self.sql, self.context, std::mem::take(&mut self.scopes), std::mem::take(&mut self.inlines));
+        self.users.push(self.sql);
         (self.sql, self.context.is_named) = (named, true);
-        let lowered = self.whole_query();
-        (self.sql, self.context, self.scopes) = outer;
+        let lowered = self.nested(&named.whole(), Self::whole_query);
+        self.users.pop();
+        (self.sql, self.context, self.scopes, self.inlines) = outer;
         lowered
     }
 

@@ -29,6 +29,8 @@ pub struct Sql {
     pub text: Arc<str>,
     /// Where a comment hides a part of the query.
     pub hidden: Option<Problem>,
+    /// The names that follow `FROM` or `JOIN`.
+    pub read_names: Vec<String>,
     map: SourceMap,
 }
 
@@ -98,6 +100,11 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
         tokens.insert(1, TokenWithSpan::wrap(Token::Placeholder(NO_COLUMNS.into())));
     }
 
+    let read_names =
+        Vec::from_iter(tokens.windows(2).filter_map(|pair| match (keyword(pair.first()), &pair[1].token) {
+            (Keyword::FROM | Keyword::JOIN, Token::Word(word)) => Some(word.value.clone()),
+            _ => None,
+        }));
     let mut parser =
         Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     let parsed = parser.parse_query().and_then(|query| {
@@ -105,7 +112,7 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
         parser.expect_token(&Token::EOF).map(|_| query)
     });
     match parsed {
-        Ok(query) => Ok(Sql { query, text: text.trim().into(), hidden, map }),
+        Ok(query) => Ok(Sql { query, text: text.trim().into(), hidden, read_names, map }),
         Err(_) if let Some(cause) = hidden => Err(cause),
         Err(ParserError::RecursionLimitExceeded) => {
             Err(syntax_error(Location::new(1, 1), "it is nested more than 64 levels deep"))

@@ -111,7 +111,16 @@ impl<'a> Binder<'a> {
         let as_key = |key| if matches!(key, &Expr::Leaf(_)) { self.expr(key) } else { self.condition(key) };
         let keys = keys.iter().map(as_key).collect();
         let (line, order) = (self.selection.table.place.line, *order);
-        let mut bound = BoundSelection { line, query, order, levels, keys, shape, shared: Vec::new() };
+        let mut bound = BoundSelection {
+            line,
+            query,
+            order,
+            levels,
+            keys,
+            shape,
+            denies: self.selection.denies,
+            shared: Vec::new(),
+        };
         bound.hoist();
         bound
     }

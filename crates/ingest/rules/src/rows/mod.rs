@@ -124,6 +124,7 @@ struct BoundSelection {
     levels: Vec<Level>,
     keys: Vec<Bound>,
     shape: BoundShape,
+    denies: bool,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,
 }
@@ -252,6 +253,11 @@ impl BoundTable {
         run.failure.map_or(Ok(()), |(bound, reason)| {
             Err(EvalError { expression: bound.text.clone(), reason: reason.to_owned() })
         })
+    }
+
+    /// As [`Definition::denies`](crate::Definition::denies).
+    pub fn denies(&self, definition: usize) -> bool {
+        self.definitions.binary_search(&definition).is_ok_and(|nth| self.selections[nth][0].denies)
     }
 
     /// For each query that gives nothing for this row: its definition, its line in the config, and why.

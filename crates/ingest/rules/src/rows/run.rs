@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use bucketsync_model::Value;
 
-use super::loops::{Frame, TOO_MUCH_WORK};
+use super::loops::{Frame, TOO_MUCH_WORK, level_of};
 use super::{BoundSelection, BoundShape, BoundTable, Entry, Failed, Object, Output, Row};
-use crate::encode::{push_column, push_keys, push_value};
+use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_value};
 use crate::expr::{Failure, as_text, is_true, json};
 
 /// How many combinations of array elements one query may try on one row.
@@ -111,7 +111,7 @@ impl<'t, 'r> Run<'t, 'r> {
     fn select(&mut self, selection: &'t BoundSelection) {
         let before = self.scratch.outputs.len();
         (self.combinations, self.text_start, self.is_abandoned) = (0, self.scratch.text.len(), false);
-        let scanned_bytes = cell::Cell::new(0);
+        let (scanned_bytes, earlier_failure) = (cell::Cell::new(0), self.failure.take());
         self.attempt(selection, &Frame::outermost(selection, self.row, &scanned_bytes));
         if let Some(array) = &selection.levels[0].expands
             && !self.is_abandoned
@@ -123,6 +123,29 @@ impl<'t, 'r> Run<'t, 'r> {
             self.scratch.outputs.truncate(before);
             self.scratch.text.truncate(self.text_start);
         }
+        if selection.denies && self.failure.is_some() {
+            self.output_unknown(selection);
+        }
+        self.failure = earlier_failure.or(self.failure);
+    }
+
+    /// Leaves a sign of the row under its key, so that a denial does not take it for absent.
+    fn output_unknown(&mut self, selection: &BoundSelection) {
+        let Scratch { text, outputs, .. } = &mut *self.scratch;
+        let start = text.len();
+        let keys = selection.keys.iter().map(|key| match level_of(&key.expr) {
+            0 => key.eval(self.row).map_err(drop),
+            _ => Err(()),
+        });
+        match push_keys(text, keys) {
+            Ok(true) => {}
+            Ok(false) => return text.truncate(start),
+            Err(()) => text.replace_range(start.., UNKNOWN_KEY),
+        }
+        let parameters = start..text.len();
+        text.push_str(UNKNOWN_ROW);
+        let payload = Payload { data: parameters.end..text.len(), ..Payload::default() };
+        outputs.push(Made { parameters, payload, selection: self.selection });
     }
 
     /// Whether the outputs from `first` on, which share one object, would be too much for whoever takes each apart.

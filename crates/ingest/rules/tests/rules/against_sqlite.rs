@@ -123,7 +123,8 @@ impl Twins {
     fn new(config: &Json, generator: &mut Generator) -> Option<Self> {
         let config = serde_json::to_string_pretty(config).unwrap();
         let plan = compile_stored(&config).inspect_err(|errors| {
-            let is_excused = generator.is_doubtful || errors.to_string().contains("256 branches");
+            let is_excused = generator.is_doubtful
+                || ["256 branches", "4 deep"].iter().any(|it| errors.to_string().contains(it));
             assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
         });
         let mut twins =

@@ -237,7 +237,8 @@ impl Generator {
     fn filter(&mut self, scope: &[String], depth: usize) -> Sql {
         let table = scope.last().unwrap();
         let (column, list, other) = (self.column(table), same(format!("{table}.list")), self.other(scope));
-        let filter = match self.below(if depth == 0 { 10 } else { 24 }) {
+        let form = self.below(if depth == 0 { 10 } else { 30 });
+        let filter = match form {
             0 | 1 => self.row_test(table),
             2..=4 => both(self.pick(&["$0 = $1", "$1 = $0"]), &[&column, &other]),
             5 => Self::member(&column, &self.input("list")),
@@ -274,12 +275,43 @@ impl Generator {
                     &other,
                 )
             }
+            23 | 24 => both("NOT EXISTS ($0)", &[&self.select(scope, depth - 1)]),
+            25 | 26 => {
+                let form = self.pick(&["$0 NOT IN ($2)", "NOT ($0 IN ($2))", "$1 NOT IN ($2)"]);
+                both(form, &[&column, &other, &self.select(scope, depth - 1)])
+            }
+            27 | 28 => both(
+                self.pick(&["$0 IN ($1)", "$0 IN ($1)", "$0 NOT IN ($1)"]),
+                &[&column, &self.tree(depth - 1)],
+            ),
             _ => {
                 self.is_doubtful = true;
-                fill("NOT $0", "NOT coalesce($0, 0)", &[&self.filter(scope, depth - 1)])
+                both("NOT $0", &[&self.filter(scope, depth - 1)])
             }
         };
-        both("($0)", &[&filter])
+        // A NULL counts as false, unless it comes from `IN (SELECT …)`.
+        fill("($0)", if matches!(form, 0..=9 | 22) { "coalesce($0, 0)" } else { "($0)" }, &[&filter])
+    }
+
+    /// A recursive query with two columns, of which it gives one.
+    fn tree(&mut self, depth: usize) -> Sql {
+        let [name, seed, round] = [(); 3].map(|()| self.alias());
+        let (first, start) = self.source(&[], &seed, depth);
+        let (table, step) = (self.pick(&TABLES), self.filter(std::slice::from_ref(&round), depth));
+        let [key, next] = [(); 2].map(|()| self.pick(&["id", "a", "b"]));
+        let carried = self.pick(&[format!("{name}.y"), format!("{round}.b")]);
+        let further = self.pick(&[
+            "true".into(),
+            "$3".into(),
+            format!("$3 OR {name}.y = 1"),
+            format!("{name}.y NOT IN (SELECT id FROM w WHERE w.a = 2)"),
+        ]);
+        let query = format!(
+            "WITH RECURSIVE {name} (x, y) AS (SELECT $0, {seed}.a FROM $1 WHERE $2 UNION SELECT {round}.{next}, {carried} \
+             FROM {table} AS {round} JOIN {name} ON {round}.{key} = {name}.x WHERE {further}) SELECT {} FROM {name}",
+            self.pick(&["x", "x", "y"])
+        );
+        both(&query, &[&self.column(&seed), &first, &start, &step])
     }
 
     /// SQLite's form selects the table's name and the id.

@@ -3,6 +3,7 @@
 mod against_powersync;
 mod against_sqlite;
 mod buckets;
+mod denials;
 mod editions;
 mod expressions;
 mod fingerprints;
@@ -15,6 +16,7 @@ mod review;
 mod rivals;
 mod robustness;
 mod streams;
+mod trees;
 mod typed;
 mod upgrade;
 mod world;

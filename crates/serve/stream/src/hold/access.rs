@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::HoldKind;
+use bucketsync_rules::Revision;
 use bucketsync_store::Checkpoint;
 
 use super::Review;
@@ -110,7 +111,7 @@ impl<'a> Judge<'a> {
 fn is_unchanged(earlier: &Rules, active: &Rules, prefix: &str) -> bool {
     let meaning = |rules: &Rules| {
         let fingerprint = rules.fingerprint(rules.definition_of(prefix)?);
-        Some((fingerprint, rules.plan.hides_private_columns(), rules.catalog.language_revision))
+        Some((fingerprint, rules.plan.hides_private_columns(), rules.plan.revision() == Revision::Original))
     };
     meaning(earlier) == meaning(active)
 }

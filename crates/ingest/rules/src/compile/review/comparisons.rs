@@ -142,6 +142,19 @@ impl Judge<'_, '_> {
         }
     }
 
+    /// A test of a denial lets rows through if a claim or a JSON member spells its number as text.
+    pub fn check_denying(&mut self, test: &Typed) {
+        if let (Some(Function::Equal), [a, b]) = (test.function(), &test.arguments[..])
+            && [(a.of, b.of), (b.of, a.of)].iter().any(|(a, b)| {
+                a.sort() == Some(NUMBER) && a.column.is_some() && b.may_be(TEXT) && b.may_be(NUMBER)
+            })
+        {
+            let message =
+                "if JSON has this number as text, it equals no number, and the denial does not hold";
+            self.report.warn(Problem::new(self.span.clone(), message, "write `CAST(… AS integer)`"));
+        }
+    }
+
     /// `list` is all that the first side is compared with.
     fn compare_values(&mut self, how: Comparison, stake: Stake, [a, b]: [&Typed; 2], list: &[Typed]) {
         self.compare(how, stake, a.into(), b.into());

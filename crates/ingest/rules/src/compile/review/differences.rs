@@ -9,7 +9,7 @@ use super::super::lower::Language;
 use super::super::query::{Form, ItemKind, Query, Scalar, Term};
 use super::super::report::{Report, Span};
 use super::Role;
-use super::types::{BLOB, ColumnType, INTEGER, NULL, NUMBER, REAL, TEXT, Type, Typed, Typing};
+use super::types::{BLOB, ColumnType, INTEGER, NULL, NUMBER, REAL, SourceTable, TEXT, Type, Typed, Typing};
 use crate::expr::{Expr, Function};
 use crate::plan::Document;
 
@@ -431,4 +431,17 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
     };
     typed.expr.any_leaf(|term| *term == Term::Document(Document::Claims))
         && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
+}
+
+pub fn check_entry_names(query: &Query, tables: &[&SourceTable], report: &mut Report) {
+    for (_, name) in query.notes.iter().filter(|(form, _)| *form == Form::EntryInEntry) {
+        if tables.iter().any(|it| it.schema == "public" && name.value == Expr::text(&it.name)) {
+            let there = "inside a `with` entry, it reads the table of this name, and not the other entry";
+            report.differs(
+                &name.span,
+                there,
+                "for the table, put `public.` before it; otherwise rename the entry",
+            );
+        }
+    }
 }

@@ -6,7 +6,7 @@ use indexmap::IndexSet;
 use super::super::lower::Language;
 use super::super::report::{Problem, Report};
 use super::{SourceTable, Split, review_queries};
-use crate::plan::{Step, Stream};
+use crate::plan::Stream;
 use crate::{DefinitionKind, Diagnostic, Plan, Severity, TablePattern};
 
 /// An error for which a deploy would refuse the plan, and one definition that cannot be served because of it.
@@ -48,11 +48,7 @@ impl Plan {
     /// The stream's definitions that read the tables at fault, or else those that the query may give out. Other streams
     /// may share a lookup, so it is not blamed for a query that merely uses it.
     fn culprits(&self, stream: &Stream, split: &Split, causes: &[&TablePattern]) -> Vec<usize> {
-        let lookups =
-            stream.grants.iter().flat_map(|grant| &grant.route.steps).filter_map(|step| match step {
-                Step::Lookup { definition, .. } => Some(*definition),
-                Step::Require(_) | Step::Each(_) => None,
-            });
+        let lookups = stream.grants.iter().flat_map(|grant| grant.route.lookups());
         let all: IndexSet<_> = stream.grants.iter().map(|grant| grant.definition).chain(lookups).collect();
         let reads = |definition, patterns: &[_]| self.tables_among(definition, patterns).next().is_some();
         let readers = Vec::from_iter(all.iter().copied().filter(|&it| reads(it, causes)));

@@ -22,7 +22,7 @@ pub use self::faults::Fault;
 pub use self::synced::ClientType;
 pub use self::types::{ColumnType, SourceColumn, SourceTable};
 use self::types::{Type, Typed, Typing};
-use super::branch::Branch;
+use super::branch::{Branch, Inner};
 use super::dialect::Dialect;
 use super::lower::Language;
 use super::query::{ItemKind, Query, Source};
@@ -88,6 +88,7 @@ fn review_queries<'q>(
 ) {
     let mut parameters = BTreeMap::new();
     for split in queries {
+        differences::check_entry_names(&split.query, tables, report);
         for tables in one_match_at_a_time(split, tables) {
             review_query(split, &Typing::new(&split.query, &tables, &parameters), report);
         }
@@ -173,6 +174,9 @@ fn review_query<'q, 't>(
             selected.push((name.as_str(), typed.of));
         }
     }
+    for inner in branches.iter().flat_map(|branch| branch.inner(&query.sources)) {
+        review_inner(query, &inner, typing, report);
+    }
     if query.language != Language::Parameters {
         columns::check(query, typing, report);
     }
@@ -183,6 +187,26 @@ fn review_query<'q, 't>(
         missing_claims::check(query, branch, &typing, report);
     }
     selected
+}
+
+/// PowerSync has no trees or denials, so it cannot differ in them.
+fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Report) {
+    let (options, stake) = (query.options, if inner.is_negated { Stake::False } else { Stake::True });
+    for test in &inner.branch.tests {
+        let (mut judge, typed) = (Judge { options, span: &test.span, report }, typing.of(&test.value));
+        judge.check(&typed, Role::Condition, stake);
+        if inner.is_negated {
+            judge.check_denying(&typed);
+        }
+    }
+    for (values, span) in inner.selected.iter() {
+        for value in *values {
+            Judge { options, span, report }.check(&typing.of(value), Role::Compared, Stake::Either);
+        }
+    }
+    if !inner.is_negated {
+        missing_claims::check(query, inner.branch, typing, report);
+    }
 }
 
 impl Role {

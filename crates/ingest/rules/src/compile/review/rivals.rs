@@ -161,6 +161,13 @@ impl Conditions {
             }
             _ => vec![(spell(test), "1".into())],
         });
-        Self { tests: tests().map(spell).collect(), pinned: pinned.collect() }
+        let inner = branch.inner(&query.sources).into_iter().map(|it| {
+            format!(
+                "{} {:?}",
+                it.is_negated,
+                Vec::from_iter(it.branch.tests.iter().map(|test| spell(&test.value)))
+            )
+        });
+        Self { tests: tests().map(spell).chain(inner).collect(), pinned: pinned.collect() }
     }
 }

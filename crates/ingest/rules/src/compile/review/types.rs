@@ -176,8 +176,8 @@ impl Typed<'_, '_> {
 pub struct Typing<'t, 'p> {
     /// For each source, the tables that match it.
     tables: Vec<Vec<&'t SourceTable>>,
-    /// For each source that is an array, the type of its elements.
-    elements: Vec<Type<'t>>,
+    /// For each source that is an array, the type of its elements. For a tree, those of its columns.
+    elements: Vec<Vec<Type<'t>>>,
     parameters: &'p BTreeMap<&'p str, Type<'t>>,
     not_null: HashSet<Term>,
 }
@@ -191,10 +191,15 @@ impl<'t, 'p> Typing<'t, 'p> {
                 Source::Table(table) => {
                     let matching =
                         all.iter().copied().filter(|it| table.pattern.matches(&it.schema, &it.name));
-                    (matching.collect(), Type::default())
+                    (matching.collect(), Vec::new())
                 }
                 Source::Each { array, .. } => {
-                    (Vec::new(), Type { is_double: true, ..typing.of(array).of.element() })
+                    (Vec::new(), vec![Type { is_double: true, ..typing.of(array).of.element() }])
+                }
+                // As in Postgres, the first side of the UNION decides them.
+                Source::Tree(tree) => {
+                    let first = tree.seeds.first().into_iter().flat_map(|arm| &arm.values);
+                    (Vec::new(), first.map(|value| typing.of(value).of).collect())
                 }
             };
             typing.tables.push(tables);
@@ -255,7 +260,9 @@ impl<'t, 'p> Typing<'t, 'p> {
                 columns.map(of).reduce(Type::or)
             }
             Term::Field(..) => Some(Type::plain(TEXT)),
-            Term::Element(id) => Some(self.elements[*id]),
+            Term::Element(id) => Some(self.elements[*id][0]),
+            Term::Cell(id, column) => self.elements[*id].get(*column).copied(),
+            Term::Argument(_) => None,
             Term::Document(_) => Some(Type { is_double: true, ..Type::of_class(&ColumnType::Json, false) }),
             Term::Parameter(name) => self.parameters.get(name.as_str()).copied(),
         };

@@ -1,7 +1,9 @@
 //! The request side: follows each grant's route through the lookups, to the buckets that a tablet may read.
 //!
-//! An expression that fails here grants nothing. Time and memory are bounded by [`Limits`], whatever the
+//! An expression that fails here grants nothing, and in a denial it denies. Time and memory are bounded by [`Limits`], whatever the
 //! request and the lookups hold.
+
+mod inner;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +12,11 @@ use std::rc::Rc;
 use bucketsync_model::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::encode::{push_keys, read_tuple};
-use crate::expr::{Expr, Outcome, is_true, json};
-use crate::plan::{Grant, Slot, Step};
+use self::inner::Results;
+pub(crate) use self::inner::Verdict;
+use crate::encode::{UNKNOWN_ROW, push_keys, read_tuple};
+use crate::expr::{Expr, Failure, Outcome, is_true, json};
+use crate::plan::{Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 use crate::{Plan, Querier, Reference};
 
@@ -122,7 +126,8 @@ impl Querier {
     /// The tablet's buckets, each once, sorted by definition and parameters.
     ///
     /// `lookup(definition, key, visit)` calls `visit` with the `data` of each live row in that lookup bucket.
-    /// It is asked for each bucket at most once a call. Giving no rows only ever shrinks the result.
+    /// It is asked for each bucket at most once a call. Fewer rows of a lookup that [denies](crate::Definition::denies)
+    /// can give more buckets, so visit [`UNKNOWN_ROW`] wherever rows may be missing.
     pub fn resolve(
         &self,
         plan: &Plan,
@@ -146,7 +151,7 @@ impl Querier {
     /// Adding or removing the rows changes [`Querier::reach`] by just this, in time that does not grow with the lookup's
     /// other rows.
     ///
-    /// `None` if one query looks up this definition twice.
+    /// `None` if one query looks up this definition twice, or has it beside a tree or a denial, where paths do not add up.
     pub fn reach_through(
         &self,
         plan: &Plan,
@@ -156,7 +161,13 @@ impl Querier {
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Result<Option<Reached>, LimitError> {
         let steps = |grant| lookups_of(grant).filter(|&(_, each)| each == definition).map(|(step, _)| step);
-        if self.active(plan).flat_map(|active| &active.stream.grants).any(|grant| steps(grant).count() > 1) {
+        let is_beside_inner =
+            |route: &Route| route.has_inner_routes() && route.lookups().contains(&definition);
+        if self
+            .active(plan)
+            .flat_map(|active| &active.stream.grants)
+            .any(|grant| steps(grant).count() > 1 || is_beside_inner(&grant.route))
+        {
             return Ok(None);
         }
         let (mut search, bucket) = (Search::new(limits, &mut lookup, None), (definition, key.to_owned()));
@@ -186,7 +197,7 @@ impl Querier {
     pub fn granted_through(&self, plan: &Plan, is_lookup: impl Fn(usize) -> bool) -> BTreeSet<usize> {
         let grants = self.active(plan).flat_map(|active| &active.stream.grants);
         grants
-            .filter(move |grant| lookups_of(grant).any(|(_, lookup)| is_lookup(lookup)))
+            .filter(move |grant| grant.route.lookups().into_iter().any(&is_lookup))
             .map(|grant| grant.definition)
             .collect()
     }
@@ -219,19 +230,24 @@ impl Querier {
     }
 
     fn walks<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = Walk<'a>> {
-        let connection_values = &*self.connection_values;
         self.active(plan).flat_map(move |active| {
             let (stream, grants) = (active.name, &active.stream.grants);
             active.instances().flat_map(move |instance| {
-                grants.iter().map(move |grant| Walk {
-                    stream,
-                    grant,
-                    instance,
-                    connection_values,
-                    fresh_start: fresh_start(grant),
-                })
+                grants.iter().map(move |grant| self.walk(plan, stream, grant, instance))
             })
         })
+    }
+
+    pub(crate) fn walk<'a>(
+        &'a self,
+        plan: &'a Plan,
+        stream: &'a str,
+        grant: &'a Grant,
+        instance: Instance<'a>,
+    ) -> Walk<'a> {
+        let (route, connection_values, fresh_start) =
+            (&grant.route, &*self.connection_values, fresh_start(grant));
+        Walk { plan, stream, grant, route, arguments: None, instance, connection_values, fresh_start }
     }
 }
 
@@ -252,8 +268,10 @@ fn lookups_of(grant: &Grant) -> impl DoubleEndedIterator<Item = (usize, usize)> 
 /// Whether nothing after this step reads what the steps before it produced.
 fn starts_afresh(Grant { route, .. }: &Grant, start: usize) -> bool {
     let later = route.steps[start + 1..].iter().flat_map(|step| match step {
-        Step::Require(exprs) | Step::Lookup { key: exprs, .. } => &exprs[..],
-        Step::Each(array) => std::slice::from_ref(array),
+        Step::Require(exprs) | Step::Lookup { key: exprs, .. } => exprs.iter().collect(),
+        Step::Each(array) => vec![array],
+        Step::Tree(_) => Vec::new(),
+        Step::Unless(denials) => denials.iter().flat_map(|it| it.arguments.iter().chain(&it.probe)).collect(),
     });
     let mut reads_earlier = false;
     for expr in later.chain(&route.parameters) {
@@ -269,7 +287,7 @@ fn fresh_start(grant: &Grant) -> Option<(usize, usize)> {
     lookups_of(grant).next_back().filter(|&(step, _)| starts_afresh(grant, step))
 }
 
-struct Search<'a> {
+pub(crate) struct Search<'a> {
     limits: Limits,
     steps: usize,
     /// Towards [`Limits::bytes`].
@@ -285,13 +303,22 @@ struct Search<'a> {
     /// Those would all find the same, so they are followed together.
     repeats: BTreeMap<String, u32>,
     found: Found,
+    /// What the innermost tree or denial has come to so far.
+    results: Results,
+    /// What each of the current walk's trees and denials came to, by its address and its arguments.
+    known_results: BTreeMap<(usize, String), Rc<Results>>,
     reasons: Option<&'a mut Vec<Explanation>>,
 }
 
 /// One grant, followed for one subscription.
-struct Walk<'a> {
+#[derive(Clone, Copy)]
+pub(crate) struct Walk<'a> {
+    plan: &'a Plan,
     stream: &'a str,
     grant: &'a Grant,
+    /// The grant's own, or one of a tree or a denial in it. Only those have `arguments`.
+    route: &'a Route,
+    arguments: Option<&'a [Value<'a>]>,
     instance: Instance<'a>,
     connection_values: &'a [InputValue],
     fresh_start: Option<(usize, usize)>,
@@ -303,11 +330,24 @@ struct Frame<'a> {
     values: &'a [Value<'a>],
     /// The lookup bucket and the row that the values are from.
     source: Option<(&'a BucketRef, &'a str)>,
+    /// For a row of a tree, the lookup rows that led to it.
+    trail: &'a [LookupRow],
     outer: Option<&'a Frame<'a>>,
 }
 
 fn frames<'a>(innermost: Option<&'a Frame<'a>>) -> impl Iterator<Item = &'a Frame<'a>> {
     std::iter::successors(innermost, |frame| frame.outer)
+}
+
+/// The lookup rows on the way to a frame, first to last.
+fn trail(frame: Option<&Frame>) -> Vec<LookupRow> {
+    let Some(Frame { source, trail: own, outer, .. }) = frame else { return Vec::new() };
+    let row = source.map(|((definition, key), row)| LookupRow {
+        definition: *definition,
+        key: key.clone(),
+        row: row.to_owned(),
+    });
+    trail(*outer).into_iter().chain(own.iter().cloned()).chain(row).collect()
 }
 
 impl Walk<'_> {
@@ -320,6 +360,7 @@ impl Walk<'_> {
             let value = match *slot {
                 Slot::Connection(index) => self.connection_values[index].as_ref().ok(),
                 Slot::Subscription(index) => self.instance.values[index].as_ref().ok(),
+                Slot::Argument(index) => self.arguments.and_then(|arguments| arguments.get(index)),
                 Slot::Produced { step, column } => {
                     frames(frame).find(|frame| frame.step == step).and_then(|frame| frame.values.get(column))
                 }
@@ -328,10 +369,10 @@ impl Walk<'_> {
         })
     }
 
-    fn key(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Option<String> {
+    fn key(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Result<Option<String>, Failure> {
         // Enough for a UUID.
         let mut key = String::with_capacity(40);
-        push_keys(&mut key, values.iter().map(|value| self.eval(value, frame))).ok()?.then_some(key)
+        Ok(push_keys(&mut key, values.iter().map(|value| self.eval(value, frame)))?.then_some(key))
     }
 
     fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {
@@ -340,7 +381,7 @@ impl Walk<'_> {
 }
 
 impl<'a> Search<'a> {
-    fn new(limits: Limits, lookup: Lookup<'a>, reasons: Option<&'a mut Vec<Explanation>>) -> Self {
+    pub(crate) fn new(limits: Limits, lookup: Lookup<'a>, reasons: Option<&'a mut Vec<Explanation>>) -> Self {
         Self {
             limits,
             steps: 0,
@@ -351,6 +392,8 @@ impl<'a> Search<'a> {
             weight: 1,
             repeats: BTreeMap::new(),
             found: Found::new(),
+            results: Results::default(),
+            known_results: BTreeMap::new(),
             reasons,
         }
     }
@@ -376,6 +419,7 @@ impl<'a> Search<'a> {
     }
 
     fn walk(&mut self, walk: &Walk) -> Result<(), LimitError> {
+        self.known_results.clear();
         self.follow(walk, 0, None)?;
         self.follow_repeats(walk)
     }
@@ -438,27 +482,33 @@ impl<'a> Search<'a> {
     }
 
     fn follow(&mut self, walk: &Walk, step: usize, outer: Option<&Frame>) -> Result<(), LimitError> {
-        match walk.grant.route.steps.get(step) {
+        match walk.route.steps.get(step) {
             Some(Step::Require(conditions)) => {
                 self.weigh(walk, conditions, outer)?;
-                if conditions.iter().all(|each| walk.eval(each, outer).is_ok_and(|value| is_true(&value))) {
+                if conditions
+                    .iter()
+                    .all(|each| self.certain(walk.eval(each, outer)).is_some_and(|value| is_true(&value)))
+                {
                     self.follow(walk, step + 1, outer)?;
                 }
             }
             Some(Step::Each(array)) => {
                 self.weigh(walk, std::slice::from_ref(array), outer)?;
-                let array = walk.eval(array, outer).unwrap_or_default();
-                for element in json::elements(&array).unwrap_or_default() {
+                let array = self.certain(walk.eval(array, outer)).unwrap_or_default();
+                for element in self.certain(json::elements(&array)).unwrap_or_default() {
                     self.follow(
                         walk,
                         step + 1,
-                        Some(&Frame { step, values: &[element], source: None, outer }),
+                        Some(&Frame { step, values: &[element], source: None, trail: &[], outer }),
                     )?;
                 }
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
-                let Some(key) = walk.key(key, outer) else { return Ok(()) };
+                let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };
+                if walk.arguments.is_some() {
+                    self.note_unfiled_rows(walk, *definition, &key)?;
+                }
                 let may_repeat = walk.fresh_start == Some((step, *definition)) && outer.is_some();
                 let lookup = (*definition, key);
                 if !(may_repeat && self.is_repeat(&lookup.1)) {
@@ -466,9 +516,27 @@ impl<'a> Search<'a> {
                 }
                 self.count_path(&lookup, outer);
             }
+            Some(Step::Tree(tree)) => {
+                for row in self.grow(walk, tree)?.rows.values() {
+                    self.follow(
+                        walk,
+                        step + 1,
+                        Some(&Frame { step, values: &row.values, source: None, trail: &row.trail, outer }),
+                    )?;
+                }
+            }
+            Some(Step::Unless(denials)) => {
+                for denial in denials {
+                    if !matches!(self.judge(walk, denial, |it| walk.eval(it, outer))?, Verdict::Passes) {
+                        return Ok(());
+                    }
+                }
+                self.follow(walk, step + 1, outer)?;
+            }
+            None if walk.arguments.is_some() => self.add_result(walk, outer)?,
             None => {
                 self.weigh(walk, &walk.grant.route.parameters, outer)?;
-                if let Some(parameters) = walk.key(&walk.grant.route.parameters, outer) {
+                if let Ok(Some(parameters)) = walk.key(&walk.grant.route.parameters, outer) {
                     self.grant(walk, parameters, outer)?;
                 }
             }
@@ -484,8 +552,13 @@ impl<'a> Search<'a> {
         outer: Option<&Frame>,
     ) -> Result<(), LimitError> {
         for row in self.rows(walk, bucket)?.iter() {
-            let Ok(values) = &read_tuple(row) else { continue };
-            self.follow(walk, step + 1, Some(&Frame { step, values, source: Some((bucket, row)), outer }))?;
+            let values = if row == UNKNOWN_ROW { Err("it is not known") } else { read_tuple(row) };
+            let Some(values) = &self.certain(values) else { continue };
+            self.follow(
+                walk,
+                step + 1,
+                Some(&Frame { step, values, source: Some((bucket, row)), trail: &[], outer }),
+            )?;
         }
         Ok(())
     }
@@ -530,15 +603,6 @@ impl<'a> Search<'a> {
             references.push(reference);
             bytes += REFERENCE_BYTES;
             if let Some(reasons) = &mut self.reasons {
-                let sources = frames(frame).filter_map(|frame| frame.source);
-                let mut lookups: Vec<_> = sources
-                    .map(|((definition, key), row)| LookupRow {
-                        definition: *definition,
-                        key: key.clone(),
-                        row: row.to_owned(),
-                    })
-                    .collect();
-                lookups.reverse();
                 reasons.push(Explanation {
                     definition,
                     parameters: entry.key().1.clone(),
@@ -547,7 +611,7 @@ impl<'a> Search<'a> {
                     reference,
                     query: walk.grant.origin.query.to_string(),
                     line: walk.grant.origin.line,
-                    lookups,
+                    lookups: trail(frame),
                 });
             }
         }

@@ -6,16 +6,23 @@ use bucketsync_model::Value;
 
 use crate::encode::{push_keys, read_tuple};
 use crate::expr::{Expr, Outcome, is_true, json};
-use crate::plan::{Document, Grant, Slot, Step, Stream};
+use crate::plan::{Denial, Document, Grant, Route, Slot, Step, Stream, Tree};
 use crate::querier::InputValue;
+use crate::resolve::{Search, Verdict, Walk};
 use crate::selection::Field;
-use crate::{Limits, Plan, Querier, TablePattern};
+use crate::{Limits, LookupRow, Plan, Querier, TablePattern};
 
 const KEYS_NAMED: usize = 5;
 
 type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
-/// The values that each step so far has produced.
-type Path = Vec<Vec<Value<'static>>>;
+
+#[derive(Clone, Default)]
+struct Path {
+    /// The values that each step so far has produced.
+    values: Vec<Vec<Value<'static>>>,
+    /// Why it was denied. It goes on even so, to show whether that mattered.
+    denial: Option<String>,
+}
 
 impl Plan {
     /// For each definition, the ways in which its buckets are given out, with each lookup known only by its table. They can be
@@ -31,30 +38,9 @@ impl Plan {
     pub(crate) fn described_grants(&self) -> impl Iterator<Item = (&Grant, String)> {
         self.streams.iter().flat_map(move |(name, stream)| {
             stream.grants.iter().map(move |grant| {
-                let words = Words { plan: self, stream, grant };
-                // Two lookups may be of one table, so its name does not say which step a value comes from.
-                let spell = |exprs: &[Expr<Slot>]| {
-                    let mut steps = Vec::new();
-                    for expr in exprs {
-                        expr.visit_leaves(&mut |slot| {
-                            if let Slot::Produced { step, .. } = slot {
-                                steps.push(*step);
-                            }
-                        });
-                    }
-                    format!("{} {steps:?}", words.all(exprs))
-                };
-                let steps = grant.route.steps.iter().map(|step| match step {
-                    Step::Require(conditions) => format!("if {}", spell(conditions)),
-                    Step::Each(array) => format!("each of {}", spell(std::slice::from_ref(array))),
-                    Step::Lookup { definition, key } => {
-                        format!("{} by {}", words.table(*definition), spell(key))
-                    }
-                });
-                let (steps, parameters) =
-                    (steps.collect::<Vec<_>>().join("; "), spell(&grant.route.parameters));
+                let words = Words { plan: self, stream, route: &grant.route };
                 let to_whom = if stream.is_default { "everyone" } else { name };
-                (grant, format!("{} {to_whom}: {steps}: {parameters}", stream.is_default))
+                (grant, format!("{} {to_whom}: {}", stream.is_default, words.route()))
             })
         })
     }
@@ -78,7 +64,7 @@ impl Plan {
                     Step::Lookup { definition, key } => {
                         is_open(key) && unconditional(*definition).count() > 0
                     }
-                    Step::Require(_) | Step::Each(_) => false,
+                    Step::Require(_) | Step::Each(_) | Step::Tree(_) | Step::Unless(_) => false,
                 })
         });
         grants.flat_map(|grant| unconditional(grant.definition)).map(|selection| &selection.table).collect()
@@ -105,9 +91,14 @@ impl Querier {
                     deny("the tablet does not subscribe to it");
                 }
                 for instance in active.iter().flat_map(|active| active.instances()) {
-                    let words = Words { plan, stream, grant };
-                    let trace =
-                        Trace { words, connection: &self.connection_values, subscription: instance.values };
+                    let words = Words { plan, stream, route: &grant.route };
+                    let walk = self.walk(plan, name, grant, instance);
+                    let trace = Trace {
+                        words,
+                        walk,
+                        connection: &self.connection_values,
+                        subscription: instance.values,
+                    };
                     deny(&trace.follow(limits, wanted, &mut lookup));
                 }
             }
@@ -119,21 +110,77 @@ impl Querier {
 struct Words<'a> {
     plan: &'a Plan,
     stream: &'a Stream,
-    grant: &'a Grant,
+    route: &'a Route,
 }
 
 impl Words<'_> {
+    fn route(&self) -> String {
+        // Two lookups may be of one table, so its name does not say which step a value comes from.
+        let spell = |exprs: &[Expr<Slot>]| {
+            let mut steps = Vec::new();
+            for expr in exprs {
+                expr.visit_leaves(&mut |slot| {
+                    if let Slot::Produced { step, .. } = slot {
+                        steps.push(*step);
+                    }
+                });
+            }
+            format!("{} {steps:?}", self.all(exprs))
+        };
+        let inner = |route| Words { route, ..*self }.route();
+        let steps = self.route.steps.iter().map(|step| match step {
+            Step::Require(conditions) => format!("if {}", spell(conditions)),
+            Step::Each(array) => format!("each of {}", spell(std::slice::from_ref(array))),
+            Step::Lookup { definition, key } => format!("{} by {}", self.table(*definition), spell(key)),
+            Step::Tree(tree) => format!(
+                "tree {:?}",
+                [&tree.seeds, &tree.rounds].map(|it| Vec::from_iter(it.iter().map(inner)))
+            ),
+            Step::Unless(denials) => {
+                let denials =
+                    denials.iter().map(|it| [spell(&it.arguments), inner(&it.route), spell(&it.probe)]);
+                format!("unless {:?}", Vec::from_iter(denials))
+            }
+        });
+        format!("{}: {}", steps.collect::<Vec<_>>().join("; "), spell(&self.route.parameters))
+    }
+
+    fn tree(&self, tree: &Tree) -> String {
+        format!("the recursive query{}", self.of_tables(tree.lookups()))
+    }
+
+    fn of_tables(&self, lookups: Vec<usize>) -> String {
+        let tables = Vec::from_iter(BTreeSet::from_iter(lookups.into_iter().map(|it| self.table(it))));
+        if tables.is_empty() { String::new() } else { format!(" of {}", tables.join(" and ")) }
+    }
+
+    /// Why a denial stops a path, if it does.
+    fn verdict(&self, denial: &Denial, verdict: Verdict) -> Option<String> {
+        let why = match &verdict {
+            Verdict::Passes => return None,
+            Verdict::InDoubt => "cannot be evaluated for some row or input, and so it holds".into(),
+            Verdict::Denied(trail) if let Some(LookupRow { definition, key, row }) = trail.last() => {
+                let gives = if row == "[]" { String::new() } else { format!(", which gives {row}") };
+                format!("finds a {}{gives}", self.wanted_row(*definition, &[key.clone()].into()))
+            }
+            Verdict::Denied(_) => "holds".into(),
+        };
+        Some(format!("it is denied: the negated subquery{} {why}", self.of_tables(denial.route.lookups())))
+    }
+
     fn expr(&self, expr: &Expr<Slot>) -> String {
         let name = |slot: &Slot| match *slot {
             Slot::Connection(index) => self.plan.inputs[index].value.to_string(),
             Slot::Subscription(index) => self.stream.subscription_inputs[index].value.to_string(),
-            Slot::Produced { step, column } => match &self.grant.route.steps[step] {
+            Slot::Produced { step, column } => match &self.route.steps[step] {
                 Step::Lookup { definition, .. } => {
                     format!("<result {} from {}>", column + 1, self.table(*definition))
                 }
                 Step::Each(array) => format!("<an element of {}>", self.expr(array)),
-                Step::Require(_) => unreachable!("a condition produces nothing"),
+                Step::Tree(tree) => format!("<column {} of {}>", column + 1, self.tree(tree)),
+                Step::Require(_) | Step::Unless(_) => unreachable!("a condition produces nothing"),
             },
+            Slot::Argument(index) => format!("<argument {}>", index + 1),
         };
         expr.map_leaves(&mut |slot| Expr::Leaf(name(slot))).to_string()
     }
@@ -167,12 +214,12 @@ impl Words<'_> {
         let is_from_app = |slot: &Slot| match *slot {
             Slot::Connection(index) => self.plan.inputs[index].value.any_leaf(|it| *it != Document::Claims),
             Slot::Subscription(_) => true,
-            Slot::Produced { .. } => false,
+            Slot::Produced { .. } | Slot::Argument(_) => false,
         };
         let read = steps.iter().flat_map(|step| match step {
             Step::Lookup { key, .. } => &key[..],
             Step::Each(array) => std::slice::from_ref(array),
-            Step::Require(_) => &[],
+            Step::Require(_) | Step::Tree(_) | Step::Unless(_) => &[],
         });
         match &read.filter(|expr| expr.any_leaf(is_from_app)).cloned().collect::<Vec<_>>()[..] {
             [] => String::new(),
@@ -184,13 +231,14 @@ impl Words<'_> {
 /// One grant, followed for one subscription a whole step at a time, to find the first step that no path gets past.
 struct Trace<'a> {
     words: Words<'a>,
+    walk: Walk<'a>,
     connection: &'a [InputValue],
     subscription: &'a [InputValue],
 }
 
 impl Trace<'_> {
     fn follow(&self, limits: Limits, wanted: &BTreeSet<String>, lookup: Lookup) -> String {
-        let (route, mut paths) = (&self.words.grant.route, vec![Path::new()]);
+        let (route, mut paths) = (self.words.route, vec![Path::default()]);
         // A parameter that comes straight from the request is at fault whatever the lookups hold.
         let is_direct = |expr: &Expr<Slot>| !expr.any_leaf(|slot| matches!(slot, Slot::Produced { .. }));
         if let Some(why) = self.unfit_parameter(wanted, &paths, is_direct, &BTreeMap::new()) {
@@ -201,7 +249,9 @@ impl Trace<'_> {
             let (mut next, mut keys) = (Vec::new(), BTreeSet::new());
             let mut go_on = |path: &Path, values: Vec<Value>| {
                 if next.len() <= most {
-                    next.push([&path[..], &[values.into_iter().map(Value::into_owned).collect()]].concat());
+                    let mut path = path.clone();
+                    path.values.push(values.into_iter().map(Value::into_owned).collect());
+                    next.push(path);
                 }
             };
             let why = match step {
@@ -212,8 +262,37 @@ impl Trace<'_> {
                             return format!("`{}` is not true", self.words.expr(condition));
                         }
                     }
-                    paths.iter_mut().for_each(|path| path.push(Vec::new()));
+                    paths.iter_mut().for_each(|path| path.values.push(Vec::new()));
                     continue;
+                }
+                Step::Unless(denials) => {
+                    let mut reasons = Vec::new();
+                    let mut search = Search::new(limits, &mut *lookup, Some(&mut reasons));
+                    for path in &mut paths {
+                        let mut judge = |denial| match search
+                            .judge(&self.walk, denial, |it| self.eval(it, path).map(Value::into_owned))
+                        {
+                            Ok(verdict) => self.words.verdict(denial, verdict),
+                            Err(error) => Some(error.to_string()),
+                        };
+                        path.denial = path.denial.clone().or_else(|| denials.iter().find_map(&mut judge));
+                        path.values.push(Vec::new());
+                    }
+                    continue;
+                }
+                Step::Tree(tree) => {
+                    let grown = match Search::new(limits, &mut *lookup, None).grow(&self.walk, tree) {
+                        Ok(grown) => grown,
+                        Err(error) => return error.to_string(),
+                    };
+                    for (path, row) in paths
+                        .iter()
+                        .flat_map(|path| grown.rows.values().map(move |row| (path, row)))
+                        .take(most + 1)
+                    {
+                        go_on(path, row.values.clone());
+                    }
+                    format!("{} has no row to start from", self.words.tree(tree))
                 }
                 Step::Each(array) => {
                     for path in &paths {
@@ -248,6 +327,11 @@ impl Trace<'_> {
                 _ => paths = next,
             }
         }
+        let is_wanted =
+            |path: &&Path| self.key(&route.parameters, path).is_some_and(|key| wanted.contains(&key));
+        if let Some(denial) = paths.iter().filter(is_wanted).find_map(|path| path.denial.clone()) {
+            return denial;
+        }
         self.unfit_parameter(wanted, &paths, |_| true, &searched).unwrap_or_else(|| {
             let given = paths.iter().filter_map(|path| self.key(&route.parameters, path)).collect();
             let parameters = self.words.all(&route.parameters);
@@ -264,7 +348,7 @@ impl Trace<'_> {
         is_known: impl Fn(&Expr<Slot>) -> bool,
         searched: &BTreeMap<usize, String>,
     ) -> Option<String> {
-        let route = &self.words.grant.route;
+        let route = self.words.route;
         route.parameters.iter().enumerate().filter(|(_, expr)| is_known(expr)).find_map(|(nth, expr)| {
             let alone = std::slice::from_ref(expr);
             let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
@@ -292,7 +376,8 @@ impl Trace<'_> {
             let value = match *slot {
                 Slot::Connection(index) => self.connection[index].as_ref().ok(),
                 Slot::Subscription(index) => self.subscription[index].as_ref().ok(),
-                Slot::Produced { step, column } => path[step].get(column),
+                Slot::Produced { step, column } => path.values[step].get(column),
+                Slot::Argument(_) => None,
             };
             value.map(Value::borrowed).ok_or("an input has no value")
         })

@@ -1,0 +1,33 @@
+//! Keeps a sync config from being deployed while some node could not read it.
+//!
+//! A node that is away cannot be asked. If it comes back without an upgrade, it serves no tablet.
+
+use bucketsync_cluster::Cluster;
+use bucketsync_ingest::{Refusal, Request};
+use bucketsync_rules::{Plan, Revision};
+
+use crate::node::blocking;
+
+pub fn proposed_config(request: &Request) -> Option<&str> {
+    match request {
+        Request::Deploy { config }
+        | Request::DeployBeforeMigration { config }
+        | Request::OfferConfig { config, .. } => Some(config),
+        Request::Preview(preview) => Some(&preview.config),
+        _ => None,
+    }
+}
+
+/// A config that does not compile passes, since the leader says what is wrong with it.
+pub async fn check(cluster: &Cluster, config: String) -> Result<(), Refusal> {
+    if !blocking(move || Plan::compile(&config).is_ok_and(|plan| plan.revision() == Revision::Current)).await
+    {
+        return Ok(());
+    }
+    match cluster.revisions().await.into_iter().find(|(_, revision)| *revision == Some(0)) {
+        Some((name, _)) => Err(Refusal::Invalid(format!(
+            "{name} runs an earlier release, which cannot read this sync config. Fix: upgrade every node first"
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,164 @@
+//! Follows the routes within a route: those of its trees and its denials.
+//!
+//! Each comes to a set of results. A failure on the way leaves that set in doubt, and with it every set around it. A denial
+//! in doubt holds.
+
+use std::rc::Rc;
+
+use bucketsync_model::Value;
+use indexmap::IndexMap;
+
+use super::{BYTES_PER_STEP, Frame, LimitError, LookupRow, Search, Walk, trail};
+use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
+use crate::expr::{Expr, Failure, Outcome};
+use crate::plan::{Denial, Route, Slot, Tree};
+
+/// Of a longer way through a tree, an explanation has the start and the end.
+const MAX_TRAIL: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Results {
+    /// By their [`identity`], in the order in which they were found.
+    pub rows: IndexMap<String, Row>,
+    /// Whether there may be others.
+    is_in_doubt: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Row {
+    pub values: Vec<Value<'static>>,
+    /// Empty unless the search gives reasons.
+    pub trail: Vec<LookupRow>,
+}
+
+/// What a denial makes of one path.
+pub(crate) enum Verdict {
+    Passes,
+    Denied(Vec<LookupRow>),
+    InDoubt,
+}
+
+/// Equal for rows that `UNION` takes for one.
+fn identity(values: &[Value]) -> String {
+    let mut text = String::new();
+    for value in values {
+        push_key(&mut text, value);
+        text.push(',');
+    }
+    text
+}
+
+impl<'a> Walk<'a> {
+    fn inner(&self, route: &'a Route, arguments: &'a [Value<'a>]) -> Self {
+        Self { route, arguments: Some(arguments), fresh_start: None, ..*self }
+    }
+}
+
+impl Search<'_> {
+    /// A search in breadth, in which the rows so far are both the queue and the visited set. So a cycle ends it.
+    pub(crate) fn grow(&mut self, walk: &Walk, tree: &Tree) -> Result<Rc<Results>, LimitError> {
+        self.gather((std::ptr::from_ref(tree).addr(), String::new()), |search| {
+            tree.seeds.iter().try_for_each(|seed| search.follow(&walk.inner(seed, &[]), 0, None))?;
+            let mut followed = 0;
+            while let Some(Row { values, trail }) =
+                search.results.rows.get_index(followed).map(|(_, row)| row.clone())
+            {
+                let start = Frame { step: usize::MAX, values: &[], source: None, trail: &trail, outer: None };
+                tree.rounds
+                    .iter()
+                    .try_for_each(|round| search.follow(&walk.inner(round, &values), 0, Some(&start)))?;
+                followed += 1;
+            }
+            Ok(())
+        })
+    }
+
+    /// `eval` gives the values of the path that is judged.
+    pub(crate) fn judge<'v>(
+        &mut self,
+        walk: &Walk,
+        denial: &'v Denial,
+        eval: impl Fn(&'v Expr<Slot>) -> Outcome<'v>,
+    ) -> Result<Verdict, LimitError> {
+        let values = [&denial.arguments, &denial.probe]
+            .map(|it| self.certain(it.iter().map(&eval).collect::<Result<Vec<_>, _>>()));
+        let [Some(arguments), Some(probe)] = values else { return Ok(Verdict::InDoubt) };
+        let (given, wanted) = (identity(&arguments), identity(&probe));
+        self.spend(walk, 1 + (given.len() + wanted.len()) / BYTES_PER_STEP)?;
+        if probe.contains(&Value::Null) {
+            return Ok(Verdict::Passes);
+        }
+        let results = self.gather((std::ptr::from_ref(denial).addr(), given), |search| {
+            search.follow(&walk.inner(&denial.route, &arguments), 0, None)
+        })?;
+        Ok(match results.rows.get(&wanted) {
+            Some(row) => Verdict::Denied(row.trail.clone()),
+            None if results.is_in_doubt => Verdict::InDoubt,
+            None => Verdict::Passes,
+        })
+    }
+
+    /// The results that `follow` comes to. It is called once for each `key`, as far as memory allows.
+    fn gather(
+        &mut self,
+        key: (usize, String),
+        follow: impl FnOnce(&mut Self) -> Result<(), LimitError>,
+    ) -> Result<Rc<Results>, LimitError> {
+        let results = match self.known_results.get(&key) {
+            Some(known) => known.clone(),
+            None => {
+                let outer = std::mem::take(&mut self.results);
+                follow(self)?;
+                let results = Rc::new(std::mem::replace(&mut self.results, outer));
+                if key.1.is_empty() || self.known_results.len() < self.limits.lookup_results {
+                    self.known_results.insert(key, results.clone());
+                }
+                results
+            }
+        };
+        self.results.is_in_doubt |= results.is_in_doubt;
+        Ok(results)
+    }
+
+    pub(super) fn add_result(&mut self, walk: &Walk, frame: Option<&Frame>) -> Result<(), LimitError> {
+        self.weigh(walk, &walk.route.parameters, frame)?;
+        let values = walk.route.parameters.iter().map(|it| walk.eval(it, frame).map(Value::into_owned));
+        let Some(values) = self.certain(values.collect::<Result<Vec<_>, _>>()) else { return Ok(()) };
+        let identity = identity(&values);
+        self.spend(walk, identity.len() / BYTES_PER_STEP)?;
+        self.results.rows.entry(identity).or_insert_with(|| {
+            let mut trail = trail(frame.filter(|_| self.reasons.is_some()));
+            if trail.len() > MAX_TRAIL {
+                trail.drain(MAX_TRAIL / 2..trail.len() - MAX_TRAIL / 2);
+            }
+            Row { values, trail }
+        });
+        walk.check(
+            self.results.rows.len(),
+            self.limits.lookup_results,
+            "rows of a recursive or negated subquery",
+        )
+    }
+
+    /// Puts the current results in doubt if there is a failure.
+    pub(super) fn certain<T>(&mut self, outcome: Result<T, Failure>) -> Option<T> {
+        self.results.is_in_doubt |= outcome.is_err();
+        outcome.ok()
+    }
+
+    /// Puts the current results in doubt if a denial's lookup may lack a row that belongs under this key.
+    pub(super) fn note_unfiled_rows(
+        &mut self,
+        walk: &Walk,
+        definition: usize,
+        key: &str,
+    ) -> Result<(), LimitError> {
+        if walk.plan.definitions[definition].denies() {
+            let unfiled = (definition, UNKNOWN_KEY.to_owned());
+            let has_unfiled = !self.rows(walk, &unfiled)?.is_empty();
+            self.results.is_in_doubt |= has_unfiled || key.len() > MAX_PARAMETER_BYTES;
+            self.count_path(&unfiled, None);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! `NOT EXISTS` and `NOT IN`, where they have to fail closed. `against_sqlite` checks what they mean.
+
+use bucketsync_rules::{ColumnType, Limits, Plan, Schema, SourceColumn, SourceTable, UNKNOWN_ROW};
+use itertools::Itertools;
+use serde_json::{Value as Json, json};
+
+use crate::world::{World, compile, config, stream, user};
+
+fn unless(condition: &str) -> String {
+    stream(&format!(
+        "SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM blocks WHERE blocks.unit = t.unit AND {condition})"
+    ))
+}
+
+fn blocked_by(condition: &str, block: Json) -> World {
+    World::of(
+        &unless(condition),
+        json!({"t": [{"id": "a", "unit": 1}, {"id": "b", "unit": 2}], "blocks": [block]}),
+    )
+}
+
+#[test]
+fn a_denial_holds_wherever_it_cannot_be_evaluated() {
+    let broken = json!({"unit": 1, "who": "ada", "doc": "{"});
+    let ids = |condition| ["ada", "bo"].map(|who| blocked_by(condition, broken.clone()).ids(&user(who)));
+    assert_eq!(ids("who = auth.user_id()"), ["b", "a b"]);
+    assert_eq!(ids("who = auth.user_id() AND doc ->> 'on'"), ["", "a b"]);
+    assert_eq!(ids("doc ->> 'who' = auth.user_id()"), ["", ""]);
+    assert_eq!(ids("auth.user_id() IN doc"), ["", ""]);
+    assert_eq!(ids("who = auth.user_id() ->> 'name'"), ["", ""]);
+    assert_eq!(
+        ids("NOT EXISTS (SELECT 1 FROM blocks AS pardons WHERE pardons.doc ->> 'who' = auth.user_id())"),
+        ["", ""]
+    );
+    let world = blocked_by("who = auth.user_id()", broken);
+    assert_eq!(world.ids(&user(&"x".repeat(9000))), "");
+
+    let mut lookup = world.lookup();
+    let held =
+        world.querier(&user("bo")).resolve(&world.plan, Limits::default(), |definition, key, visit| {
+            match world.plan.definitions()[definition].denies() {
+                true => visit(UNKNOWN_ROW),
+                false => lookup(definition, key, visit),
+            }
+        });
+    assert_eq!(held.unwrap(), []);
+}
+
+#[test]
+fn a_users_deny_list_is_read_once_however_many_buckets_it_is_checked_against() {
+    let query = "SELECT * FROM t WHERE unit IN (SELECT unit FROM grants WHERE who = auth.user_id()) \
+                 AND unit NOT IN (SELECT unit FROM blocks WHERE who = auth.user_id())";
+    let rows = |count| (0..count).map(|unit| json!({"who": "ada", "unit": unit})).collect_vec();
+    let world = World::of(&stream(query), json!({"grants": rows(10_000), "blocks": rows(4_000)}));
+    let reached = world.querier(&user("ada")).reach(&world.plan, Limits::default(), world.lookup()).unwrap();
+    assert_eq!((reached.buckets.len(), reached.lookups.len()), (6_000, 5));
+}
+
+#[test]
+fn the_row_that_denies_a_bucket_is_named() {
+    let world = blocked_by("who = auth.user_id()", json!({"unit": 1, "who": "ada"}));
+    let (definition, parameters) =
+        world.buckets.iter().find(|(_, rows)| rows[0].id == "a").unwrap().0.clone();
+    let lookup = |definition, key: &str, visit: &mut dyn FnMut(&str)| world.lookup()(definition, key, visit);
+    let why = world.querier(&user("ada")).denials(
+        &world.plan,
+        Limits::default(),
+        (definition, &[parameters].into()),
+        lookup,
+    );
+    assert!(
+        why[0].ends_with(r#"finds a row of public.blocks with ["ada"] in `"who"`, which gives [1]"#),
+        "{why:?}"
+    );
+}
+
+#[test]
+fn a_narrower_denial_counts_as_giving_more() {
+    let [wide, narrow] =
+        ["who = auth.user_id()", "who = auth.user_id() AND active"].map(|it| compile(&unless(it)));
+    let schema = Schema { tables: &[], limits: &[] };
+    assert_eq!([&wide, &narrow].map(|it| it.excess_over(&wide, schema).len()), [0, 1]);
+}
+
+#[test]
+fn a_comparison_that_can_miss_is_an_error_in_a_denial() {
+    let who = SourceColumn {
+        name: "who".into(),
+        class: ColumnType::Integer,
+        type_name: "integer".into(),
+        is_nullable: false,
+    };
+    let blocks = SourceTable { schema: "public".into(), name: "blocks".into(), columns: vec![who] };
+    let plan = compile(&unless("who = auth.user_id()"));
+    let faults = plan.faults(&[blocks]);
+    assert!(faults.len() == 1 && plan.definitions()[faults[0].definition].denies(), "{faults:?}");
+}
+
+#[test]
+fn a_denial_in_a_data_query_or_too_deep_in_others_is_refused() {
+    let refusal = |config: String| Plan::compile(&config).unwrap_err().to_string();
+    assert!(
+        refusal(config(1, "SELECT * FROM t WHERE a NOT IN (SELECT a FROM u)")).contains("only one table")
+    );
+    let nested = |depth| {
+        unless(&format!("{}true{}", "NOT EXISTS (SELECT 1 FROM u WHERE ".repeat(depth), ")".repeat(depth)))
+    };
+    compile(&nested(3));
+    assert!(refusal(nested(4)).contains("more than 4 deep"));
+}
