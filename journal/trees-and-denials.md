@@ -50,11 +50,13 @@ The dry run reads a lookup's table once for each level, so from the fourth pass 
 
 ## Older nodes, and names
 
-These forms need revision 2 of the language, which a node of 0.3.0 refuses. One form changes its meaning: `FROM other_entry` inside a
+These forms need revision 2 of the language, which a node of 0.3.0 refuses. The check for such nodes was first in the admin route, but an
+older node forwards deploys without it, so it is the leader's. One form changes its meaning: `FROM other_entry` inside a
 `with` entry read a table. It still does in a stored config, and wherever the entry reads a table of its own name, as in
 `projects: SELECT id FROM projects …`. Those are the configs in which it can have worked by design.
 
 ## Tests
 
 `against_sqlite` draws trees and denials in any position. `trees_and_denials` in the operating tests compares every checkpoint with
-Postgres while leaders are killed.
+Postgres while leaders are killed. Its tests failed when the hold for a missing table, the sign of a row that does not fit, and the
+fall back from counting paths were taken out.

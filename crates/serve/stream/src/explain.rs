@@ -98,6 +98,10 @@ impl Hub {
         let outcome = work(&mut |definition, key, visit| {
             let (key, since) = (BucketKey::new(rules.bucket_name(definition, key)), since(definition));
             let rows = view.head(store, &key).and_then(|head| {
+                // It may have had rows then that have gone since.
+                if head.last_op > since && rules.plan.definitions()[definition].denies() {
+                    visit(bucketsync_rules::UNKNOWN_ROW);
+                }
                 view.puts_while(store, &key, head, |id, row| {
                     if id <= since {
                         visit(row.data);

@@ -99,7 +99,7 @@ impl<'a> Order<'a> {
     }
 
     /// Whether each of the branch's tables is reached from the user.
-    pub fn is_personal(mut self, branch: &Branch) -> bool {
+    pub fn stays_personal(mut self, branch: &Branch) -> bool {
         while self.next(branch).is_some() {}
         self.reached.iter().all(|(id, reach)| reach.root == Root::User || self.sources.table(*id).is_none())
     }

@@ -136,7 +136,7 @@ impl<R: Registry> Router<'_, R> {
             (Untied::new(denial, self.sources, true), Setting { denies: true, ..self.setting });
         let is_personal = list.arguments.is_empty()
             && Order::new(&list.branch, &list.results, &list.sources, setting.revision)
-                .is_personal(&list.branch);
+                .stays_personal(&list.branch);
         let Untied { branch, sources, arguments, results, probe } =
             if is_personal { list } else { Untied::new(denial, self.sources, false) };
         let setting =

@@ -194,7 +194,10 @@ impl<'a> Review<'a> {
         let (rules, mut unread, mut is_read) = (grants.rules(), BTreeSet::new(), Ok(true));
         let buckets = grants.querier().resolve(&rules.plan, self.hub.limits, |definition, key, visit| {
             match read_at(definition) {
-                None => _ = unread.insert(definition),
+                None => {
+                    unread.insert(definition);
+                    visit(bucketsync_rules::UNKNOWN_ROW);
+                }
                 Some(checkpoint) if matches!(is_read, Ok(true)) => {
                     let key = BucketKey::new(rules.bucket_name(definition, key));
                     is_read = self.view.rows_at(self.hub.store(), &key, checkpoint, |row| visit(row.data));
