@@ -1,7 +1,7 @@
 # A reboot of both sides makes every tablet download everything
 
-Open. It was [a known cost](a-download-that-outlived-its-checkpoint.md#when-both-sides-go-back-together), which an independent test by a model
-reproduced. There is a design that looks safe, and it is not built.
+Fixed by [bookmarks](the-tablet-says-which-history-it-is-from.md). It was [a known cost](a-download-that-outlived-its-checkpoint.md#when-both-sides-go-back-together), which an independent test by a model
+reproduced.
 
 ## How it shows
 
@@ -46,9 +46,6 @@ A request names every bucket that the tablet has stored, and a name can hold any
 4. Otherwise the first checkpoint leaves those buckets out. A client deletes them, and the old witness, as that line arrives. Clearing them later
    is the fourth row of the table: a tablet that is cut off in between has the new witness and the old rows.
 
-It is not built because it changes what every tablet is sent, and there was no time left to have that tested independently. A mistake in
-it is a wrong row, whereas today's cost is a download. These parts are unchecked: what each SDK shows of a bucket that belongs to no stream,
-snapshots, which carry positions but no witness, write checkpoints, which take new names as the sign of a loss, and a cluster with a node of
-the last release, which has to go on renaming.
+The witness was built under the name of bookmark, and is drawn at every cold start.
 
-Test: `cold_starts::known_issue_a_reboot_of_both_sides_makes_tablets_download_everything`.
+Test: `cold_starts::a_reboot_of_both_sides_costs_no_download`.

@@ -1,7 +1,7 @@
 # Four things that a cold start cannot know
 
-All four are open, and were known limits. Independent tests by a model reproduced the first three. The designs below were worked through on
-paper, and none was built.
+All four were known limits. The second is fixed by [bookmarks](the-tablet-says-which-history-it-is-from.md) unless the nodes' memory is restored too, and the others are open. Independent tests by a model reproduced the first three. The designs below were worked through on
+paper.
 
 ## A second cluster
 
@@ -15,7 +15,7 @@ All that the former voter can read is as it was after a reboot before the change
 | Ask an operator whenever Postgres has restarted and the nodes have too | Every reboot of a machine that runs both would need a person. |
 | Mark the former voter's disk when it is removed | The restore takes the mark away. |
 
-Each cluster's rows are right for the database that it last read, and the second has new bucket names.
+Each cluster's rows are right for the database that it last read, and a tablet that moves between them downloads everything.
 
 Test: `forgetting::known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record_are_restored`.
 
@@ -31,7 +31,7 @@ checkpoints can go back, and a tablet can keep a wrong row.
 | Notice that Postgres's clock has jumped | A paused machine looks the same, and the clock may have been set before the nodes start. |
 | A [witness bucket](bug-a-reboot-renames-every-bucket.md#the-design-that-held) at every cold start | None found, as long as the nodes start afresh. If their memory is restored too, they draw no new witness. |
 
-Test: `cold_starts::known_issue_a_restore_that_leaves_no_trace_uses_op_ids_again`. It edits the start time in the record, in place of such a snapshot.
+Test: `cold_starts::a_restore_that_leaves_no_trace_takes_the_lost_rows_off_a_tablet`. It edits the start time in the record, in place of such a snapshot.
 
 ## A majority with a restored disk
 

@@ -18,6 +18,8 @@ pub struct Device {
     sends_streams: bool,
     buckets: HashMap<Arc<str>, Bucket>,
     target: Option<Checkpoint>,
+    /// The buckets with ops that the last whole checkpoint left out, until the next diff.
+    dropped: Vec<Arc<str>>,
     /// Rows to look at again when a checkpoint completes.
     marked: HashSet<RowId>,
     /// Rows of which a stored copy has changed since the last completion, marked or not.
@@ -30,6 +32,13 @@ pub struct Checkpoint {
     pub id: Id,
     pub write_checkpoint: Option<Id>,
     pub listings: BTreeMap<Arc<str>, Listing>,
+}
+
+impl Checkpoint {
+    /// The buckets with no rows that say which history it is from.
+    pub fn bookmarks(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.listings.keys().filter(|name| name.starts_with("!bookmark["))
+    }
 }
 
 #[derive(Default)]
@@ -54,7 +63,7 @@ struct Put {
 pub struct Effect {
     /// The client would drop the connection.
     pub breaches: Vec<(Promise, String)>,
-    /// A bucket that held ops was told to start over.
+    /// A bucket that held ops was told to start over: by a CLEAR, or by being dropped and listed again at once.
     pub reset: Option<Arc<str>>,
     pub row_ops: u64,
     /// The line set a new target.
@@ -117,12 +126,14 @@ impl Device {
         match line {
             Line::Checkpoint { last_op_id: id, write_checkpoint, buckets } => {
                 let listings = buckets.into_iter().map(by_name).collect();
-                self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
+                self.dropped = self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
             }
             Line::CheckpointDiff { last_op_id: id, write_checkpoint, updated_buckets, removed_buckets } => {
-                let mut listings = self.target.take().ok_or(out_of_turn)?.listings;
+                let Checkpoint { id: last_id, mut listings, .. } = self.target.take().ok_or(out_of_turn)?;
                 listings.retain(|name, _| !removed_buckets.contains(name));
                 listings.extend(updated_buckets.into_iter().map(by_name));
+                effect.reset =
+                    take(&mut self.dropped).into_iter().find(|it| id == last_id && listings.contains_key(it));
                 self.aim_at(Checkpoint { id, write_checkpoint, listings }, effect);
             }
             Line::Data { bucket, data, .. } => {
@@ -149,12 +160,14 @@ impl Device {
         Ok(())
     }
 
-    fn aim_at(&mut self, target: Checkpoint, effect: &mut Effect) {
+    /// Returns the buckets that it drops.
+    fn aim_at(&mut self, target: Checkpoint, effect: &mut Effect) -> Vec<Arc<str>> {
         effect.announced = true;
         let unlisted: Vec<_> =
             self.buckets.keys().filter(|name| !target.listings.contains_key(*name)).cloned().collect();
         unlisted.iter().for_each(|name| self.forget(name));
         self.target = Some(target);
+        unlisted
     }
 
     fn forget(&mut self, name: &str) {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bucketsync_model::Branch;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -24,6 +25,8 @@ pub enum Event<'a> {
     /// A checkpoint or a diff set a new target.
     Checkpoint,
     Data(Data<'a>),
+    /// A data line of a bookmark, which has no rows.
+    Bookmark,
     /// The buckets of the most urgent priorities are verified.
     Partial(Completion),
     /// Every bucket is verified.
@@ -68,6 +71,7 @@ pub struct Counters {
     pub bytes: u64,
     pub puts: u64,
     pub removes: u64,
+    /// Not counting those of bookmarks.
     pub moves: u64,
     pub clears: u64,
     /// Full completions that passed.
@@ -75,9 +79,9 @@ pub struct Counters {
     pub mismatches: u64,
     /// Checkpoints that were older than one seen before.
     pub regressions: u64,
-    /// CLEARs of a bucket that had passed a checkpoint.
+    /// Buckets that had passed a checkpoint, and got a CLEAR or were dropped and listed again at once.
     pub resets: u64,
-    /// CLEARs that threw away an unfinished download.
+    /// Unfinished downloads that were thrown away in either way.
     pub restarts: u64,
 }
 
@@ -85,6 +89,16 @@ impl Counters {
     pub fn ops(&self) -> u64 {
         self.puts + self.removes + self.moves + self.clears
     }
+
+    fn note_reset(&mut self, bucket: &Bucket) {
+        self.resets += u64::from(bucket.stage == Stage::Verified && bucket.position.is_some());
+        self.restarts += u64::from(bucket.stage == Stage::Downloading);
+    }
+}
+
+/// The tablet stores one like any other bucket. It only keeps it out of what it reports.
+fn is_bookmark(bucket: &str) -> bool {
+    Branch::of_bookmark(bucket).is_some()
 }
 
 impl std::ops::AddAssign for Counters {
@@ -121,6 +135,9 @@ pub struct Tablet {
     awaited_write: Option<u64>,
     #[serde(skip)]
     goal: Option<Goal>,
+    /// The buckets that the last whole checkpoint dropped, until the next diff or completion.
+    #[serde(skip)]
+    dropped: HashMap<Arc<str>, Bucket>,
     #[serde(skip)]
     counters: Counters,
 }
@@ -135,6 +152,7 @@ impl Tablet {
             verified: None,
             awaited_write: None,
             goal: None,
+            dropped: HashMap::new(),
             counters: Counters::default(),
         }
     }
@@ -192,16 +210,25 @@ impl Tablet {
             Line::Checkpoint(checkpoint) => {
                 self.buckets.values_mut().for_each(|bucket| bucket.target = None);
                 self.aim_at(&checkpoint);
-                self.drop_buckets(|bucket| bucket.target.is_none());
+                let dropped: HashMap<_, _> = self.buckets.extract_if(|_, it| it.target.is_none()).collect();
+                dropped.keys().for_each(|name| self.drop_bucket(name));
+                self.dropped = dropped;
                 Event::Checkpoint
             }
             Line::Diff(diff) => {
                 self.goal()?;
                 diff.removed.iter().for_each(|name| self.drop_bucket(name));
                 self.aim_at(&diff);
+                for bucket in diff.buckets.iter().filter_map(|entry| self.dropped.get(&*entry.bucket)) {
+                    self.counters.note_reset(bucket);
+                }
+                self.dropped.clear();
                 Event::Checkpoint
             }
-            Line::Data(line) => Event::Data(self.store(line, format)),
+            Line::Data(line) => {
+                let data = self.store(line, format);
+                if is_bookmark(&data.bucket) { Event::Bookmark } else { Event::Data(data) }
+            }
             Line::Complete => Event::Complete(self.complete(None)?),
             Line::PartialComplete { priority } => Event::Partial(self.complete(Some(priority))?),
             Line::TokenExpiresIn(seconds) => Event::TokenExpiresIn(seconds),
@@ -219,14 +246,22 @@ impl Tablet {
         self.rows.iter().flat_map(|rows| rows.published())
     }
 
-    /// Each bucket's name and position.
+    /// The name and position of each bucket but the bookmark.
     pub fn buckets(&self) -> impl Iterator<Item = (&str, Option<u64>)> {
-        self.buckets.iter().map(|(name, bucket)| (&**name, bucket.position))
+        self.buckets
+            .iter()
+            .map(|(name, bucket)| (&**name, bucket.position))
+            .filter(|(name, _)| !is_bookmark(name))
     }
 
     /// The last checkpoint that passed in full.
     pub fn checkpoint(&self) -> Option<u64> {
         self.verified
+    }
+
+    /// As a visit to a node of release 0.3 would.
+    pub fn drop_bookmarks(&mut self) {
+        self.buckets.retain(|name, _| !is_bookmark(name));
     }
 
     pub fn set_client_id(&mut self, client_id: String) {
@@ -274,13 +309,6 @@ impl Tablet {
         }
     }
 
-    fn drop_buckets(&mut self, doomed: impl Fn(&Bucket) -> bool) {
-        let doomed = self.buckets.iter().filter(|(_, bucket)| doomed(bucket));
-        for name in doomed.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.drop_bucket(&name);
-        }
-    }
-
     fn store<'a>(&mut self, line: DataLine<'a>, format: Format) -> Data<'a> {
         let known = self.buckets.get_key_value(&*line.bucket).map(|(name, _)| name.clone());
         let name = known.unwrap_or_else(|| Arc::from(&*line.bucket));
@@ -289,12 +317,10 @@ impl Tablet {
             match op.op {
                 OpKind::Put => self.counters.puts += 1,
                 OpKind::Remove => self.counters.removes += 1,
-                OpKind::Move => self.counters.moves += 1,
+                OpKind::Move => self.counters.moves += u64::from(!is_bookmark(&name)),
                 OpKind::Clear => {
                     self.counters.clears += 1;
-                    self.counters.resets +=
-                        u64::from(bucket.stage == Stage::Verified && bucket.position.is_some());
-                    self.counters.restarts += u64::from(bucket.stage == Stage::Downloading);
+                    self.counters.note_reset(bucket);
                 }
             }
             if let Some(rows) = &mut self.rows {
@@ -341,6 +367,7 @@ impl Tablet {
         }
         if full {
             self.counters.checkpoints += 1;
+            self.dropped = HashMap::new();
             self.verified = Some(checkpoint);
             self.awaited_write.take_if(|_| publishing);
         }

@@ -10,4 +10,4 @@ mod source;
 
 pub use reader::{Breach, Reader};
 pub use replica::{Replica, import};
-pub use source::{Backup, Key, Source};
+pub use source::{Backup, ColdStart, Key, Source};

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
 
-use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, OpId, Replaced, Row, Value};
+use bucketsync_model::{
+    AncestryEntry, BatchBuilder, Branch, Catalog, Change, Era, Event, OpId, Replaced, Row, Value,
+};
 use bucketsync_rules::{BoundTable, Plan, Scratch};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -72,6 +74,17 @@ pub struct Backup {
     /// Of the checkpoint's log entry.
     pub index: u64,
     pub checkpoint: OpId,
+}
+
+/// What the leader does after a restore.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ColdStart {
+    /// It sees no sign of one, and uses the lost ids again in this branch.
+    Forks(Branch),
+    /// It skips the lost ids, and says that they were lost, as release 0.3 did.
+    ReportsLoss,
+    /// It skips them, and tells the nodes nothing.
+    Silent,
 }
 
 pub struct Source {
@@ -214,17 +227,26 @@ impl Source {
         Backup { rows: self.rows.clone(), index: self.trimmed + self.log.len() as u64, checkpoint }
     }
 
-    /// Loses every entry after the backup, and goes on above their ids as a cold start does. Whatever they superseded is
-    /// live again. A leader that has not `noticed` tells the nodes nothing.
-    pub fn restore(&mut self, backup: Backup, noticed: bool) {
+    /// Loses every entry after the backup. Whatever they superseded is live again.
+    pub fn restore(&mut self, Backup { rows, index, checkpoint: after }: Backup, start: ColdStart) {
         let ceiling = self.batch.last_id().next_block();
-        self.log.truncate((backup.index - self.trimmed) as usize);
-        (self.rows, self.batch) = (backup.rows, BatchBuilder::new(ceiling));
-        self.event(Event::ConfirmIncarnation {
-            incarnation: ceiling.0,
-            lost_before: noticed.then_some(ceiling),
-        });
+        self.log.truncate((index - self.trimmed) as usize);
+        self.rows = rows;
+        if let ColdStart::Forks(branch) = start {
+            self.batch = BatchBuilder::new(after);
+            return self.fork(branch);
+        }
+        self.batch = BatchBuilder::new(ceiling);
+        let lost_before = (start == ColdStart::ReportsLoss).then_some(ceiling);
+        self.event(Event::ConfirmIncarnation { incarnation: ceiling.0, lost_before });
         self.next_era();
+    }
+
+    /// A cold start that loses nothing.
+    pub fn fork(&mut self, branch: Branch) {
+        AncestryEntry::Fork { branch, after: self.batch.last_id() }.append_to(&mut self.batch);
+        self.event(Event::ConfirmIncarnation { incarnation: branch.0 as u64, lost_before: None });
+        self.publish();
     }
 
     fn end_entry(&mut self, publishes: bool) -> OpId {

@@ -170,7 +170,7 @@ fn an_emptied_bucket_keeps_its_head() {
 }
 
 #[test]
-fn a_position_that_this_history_never_sent_is_cleared() {
+fn a_position_that_this_history_never_sent_is_given_up() {
     let (mut source, replica, _) = world(10, Replica::tiny_pages());
     source.next_era();
     replica.catch_up(&source);
@@ -182,7 +182,7 @@ fn a_position_that_this_history_never_sent_is_cleared() {
             lost.0
         );
         assert!(matches!(reader.tablet.receive(Format::Ndjson, line.as_bytes()), Ok(Event::Data(_))));
-        assert_eq!(reader.sync(&replica.hub, &source).unwrap().clears, 1);
+        assert_eq!(reader.sync(&replica.hub, &source).unwrap().restarts, 1);
     }
 }
 

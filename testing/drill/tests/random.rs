@@ -1,8 +1,8 @@
 //! Random writes, compactions, crashes, cuts, moves between replicas and lost history. `PROPTEST_CASES` runs more.
 
 use bucketsync_client::Mode;
-use bucketsync_drill::{Backup, Breach, Key, Reader, Replica, Source, import};
-use bucketsync_model::{Checksum, Era, OpId};
+use bucketsync_drill::{Backup, Breach, ColdStart, Key, Reader, Replica, Source, import};
+use bucketsync_model::{Branch, Checksum, Era, OpId};
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_store::{Erasure, Options, PastChecksum, Safeguard};
 use bucketsync_wire::Format;
@@ -17,8 +17,13 @@ const LISTS: u32 = 4;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Losses {
     Never,
+    /// With this and the next, tablets that are cut off before a loss have no bookmarks.
     Noticed,
     Unnoticed,
+    /// The leader skips the lost ids, and begins no branch.
+    Unforked,
+    /// Nothing shows a loss, and its ids are used again.
+    Traceless,
 }
 
 struct World {
@@ -79,6 +84,10 @@ impl World {
             self.replicas[*at].catch_up(&self.source);
             reader.connect(&self.replicas[*at].hub)?;
             reader.read(self.rng.random_range(2..12), &self.source)?;
+            if matches!(self.losses, Losses::Noticed | Losses::Unnoticed) {
+                reader.cut();
+                reader.tablet.drop_bookmarks();
+            }
         }
         for node in 0..self.replicas.len() {
             if self.replicas[node].store.applied() > backup.index {
@@ -87,7 +96,17 @@ impl World {
             }
         }
         self.checksums.retain(|(checkpoint, _)| *checkpoint <= backup.checkpoint);
-        self.source.restore(backup, self.losses == Losses::Noticed);
+        let start = match self.losses {
+            Losses::Traceless => ColdStart::Forks(Branch(self.rng.random())),
+            Losses::Noticed => ColdStart::ReportsLoss,
+            _ => ColdStart::Silent,
+        };
+        let newest = self.source.published();
+        self.source.restore(backup, start);
+        // No tablet returns until each of its ids has another meaning.
+        while self.source.published() <= newest {
+            self.write();
+        }
         Ok(())
     }
 
@@ -138,7 +157,12 @@ impl World {
                 let peer = &self.replicas[(node + 1) % 3];
                 peer.catch_up(&self.source);
                 let (index, export) = peer.store.export().unwrap();
+                let is_same_start =
+                    replica.store.confirmed_incarnation() == peer.store.confirmed_incarnation();
                 assert_eq!(import(&replica.store, &export).unwrap(), index);
+                if !is_same_start {
+                    self.disconnect_all_from(node);
+                }
             }
         }
     }
@@ -158,6 +182,9 @@ impl World {
     fn step(&mut self) -> Result<(), Breach> {
         if self.losses != Losses::Never && self.rng.random_ratio(1, 80) {
             self.back_up_or_restore()?;
+        }
+        if self.losses == Losses::Traceless && self.rng.random_ratio(1, 60) {
+            self.source.fork(Branch(self.rng.random()));
         }
         let (node, user) = (self.rng.random_range(0..3), self.rng.random_range(0..USERS));
         let (reader, at) = &mut self.readers[user as usize];
@@ -220,7 +247,14 @@ proptest! {
 
     #[test]
     fn the_same_holds_when_history_is_lost(seed: u64, first_era in prop::sample::select(&[1, Era::LAST.0 - 8])) {
-        World { losses: Losses::Noticed, ..World::new(seed, Era(first_era), None) }.run().unwrap();
+        for losses in [Losses::Noticed, Losses::Unforked] {
+            World { losses, ..World::new(seed, Era(first_era), None) }.run().unwrap();
+        }
+    }
+
+    #[test]
+    fn the_same_holds_when_lost_ids_are_used_again(seed: u64) {
+        World { losses: Losses::Traceless, ..World::new(seed, Era::FIRST, None) }.run().unwrap();
     }
 
     #[test]

@@ -58,6 +58,8 @@ export class Testbed {
   resume = (node: number) => this.ask('resume', { node });
   kill = (node: number) => this.ask('kill', { node });
   restart = (node: number) => this.ask('restart', { node });
+  /** Kills every node, and starts them together. */
+  restartAll = () => this.ask('restartAll');
   /** Drains the node, and starts it again. */
   restartGently = (node: number) => this.ask('restartGently', { node });
   /** An nginx in front of all nodes. */

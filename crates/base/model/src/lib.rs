@@ -1,5 +1,6 @@
 //! The vocabulary that every other crate shares. No I/O happens here.
 
+mod ancestry;
 mod batch;
 mod catalog;
 pub mod codec;
@@ -10,6 +11,7 @@ mod sum;
 mod value;
 mod write_checkpoint;
 
+pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, fenced_incarnation};
 pub use batch::{Batch, BatchBuilder, Event};
 pub use catalog::{Catalog, Fingerprint, HoldKind, Holds, bucket_prefix};
 pub use id::{Era, OpId, WireId};

@@ -38,15 +38,20 @@ fn may_serve(cluster: &Cluster, store: &Store) -> Result<(), Unavailable> {
         "this node is not in touch with its cluster"
     } else if store.catalog().is_none() {
         "no sync config is active yet"
-    } else if store.confirmed_incarnation().is_none()
-        || store.confirmed_incarnation() != cluster.incarnation()
-    {
+    } else if !is_confirmed(cluster, store) {
         // Nobody can tell that these disks were not rolled back, until ingest has passed all that they might have lost.
         "this node is catching up with the source after a cold start"
     } else {
         return Ok(());
     };
     Err(Unavailable(reason.into()))
+}
+
+fn is_confirmed(cluster: &Cluster, store: &Store) -> bool {
+    let both = store.confirmed_incarnation().zip(cluster.incarnation());
+    both.is_some_and(|(confirmed, ours)| {
+        confirmed == ours || confirmed == bucketsync_model::fenced_incarnation(ours)
+    })
 }
 
 impl bucketsync_server::Backend for Backend {

@@ -1,32 +1,38 @@
-//! Tells the leader's ingest whether any node still runs release 0.1, which left no sign of a download that was cut off.
+//! Tells the leader's ingest if its term began with no node of release 0.3, which serves tablets without bookmarks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_ingest::Request;
-use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{Node, Question};
+use super::Node;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Between looks for the term's ingest, which starts at the same moment.
+const PAUSE: Duration = Duration::from_millis(5);
 
-/// The part of a [report](crate::admin::Report) that every release has.
-#[derive(Deserialize)]
-struct Release {
-    version: String,
-}
-
-/// Says nothing while a node that may be old does not answer. Never returns.
+/// Asks once a term. A later answer could miss a node that had served, and has been upgraded since. Never returns.
 pub async fn track(node: &Arc<Node>) {
+    let mut leadership = node.cluster.leadership();
     loop {
-        sleep(CHECK_INTERVAL).await;
-        let Some(ingest) = node.ingest.local() else { continue };
-        let names = node.cluster.known_names().await;
-        let answers = node.ask_each::<Release>(&names, Question::Report, CHECK_INTERVAL).await;
-        let has_first_release = answers.iter().flatten().any(|it| it.version.starts_with("0.1."));
-        if has_first_release || answers.iter().all(Result::is_ok) {
-            _ = timeout(CHECK_INTERVAL, ingest.request(Request::NoteReleases { has_first_release })).await;
+        let next = leadership.wait_for(|leader| leader.as_ref().is_some_and(|leader| !leader.is_ended()));
+        let Some(leader) = next.await.ok().and_then(|it| it.clone()) else {
+            return std::future::pending().await;
+        };
+        let tell = async {
+            if node.cluster.revisions().await.values().all(|revision| *revision > Some(0)) {
+                loop {
+                    match node.ingest.local() {
+                        Some(ingest) if ingest.request(Request::NoteUpgraded).await.is_ok() => break,
+                        _ => sleep(PAUSE).await,
+                    }
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = tell => {}
+            _ = leader.ended() => {}
         }
     }
 }

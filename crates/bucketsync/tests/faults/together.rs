@@ -23,6 +23,16 @@ async fn restores_of_either_side_and_failovers_never_take_tablets_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarts_of_both_sides_at_once_reset_no_tablet() {
+    let mut rig = setup().start().await.unwrap();
+    for fault in [CrashPostgres, FailOverPostgres, RestorePostgres] {
+        rig.inflict_together(&[Kill(All), fault]).await.unwrap();
+    }
+    let verdict = finish(rig).await;
+    assert_eq!((verdict.resets(), verdict.configs), (0, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_keep_their_names_when_addresses_change_and_dns_is_late() {
     let mut rig =
         Setup { replicas: 1, customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();

@@ -84,10 +84,9 @@ async fn after_a_reboot_a_tablet_that_missed_a_deploy_is_served_while_the_source
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a checkpoint went back")]
-async fn known_issue_the_checkpoint_of_a_tablet_with_no_position_goes_back() {
+async fn the_checkpoint_of_a_tablet_with_no_rows_does_not_go_back() {
     let (before, after) = checkpoints_around_restore("in no crew", "north").await;
-    assert!(after > before, "known issue: a checkpoint went back, from {before} to {after}");
+    assert!(after > before, "a checkpoint went back, from {before} to {after}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,6 @@ use bucketsync_client::Transport;
 use bucketsync_testkit::{Node, Postgres, wait_for};
 use tempfile::TempDir;
 
-use crate::both_restored::next_checkpoint;
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -34,22 +33,25 @@ async fn rows_sent(device: &mut Device, node: &Node, postgres: &Postgres) -> u64
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a reboot cost a download")]
-async fn known_issue_a_reboot_of_both_sides_makes_tablets_download_everything() {
+async fn a_reboot_of_both_sides_costs_no_download() {
     let (cluster, mut postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     let before = rows_sent(&mut device, node, &postgres).await;
-    node.stop().await.unwrap();
-    postgres.stop().unwrap();
-    postgres.restart().unwrap();
-    start_again(node).await;
-    let again = rows_sent(&mut device, node, &postgres).await - before;
-    assert!(again == 0, "known issue: a reboot cost a download of {again} rows");
+    for has_bookmark in [false, true] {
+        if !has_bookmark {
+            device.tablet.drop_bookmarks();
+        }
+        node.stop().await.unwrap();
+        postgres.stop().unwrap();
+        postgres.restart().unwrap();
+        start_again(node).await;
+        let again = rows_sent(&mut device, node, &postgres).await - before;
+        assert!(again == 0, "a reboot cost a download of {again} rows");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the download started over")]
-async fn known_issue_a_cold_start_without_the_slot_restarts_cut_downloads() {
+async fn a_cut_download_resumes_after_a_cold_start_without_the_slot() {
     let (cluster, postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     let rows = 8000;
@@ -69,7 +71,7 @@ async fn known_issue_a_cold_start_without_the_slot_restarts_cut_downloads() {
     wait_for("the slot to be free", async || postgres.sql(drop_slot).ok()).await.unwrap();
     start_again(node).await;
     let sent = rows_sent(&mut device, node, &postgres).await;
-    assert!(sent == rows + ADAS_JOBS, "known issue: the download started over, and took {sent} rows");
+    assert!(sent == rows + ADAS_JOBS, "the download started over, and took {sent} rows");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -101,8 +103,7 @@ fn hide_restart(postgres: &Postgres) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: op ids were used again")]
-async fn known_issue_a_restore_that_leaves_no_trace_uses_op_ids_again() {
+async fn a_restore_that_leaves_no_trace_takes_the_lost_rows_off_a_tablet() {
     let (cluster, mut postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     let disk = back_up(node).await;
@@ -110,12 +111,14 @@ async fn known_issue_a_restore_that_leaves_no_trace_uses_op_ids_again() {
     start_again(node).await;
     postgres.sql("INSERT INTO jobs SELECT n, 'north', 'lost' FROM generate_series(401, 900) n").unwrap();
     device.sync(node, &postgres).await;
-    let before = next_checkpoint(&mut device, node).await;
 
     restore(node, &disk).await;
     snapshot.take_address_of(postgres).unwrap();
     hide_restart(&snapshot);
     start_again(node).await;
-    let after = next_checkpoint(&mut Device::new(&cluster), node).await;
-    assert!(after > before, "known issue: op ids were used again: {after} came after {before}");
+    snapshot.sql("INSERT INTO jobs SELECT n, 'north', 'new' FROM generate_series(1001, 3000) n").unwrap();
+    Device::new(&cluster).sync(node, &snapshot).await;
+    device.sync(node, &snapshot).await;
+    let counters = device.tablet.counters();
+    assert_eq!((counters.mismatches, counters.regressions, counters.resets), (0, 0, 1));
 }

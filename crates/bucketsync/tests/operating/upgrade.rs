@@ -106,9 +106,9 @@ async fn the_data_of_store_format_3_opens_whole() {
 
 /// That release left a cut download at a position like any other, so none may go on once its checkpoint is lost.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_that_loses_checkpoints_of_store_format_3_renames_the_buckets() {
+async fn a_restore_that_loses_checkpoints_of_store_format_3_voids_that_releases_positions() {
     let released = fs::read_to_string(Path::new(FIXTURE_WITH_RECORD).join("bucket.txt")).unwrap();
-    for (later_writes, is_renamed) in [(1, false), (2, true)] {
+    for (later_writes, is_void) in [(1, false), (2, true)] {
         let postgres = postgres();
         postgres.sql(&CHANGES.join(";")).unwrap();
         plant_record(FIXTURE_WITH_RECORD, &postgres, later_writes);
@@ -117,14 +117,21 @@ async fn a_restore_that_loses_checkpoints_of_store_format_3_renames_the_buckets(
         copy(&Path::new(FIXTURE_WITH_RECORD).join("data"), &node.data_dir());
         node.start().unwrap();
         node.wait_ready().await.unwrap();
+        // The tablet has the bucket's ops from that release, and has completed no checkpoint.
+        let mut connection = device.connect(&node.url()).await.unwrap();
+        while device.tablet.counters().puts == 0 {
+            let line = connection.next_line().await.unwrap().unwrap();
+            device.tablet.receive(bucketsync_client::Transport::default().format(), line).unwrap();
+        }
+        device.tablet.drop_bookmarks();
         device.sync(node, &postgres).await;
-        let (bucket, _) = device.tablet.buckets().next().unwrap();
-        assert_eq!(!released.starts_with(&format!("{bucket} ")), is_renamed);
+        assert_eq!(summary(node, &device).await, released);
+        assert_eq!(device.tablet.counters().restarts, u64::from(is_void));
     }
 }
 
 /// Gives this server the fixture's record, as if the node had moved here before it stopped. A cold start on a server that
-/// has no record of its own would rename every bucket.
+/// has no record of its own would be in doubt.
 pub fn plant_record(fixture: &str, postgres: &Postgres, later_writes: u64) {
     let stored = fs::read_to_string(Path::new(fixture).join("record.txt")).unwrap();
     let (oid, text) = stored.split_once('|').unwrap();

@@ -10,7 +10,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Era, OpId, WriteCheckpoint, WriteRequest, bucket_prefix, write_checkpoint_bucket};
+use bucketsync_model::{
+    Branch, Era, OpId, WriteCheckpoint, WriteRequest, bucket_prefix, write_checkpoint_bucket,
+};
 use bucketsync_store::{Store, TabletPosition};
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
@@ -60,9 +62,18 @@ impl Enrollments {
 
 /// Renews the number of a returning client whose record is in doubt. Called after the read barrier, and before the
 /// session opens. That cannot be left for later: once the client is served, its requests no longer show the doubt.
-pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamRequest) -> Result<(), Refusal> {
+///
+/// `lost_before` is given if its positions are from a lost history, of which the cluster may know nothing else.
+pub async fn renew_if_back(
+    shared: &Shared,
+    user_id: &str,
+    request: &StreamRequest,
+    lost_before: Option<OpId>,
+) -> Result<(), Refusal> {
     let (store, StreamRequest { client_id, buckets, .. }) = (shared.hub.store(), request);
-    let Some(past) = Past::of(buckets, store) else { return Ok(()) };
+    let Some(past) = lost_before.map(|_| Past::Lost).or_else(|| Past::of(buckets, store)) else {
+        return Ok(());
+    };
     let renew = async |request| {
         let recorded = shared.backend.write_checkpoint(user_id.into(), client_id.clone(), request);
         shared.availability.ask(recorded).await?;
@@ -82,7 +93,7 @@ pub async fn renew_if_back(shared: &Shared, user_id: &str, request: &StreamReque
             outcome => outcome,
         },
         (_, Some((op, WriteCheckpoint::Chosen(_))))
-            if TabletPosition::predates_records(op.wire(), &store.snapshot()) =>
+            if Some(op) < lost_before || TabletPosition::predates_records(op.wire(), &store.snapshot()) =>
         {
             renew(WriteRequest::Renew(op)).await
         }
@@ -116,9 +127,9 @@ impl Past {
         if !has_our_names && newest.op().era() < Era::FIRST {
             return Some(Self::OtherService);
         }
-        // Under other names, a lost history may have used the same ids as this one.
-        let is_lost = has_lost && !has_our_names
-            || TabletPosition::is_of_lost_history(newest, &snapshot)
+        // Under other names, a lost history may have used the same ids as this one. A bookmark would have shown that.
+        let has_bookmark = || buckets.iter().any(|it| Branch::of_bookmark(&it.name).is_some());
+        let is_lost = has_lost && !has_our_names && !has_bookmark()
             || TabletPosition::predates_records(newest, &snapshot);
         is_lost.then_some(Self::Lost)
     }

@@ -2,31 +2,38 @@
 //!
 //! Neither of them then knows how far the lost history got, but a returning tablet's positions show it.
 
-use bucketsync_model::bucket_prefix;
+use bucketsync_model::OpId;
 use bucketsync_wire::StreamRequest;
 
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
 
-/// A position further past the loss than this is not believed, so that no tablet can use up the eras.
-const MAX_ERAS_PAST_LOSS: u32 = 256;
+/// A position further past the last cold start than this is not believed, so that no tablet can use up the eras.
+const MAX_ERAS_PAST_START: u32 = 256;
 
 /// Has the leader open eras until one is above the tablet's. Called after the read barrier.
-pub async fn pass(shared: &Shared, request: &StreamRequest) -> Result<(), Refusal> {
-    let store = shared.hub.store();
-    let Some(lost_before) = store.lost_before() else { return Ok(()) };
-    // A bucket's position is that of its last op. The checkpoint may have been anywhere later in that era.
-    let (checkpoint, latest_era) = (store.snapshot().checkpoint(), lost_before.era().0 + MAX_ERAS_PAST_LOSS);
-    let late = request
-        .buckets
-        .iter()
-        .filter(|it| (checkpoint.era().0..=latest_era).contains(&it.after.op().era().0));
-    let lost = late.filter(|it| !store.may_have_served(bucket_prefix(&it.name), it.after.op()));
-    let Some(newest) = lost.map(|it| it.after.op()).max() else { return Ok(()) };
+///
+/// If the tablet is from a lost history, returns an id from which on nothing was lost.
+pub async fn pass(shared: &Shared, request: &StreamRequest) -> Result<Option<OpId>, Refusal> {
+    let (hub, store) = (&shared.hub, shared.hub.store());
+    let history = match hub.cached_history() {
+        Some(history) => history,
+        None => {
+            let hub = hub.clone();
+            let read = tokio::task::spawn_blocking(move || hub.history()).await;
+            read.map_err(|_| Reason::Failed.because("The request failed"))??
+        }
+    };
+    let Some(newest) = history.newest_lost(&request.buckets, &store.snapshot()) else { return Ok(None) };
+    let started = history.began().max(store.lost_before().unwrap_or_default());
+    if newest.era().0 > started.era().0 + MAX_ERAS_PAST_START {
+        return Ok(Some(started));
+    }
+    // A checkpoint that was announced and never completed may have been anywhere later in that era.
     loop {
         let era = store.snapshot().checkpoint().era();
         if era > newest.era() {
-            return Ok(());
+            return Ok(Some(started));
         }
         shared.availability.ask(shared.backend.open_era()).await?;
         shared.availability.ask(shared.backend.read_barrier()).await?;

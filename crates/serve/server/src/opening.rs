@@ -177,8 +177,8 @@ impl Applicant {
         shared.availability.may_serve()?;
         shared.availability.ask(shared.backend.read_barrier()).await?;
         shared.metrics.read_barrier.record(began.elapsed());
-        lost_checkpoints::pass(shared, &self.request).await?;
-        enrollment::renew_if_back(shared, &self.identity.user_id, &self.request).await?;
+        let lost_before = lost_checkpoints::pass(shared, &self.request).await?;
+        enrollment::renew_if_back(shared, &self.identity.user_id, &self.request, lost_before).await?;
         if record.dismissal() == Some(End::NotReady) {
             return Err(Reason::NotReady.because("This node stopped serving"));
         }

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
+use bucketsync_model::OpId;
 use bucketsync_store::{BucketKey, Head};
 use bucketsync_stream::{Contents, Meaning};
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use crate::skeleton::Skeleton;
 use crate::{ClientSchema, Error, file, packed};
 
 /// Raise it with any change to a part's bytes, or a download could resume on a node that makes other ones.
-const LAYOUT: u64 = 2;
+const LAYOUT: u64 = 3;
 /// A packed snapshot's smallest buckets, up to this much, are a part of their own. Users who share their large buckets then
 /// share the other part. The client holds this one in memory.
 const LIGHT_BYTES: u64 = 4 << 20;
@@ -28,6 +29,7 @@ pub struct FilePlan {
     pub parts: Vec<Arc<Part>>,
     pub is_packed: bool,
     schema: Option<ClientSchema>,
+    bookmark: (String, OpId),
     /// Writing a file's part makes the skeleton, which then waits here for the head.
     skeleton: Mutex<Option<Skeleton>>,
 }
@@ -59,6 +61,7 @@ pub struct Summary {
 impl FilePlan {
     pub fn new(contents: &Contents, schema: Option<ClientSchema>, packed: Option<u32>) -> Self {
         let mut buckets: Vec<_> = contents.buckets().collect();
+        let bookmark = contents.bookmark();
         let part = |buckets, layout: &[u8]| Part::new(buckets, layout, contents);
         let rows: u64 = buckets.iter().map(|(_, head)| u64::from(head.live_rows)).sum();
         if packed != Some(packed::VERSION) || rows > MAX_PACKED_ROWS {
@@ -69,6 +72,7 @@ impl FilePlan {
                 parts: vec![part(buckets, &layout)],
                 is_packed: false,
                 schema,
+                bookmark,
                 skeleton: None.into(),
             };
         }
@@ -80,7 +84,7 @@ impl FilePlan {
         let heavy = buckets.split_off(totals.take_while(|total| *total <= LIGHT_BYTES).count());
         let parts = [buckets, heavy].into_iter().filter(|buckets| !buckets.is_empty());
         let parts = parts.map(|buckets| part(buckets, b"packed")).collect();
-        Self { parts, is_packed: true, schema, skeleton: None.into() }
+        Self { parts, is_packed: true, schema, bookmark, skeleton: None.into() }
     }
 
     /// Writes the rows of one of its parts. `scratch` takes files with no name. It stops soon after `out` fails.
@@ -120,7 +124,7 @@ impl FilePlan {
         let tables = summaries.iter().flat_map(|summary| &summary.tables);
         let tables: BTreeSet<_> = tables.map(|(name, _)| name.as_str()).collect();
         let buckets = self.parts.iter().flat_map(|part| &part.buckets).map(|(key, head)| (key.name(), head));
-        Skeleton::new(buckets, tables.into_iter(), self.schema.as_ref())
+        Skeleton::new(buckets, &self.bookmark, tables.into_iter(), self.schema.as_ref())
     }
 
     /// A hash of which buckets it has and what they mean, but not of their rows.

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 
+use bucketsync_model::OpId;
 use bucketsync_store::Head;
 use rusqlite::{Connection, MAIN_DB, params};
 use serde::Serialize;
@@ -13,6 +14,9 @@ use crate::request::{ClientSchema, TableKind};
 
 /// The priority under which the client records a sync of all buckets.
 const ALL_PRIORITIES: i32 = i32::MAX;
+
+/// SQLite stores a smaller integer in six bytes or fewer.
+const LEAST_OF_EIGHT_BYTES: i64 = 1 << 47;
 
 pub struct Skeleton {
     pub pages: Vec<u8>,
@@ -47,10 +51,11 @@ pub struct Table {
 }
 
 impl Skeleton {
-    /// Buckets are numbered from 1. `tables` are those that have rows.
+    /// Buckets are numbered from 1, and the bookmark comes last. `tables` are those that have rows.
     /// Two skeletons of the same arguments differ only in their client id and their time.
     pub fn new<'a>(
         buckets: impl Iterator<Item = (&'a str, &'a Head)>,
+        (bookmark, checkpoint): &(String, OpId),
         tables: impl Iterator<Item = &'a str>,
         schema: Option<&ClientSchema>,
     ) -> rusqlite::Result<Self> {
@@ -76,7 +81,12 @@ impl Skeleton {
             let applied = if has_unpublished { 1 } else { position };
             insert.execute(params![name, position, applied, head.checksum.0, count])?;
         }
-
+        // A kept part needs a skeleton of the same size at a later checkpoint. A position takes six bytes or eight, and the
+        // applied mark, which means nothing without rows, makes up the difference.
+        let position = checkpoint.wire().0.cast_signed();
+        let applied =
+            if position < LEAST_OF_EIGHT_BYTES { LEAST_OF_EIGHT_BYTES } else { LEAST_OF_EIGHT_BYTES - 1 };
+        insert.execute(params![bookmark, position, applied, 0, 1])?;
         drop(insert);
 
         for (name, _) in tables.iter().filter(|(_, kind)| *kind == TableKind::View) {

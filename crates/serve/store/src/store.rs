@@ -174,11 +174,6 @@ impl Store {
         self.snapshot().0.timeline.lost_before
     }
 
-    /// Whether this history can have sent an id of the current era in a bucket with this prefix.
-    pub fn may_have_served(&self, prefix: &str, id: OpId) -> bool {
-        self.snapshot().0.timeline.may_have_served(prefix, id)
-    }
-
     /// The last cold start after which the leader has caught up with the source.
     pub fn confirmed_incarnation(&self) -> Option<u64> {
         self.snapshot().0.timeline.confirmed_incarnation
@@ -418,7 +413,7 @@ impl Store {
         Ok(self.durable())
     }
 
-    /// How many imports lacked the checkpoint that was published here. Each voids every position and cursor
+    /// How many imports may have lacked the checkpoint that was published here. Each voids every position and cursor
     /// from before it, and counts before anything that it brought can be read.
     pub fn rewinds(&self) -> u64 {
         self.rewinds.load(SeqCst)

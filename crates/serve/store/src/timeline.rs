@@ -1,6 +1,5 @@
 //! Everything that the log has said which is not about one bucket.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ use crate::fallback::{Checkpoint, Fallbacks};
 const MAX_GAPS: usize = 1024;
 /// Whether checkpoints were lost in the latest gaps may not be known yet.
 const UNDECIDED_GAPS: usize = 64;
-const MAX_FORMER_PREFIXES: usize = 4096;
 
 /// A run of ids that were used, all in one era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +40,9 @@ pub(crate) struct Timeline {
     pub fallbacks: Fallbacks,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
+    /// The checkpoint that carried the last [`Event::ConfirmIncarnation`].
+    #[serde(default)]
+    pub confirmed_at: OpId,
     /// As in [`Event::ConfirmIncarnation`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_before: Option<OpId>,
@@ -52,9 +53,6 @@ pub(crate) struct Timeline {
     pub format_2_through: Option<Era>,
     /// Prefixes whose buckets the next flush forgets, unless a fallback reads them.
     pub dropped: Vec<String>,
-    /// Prefixes that stopped being served in the era of the last change of catalog, each with its last checkpoint.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    former_prefixes: Arc<Vec<(String, OpId)>>,
     unpublished_events: Vec<Event>,
     eras: Vec<Span>,
 }
@@ -99,14 +97,13 @@ impl Timeline {
         if !batch.publishes {
             return false;
         }
-        let previous = self.published;
         self.update_fallbacks();
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
         let mut concerns_all = false;
         for event in std::mem::take(&mut self.unpublished_events) {
             match event {
                 Event::Activate(catalog) => {
-                    self.activate(catalog, previous);
+                    self.catalog = Some(Arc::new(catalog));
                     concerns_all = true;
                 }
                 Event::Hold(holds) => {
@@ -115,7 +112,7 @@ impl Timeline {
                 }
                 Event::DropBuckets { prefix } => self.dropped.push(prefix),
                 Event::ConfirmIncarnation { incarnation, lost_before } => {
-                    self.confirmed_incarnation = Some(incarnation);
+                    (self.confirmed_incarnation, self.confirmed_at) = (Some(incarnation), self.published);
                     self.lost_before = self.lost_before.max(lost_before);
                 }
                 Event::RaiseWriteFloor(floor) => self.write_floor = floor,
@@ -138,24 +135,6 @@ impl Timeline {
         }
     }
 
-    /// `previous` is the last checkpoint of the catalog that it replaces.
-    fn activate(&mut self, catalog: Catalog, previous: OpId) {
-        let kept: BTreeSet<_> = catalog.prefixes.values().collect();
-        let gone = self.catalog.iter().flat_map(|it| it.prefixes.values()).filter(|it| !kept.contains(it));
-        let former = Arc::make_mut(&mut self.former_prefixes);
-        former.extend(gone.map(|prefix| (prefix.clone(), previous)));
-        former.retain(|(_, last)| last.era() == self.published.era());
-        former.drain(..former.len().saturating_sub(MAX_FORMER_PREFIXES));
-        self.catalog = Some(Arc::new(catalog));
-    }
-
-    /// Whether this history can have sent an id of the current era in a bucket with this prefix.
-    pub fn may_have_served(&self, prefix: &str, id: OpId) -> bool {
-        let is_active = self.catalog.iter().flat_map(|it| it.prefixes.values()).any(|it| it == prefix);
-        is_active && id <= self.published
-            || self.former_prefixes.iter().any(|(it, last)| it == prefix && id <= *last)
-    }
-
     fn limit_gaps(&mut self) {
         let follows_gap = |at: &usize| self.eras[*at - 1].last_id.era() == self.eras[*at].last_id.era();
         let gaps: Vec<_> = (1..self.eras.len()).filter(follows_gap).collect();
@@ -174,14 +153,10 @@ impl Timeline {
             && span.is_some_and(|span| span.last_id.era() == id.era() && span.after < Some(id))
     }
 
-    /// Whether a tablet at this position holds what this history would have sent it.
-    ///
-    /// A tag marks a download that was cut off. It lacks the rows that were superseded at the checkpoint which it aimed
-    /// at, and if that checkpoint was lost they may be live again. The tag is no later than that checkpoint's era.
-    pub fn can_resume(&self, position: WireId) -> bool {
-        let (id, tag) = (position.op(), position.tag());
-        let may_have_lost_aim = |lost_before: OpId| id < lost_before && tag <= lost_before.era();
-        self.contains(id) && (tag == Era(0) || !self.lost_before.is_some_and(may_have_lost_aim))
+    /// Whether a download that was cut off here may have aimed at a checkpoint that is known to be lost. Its tag is no later
+    /// than that checkpoint's era.
+    pub fn may_have_lost_aim(&self, position: WireId) -> bool {
+        self.lost_before.is_some_and(|before| position.op() < before && position.tag() <= before.era())
     }
 
     /// The latest era that opened at least `age` before the last checkpoint.
@@ -259,14 +234,14 @@ mod tests {
         let mut timeline = Timeline::default();
         timeline.advance(1, &checkpoint(Era(1).start()));
         let (old, lost_before) = (timeline.published, Era(2).start().plus(OpId::BLOCK));
-        assert!(timeline.can_resume(old.tagged(Era(1))));
+        assert!(!timeline.may_have_lost_aim(old.tagged(Era(1))));
 
         let mut batch = BatchBuilder::new(lost_before);
         batch.event(Event::ConfirmIncarnation { incarnation: 1, lost_before: Some(lost_before) });
         timeline.advance(2, &Batch::decode(&batch.finish(true, 0).unwrap().0).unwrap());
-        let resumes = |id: OpId| [0, 1, 2, 3].map(|era| timeline.can_resume(id.tagged(Era(era))));
-        assert_eq!(resumes(old), [true, false, false, true]);
-        assert_eq!(resumes(timeline.published), [true; 4]);
+        let resumes = |id: OpId| [1, 2, 3].map(|era| !timeline.may_have_lost_aim(id.tagged(Era(era))));
+        assert_eq!(resumes(old), [false, false, true]);
+        assert_eq!(resumes(timeline.published), [true; 3]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Batch, Catalog, Holds, Op, OpId, WriteFloor, bucket_prefix};
+use bucketsync_model::{Batch, Catalog, Holds, Op, OpId, WireId, WriteFloor, bucket_prefix};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
@@ -258,13 +258,15 @@ impl Tree {
         state.layers.version.clone()
     }
 
-    /// Replaces everything with an imported version. `rewound` is called first, if that lacks the published checkpoint.
+    /// Replaces everything with an imported version. `rewound` is called first, if that may lack the published checkpoint.
     pub fn replace(&self, version: Version, rewound: impl FnOnce()) -> Result<()> {
         // The new version hashes names by another seed.
         *self.readings.lock() = Readings::default();
         let mut state = self.state.write();
         let (timeline, published) = (Timeline::clone(&version.timeline), state.timeline.published);
-        if published != OpId::ZERO && !timeline.contains(published) {
+        // After a cold start, the same id may be another checkpoint's.
+        let is_same_start = timeline.confirmed_incarnation == state.timeline.confirmed_incarnation;
+        if published != OpId::ZERO && !(is_same_start && timeline.contains(published)) {
             rewound();
         }
         let layers = Layers::new(version, state.layers.imports + 1);
@@ -326,6 +328,21 @@ impl CheckpointGuard<'_> {
     /// This checkpoint. `None` before the first catalog.
     pub fn newest(&self) -> Option<Checkpoint> {
         self.0.timeline.checkpoint()
+    }
+
+    /// Whether this history has published the id. One that was lost may have published it too.
+    pub fn has_published(&self, id: OpId) -> bool {
+        self.0.timeline.contains(id)
+    }
+
+    /// Whether a download that was cut off at this position may have aimed at a checkpoint that is known to be lost.
+    pub fn may_have_lost_aim(&self, position: WireId) -> bool {
+        self.0.timeline.may_have_lost_aim(position)
+    }
+
+    /// The last checkpoint at which a cold start began or was confirmed.
+    pub fn confirmed_at(&self) -> OpId {
+        self.0.timeline.confirmed_at
     }
 
     pub fn write_floor(&self) -> WriteFloor {

@@ -1,10 +1,14 @@
 //! The line that begins a round, and tells the tablet what its checkpoint holds.
 
-use bucketsync_model::{OpId, WireId};
+use std::sync::atomic::Ordering::Relaxed;
+
+use bucketsync_model::{Era, OpId, WireId};
 use bucketsync_wire::{Body, BucketEntry, Line, StreamEntry, StreamError};
 
+use crate::bookmark::{Bookmark, Handover};
 use crate::buckets::Buckets;
 use crate::grants::Grants;
+use crate::stats::Counters;
 
 /// What the tablet has yet to hear of the checkpoint aimed at.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,22 +32,38 @@ pub(crate) struct Announcement<'a> {
 
 impl Announcement<'_> {
     /// Returns false if there is nothing to say.
-    pub fn write(self, body: &mut Body) -> bool {
+    pub fn write(self, body: &mut Body, bookmark: &mut Bookmark, counters: &Counters) -> bool {
         let Self { news, checkpoint, write_checkpoint, buckets, lost, grants } = self;
         let (last_op_id, named) = (checkpoint.wire(), buckets.to_announce(news == News::Everything));
-        let entries: Vec<_> = named.iter().map(|(bucket, name)| buckets.entry(bucket, name)).collect();
-        if news == News::Everything {
-            write_whole(body, last_op_id, write_checkpoint, &entries, grants);
-        } else if news == News::Checkpoint || !entries.is_empty() || !lost.is_empty() {
-            let removed: Vec<_> = lost.iter().map(String::as_str).collect();
-            body.line(&Line::CheckpointDiff {
-                last_op_id,
-                write_checkpoint,
-                updated: &entries,
-                removed: &removed,
-            });
-        } else {
+        if news == News::Entries && named.is_empty() && lost.is_empty() {
             return false;
+        }
+        let mut entries = Vec::with_capacity(named.len() + 2);
+        entries.extend(named.iter().map(|(bucket, name)| buckets.entry(bucket, name)));
+        let write_diff = |body: &mut Body, updated: &[BucketEntry], removed: &[String]| {
+            let removed = &Vec::from_iter(removed.iter().map(String::as_str));
+            body.line(&Line::CheckpointDiff { last_op_id, write_checkpoint, updated, removed });
+        };
+        let (moved_from, has_new_count) = (bookmark.move_early(checkpoint), bookmark.mark_told());
+        if news != News::Everything {
+            entries.extend(has_new_count.then(|| bookmark.entry()));
+            write_diff(body, &entries, lost);
+            moved_from.inspect(|from| bookmark.send_move(*from, body));
+            return true;
+        }
+
+        bookmark.rank_among(&entries);
+        let Handover { old_bookmark, doubted } = bookmark.take_handover();
+        let withheld: Vec<_> = entries.extract_if(.., |it| doubted.contains_key(it.bucket)).collect();
+        entries.push(bookmark.entry());
+        entries.extend(old_bookmark.as_deref().map(|bucket| BucketEntry { bucket, ..bookmark.entry() }));
+        write_whole(body, last_op_id, write_checkpoint, &entries, grants);
+        moved_from.inspect(|from| bookmark.send_move(*from, body));
+        if old_bookmark.is_some() || !withheld.is_empty() {
+            write_diff(body, &withheld, old_bookmark.as_slice());
+            let unfinished = withheld.iter().filter(|it| doubted[it.bucket].tag() != Era(0));
+            counters.resets.fetch_add(withheld.len() as u64, Relaxed);
+            counters.restarted_downloads.fetch_add(unfinished.count() as u64, Relaxed);
         }
         true
     }

@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use bucketsync_model::{Era, Holds, OpId, WireId, bucket_prefix};
+use bucketsync_model::{Holds, WireId, bucket_prefix};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
-    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, Store, TabletPosition, View,
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, TabletPosition, View,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
@@ -249,9 +249,7 @@ impl Buckets {
         view: &View,
     ) -> Result<Bucket, Error> {
         let claim = self.claims.get(key.name()).copied();
-        let position = claim.map_or(TabletPosition::EMPTY, |after| {
-            TabletPosition::claimed(after, &following.hub.store().snapshot())
-        });
+        let position = claim.map_or(TabletPosition::EMPTY, TabletPosition::claimed);
         let watched = following.watch_prefetched(key, view, &self.prefetched)?;
         Ok(Bucket { watched, position, priority, reasons, paths, is_listed: false, is_changed: true })
     }
@@ -288,18 +286,9 @@ impl Buckets {
         lost
     }
 
-    /// No earlier connection has aimed past this, if the request tells. A tag does not say what its download aimed at.
-    pub fn claimed_checkpoint(&self) -> Option<OpId> {
-        let told = |after: &WireId| {
-            (after.tag() == Era(0) && (after.0 == 0 || after.op().era() >= Era::FIRST)).then(|| after.op())
-        };
-        self.claims.values().try_fold(OpId::ZERO, |latest, after| Some(latest.max(told(after)?)))
-    }
-
     /// In each bucket that the tablet has, or has been told of.
-    pub fn positions(&self, store: &Store) -> BTreeMap<String, TabletPosition> {
-        let claimed = |after| TabletPosition::claimed(after, &store.snapshot());
-        let claims = self.claims.iter().map(|(name, after)| (name.clone(), claimed(*after)));
+    pub fn positions(&self) -> BTreeMap<String, TabletPosition> {
+        let claims = self.claims.iter().map(|(name, after)| (name.clone(), TabletPosition::claimed(*after)));
         let listed = self.all.iter().filter(|bucket| bucket.is_listed);
         claims.chain(listed.map(|bucket| (bucket.watched.name().into_owned(), bucket.position))).collect()
     }

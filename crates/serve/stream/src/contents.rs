@@ -1,6 +1,6 @@
 //! All that a tablet which holds nothing would download, for a reader that is not a stream.
 
-use bucketsync_model::{WireOp, bucket_prefix};
+use bucketsync_model::{OpId, WireOp, bucket_prefix};
 use bucketsync_store::{BucketKey, Cursor, Head, Step, TabletPosition};
 
 use crate::{Error, Footprint, Session};
@@ -31,6 +31,11 @@ impl Contents {
 
     pub fn footprint(&self) -> Footprint {
         self.0.footprint()
+    }
+
+    /// The name of the bucket that says which history they are from, and their checkpoint.
+    pub fn bookmark(&self) -> (String, OpId) {
+        (self.0.bookmark().history().bookmark.clone(), self.0.following().checkpoint)
     }
 
     /// Of one of the [buckets](Contents::buckets).

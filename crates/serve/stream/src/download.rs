@@ -60,10 +60,14 @@ impl Download {
                 (found, vacancy) = sender.find_long(&self.key, slot);
                 if let Some(line) = found
                     && let Some(after) = self.after(line.parts(), prefetched, sender)?
-                    && let Some(op_count) = sender.send_kept(&line)
                 {
-                    (bucket.position, *self) = (after.cursor.position(), after);
-                    return Ok((Sent::Part, op_count));
+                    if !after.cursor.position().has(&bucket.watched.head) {
+                        sender.note_aim();
+                    }
+                    if let Some(op_count) = sender.send_kept(&line) {
+                        (bucket.position, *self) = (after.cursor.position(), after);
+                        return Ok((Sent::Part, op_count));
+                    }
                 }
             }
         }
@@ -115,6 +119,9 @@ impl Download {
             following.ensure_not_rewound()?;
             match step {
                 Some(Step::Line(line)) => {
+                    if line.has_more {
+                        sender.note_aim();
+                    }
                     self.cuts.pass(encoded_bytes(&line));
                     let goes_on = line.has_more && slot.is_some_and(|slot| !self.cuts.has_filled(slot));
                     if goes_on || !long.is_empty() {

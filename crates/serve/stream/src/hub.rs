@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use crate::hold::HoldReport;
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
+use crate::provenance::{History, HistoryCache};
 use crate::rules::RuleCache;
 use crate::stats::Counters;
 use crate::{Contents, Error, Session, Stats};
@@ -53,6 +54,7 @@ pub struct Hub {
     pub(crate) counters: Counters,
     pub(crate) rules: RuleCache,
     pub(crate) holds: RwLock<HoldReport>,
+    pub(crate) histories: HistoryCache,
     pub(crate) lookups: Arc<SharedLookups>,
 }
 
@@ -66,6 +68,7 @@ impl Hub {
             counters: Counters::default(),
             rules: RuleCache::default(),
             holds: RwLock::default(),
+            histories: HistoryCache::default(),
         })
     }
 
@@ -77,6 +80,20 @@ impl Hub {
     /// What a session would send a tablet that holds nothing.
     pub fn contents(self: &Arc<Self>, request: StreamRequest, claims: JsonObject) -> Result<Contents, Error> {
         Contents::of(self.open(StreamRequest { buckets: Vec::new(), ..request }, claims)?)
+    }
+
+    /// That of the newest checkpoint. It reads the disk once after each cold start.
+    pub fn history(&self) -> Result<Arc<History>, Error> {
+        let (rewinds, snapshot) = (self.store.rewinds(), self.store.snapshot());
+        let (confirmed_at, view) = (snapshot.confirmed_at(), snapshot.view());
+        drop(snapshot);
+        self.histories.read(&self.store, rewinds, confirmed_at, &view)
+    }
+
+    /// The same, unless it would read the disk.
+    pub fn cached_history(&self) -> Option<Arc<History>> {
+        let (rewinds, confirmed_at) = (self.store.rewinds(), self.store.snapshot().confirmed_at());
+        self.histories.get(rewinds, confirmed_at)
     }
 
     pub fn store(&self) -> &Arc<Store> {

@@ -11,6 +11,7 @@
 
 mod allowance;
 mod announcement;
+mod bookmark;
 mod buckets;
 mod contents;
 mod cuts;
@@ -25,6 +26,7 @@ mod hub;
 mod lines;
 mod long_line;
 mod lookup;
+mod provenance;
 mod round;
 mod rules;
 mod session;
@@ -37,5 +39,6 @@ pub use error::Error;
 pub use explain::Grant;
 pub use footprint::Footprint;
 pub use hub::{Hub, Limits};
+pub use provenance::History;
 pub use session::{Progress, Session};
 pub use stats::Stats;

@@ -21,6 +21,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
 use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
+use crate::bookmark::Bookmark;
 use crate::cuts::Slot;
 use crate::following::{Following, Watched};
 use crate::long_line::{LongLine, sort_by_row};
@@ -131,6 +132,7 @@ impl LineCache {
 pub(crate) struct Sender<'a> {
     pub following: &'a Following,
     pub body: &'a mut Body,
+    pub bookmark: &'a mut Bookmark,
     /// Whether the tablet's client can do without a [`Span`].
     pub is_terse: bool,
     /// Whether it can do without rising op ids within a line.
@@ -145,6 +147,11 @@ impl<'a> Sender<'a> {
     /// Whether there is memory for the body and this much more.
     pub fn has_room_for(&mut self, bytes: usize) -> bool {
         (self.reserve)(self.body.len() + bytes)
+    }
+
+    /// Must come before any line that may leave its bucket's download unfinished.
+    pub fn note_aim(&mut self) {
+        self.bookmark.note_aim(self.following.checkpoint, self.body);
     }
 
     pub fn join(&self, long: &mut LongLine, line: &DataLine) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use bucketsync_wire::{Body, StreamRequest};
 use serde_json::Value;
 
 use crate::announcement::{Announcement, News};
+use crate::bookmark::Bookmark;
 use crate::buckets::Buckets;
 use crate::following::Following;
 use crate::grants::{Grants, asker};
@@ -42,6 +43,7 @@ pub struct Session {
     following: Following,
     grants: Grants,
     buckets: Buckets,
+    bookmark: Bookmark,
     takes_any_order: bool,
     write_record: WriteRecord,
     news: News,
@@ -62,15 +64,19 @@ pub struct Session {
 }
 
 impl Session {
-    pub(crate) fn open(hub: Arc<Hub>, request: StreamRequest, claims: JsonObject) -> Result<Self, Error> {
+    pub(crate) fn open(hub: Arc<Hub>, mut request: StreamRequest, claims: JsonObject) -> Result<Self, Error> {
         let rules = hub.rules.of(&hub.store().catalog().ok_or(Error::NoConfig)?)?;
         let following = Following::new(hub);
         let write_bucket = match claims.get("sub").unwrap_or(&Value::Null) {
             Value::String(user) => write_checkpoint_bucket(user, &request.client_id),
             other => write_checkpoint_bucket(&other.to_string(), &request.client_id),
         };
+        let (history, is_terse) = (following.hub.history()?, request.streams.is_given);
+        let bookmark =
+            Bookmark::take_from(&mut request.buckets, history, &following.hub.store().snapshot(), is_terse);
         let mut session = Self {
             following,
+            bookmark,
             buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             grants: Grants::new(rules, &asker(claims, request.parameters, request.streams)),
             takes_any_order: request.takes_any_order,
@@ -120,6 +126,7 @@ impl Session {
             let sender = Sender {
                 following: &self.following,
                 body,
+                bookmark: &mut self.bookmark,
                 is_terse: self.buckets.is_terse,
                 takes_any_order: self.takes_any_order,
                 long_line_bytes,
@@ -139,6 +146,7 @@ impl Session {
                     counters.checkpoints_completed.fetch_add(1, Relaxed);
                     (self.round, self.interruptions, self.completed) =
                         (None, 0, Some(self.following.checkpoint));
+                    self.bookmark.note_completion(self.following.checkpoint);
                     let served = self.hold.as_ref().and_then(|hold| hold.served_config);
                     self.completed_config = served.unwrap_or(self.grants.catalog().version);
                     self.is_complete = true;
@@ -236,6 +244,10 @@ impl Session {
         granted.map(|bucket| (bucket.watched.key(), bucket.watched.head))
     }
 
+    pub(crate) fn bookmark(&self) -> &Bookmark {
+        &self.bookmark
+    }
+
     pub(crate) fn rules(&self) -> &Rules {
         self.grants.rules()
     }
@@ -281,13 +293,22 @@ impl Session {
         self.write_record.refresh(&snapshot, changes);
         let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
         let deployed = (!Arc::ptr_eq(catalog, self.grants.catalog())).then(|| catalog.clone());
+        let restarted = (!self.bookmark.history().is_of(&snapshot)).then(|| snapshot.confirmed_at());
         let (holds, view) = (snapshot.holds().cloned(), snapshot.view());
         drop(snapshot);
 
-        self.is_deferred =
-            !may_block && (deployed.is_some() || self.grants.is_unread() || self.write_record.is_unread());
+        self.is_deferred = !may_block
+            && (deployed.is_some()
+                || restarted.is_some()
+                || self.grants.is_unread()
+                || self.write_record.is_unread());
         if self.is_deferred {
             return Ok(());
+        }
+        if let Some(at) = restarted
+            && self.bookmark.follow(hub.histories.read(hub.store(), self.following.rewinds, at, &view)?)
+        {
+            self.news = News::Everything;
         }
         let may_have_lost = holds.is_some() && (deployed.is_some() || self.grants.has_changed_lookups());
         if let Some(catalog) = deployed {
@@ -348,7 +369,7 @@ impl Session {
             lost: &lost,
             grants,
         };
-        if !announcement.write(body) {
+        if !announcement.write(body, &mut self.bookmark, &self.following.hub.counters) {
             return Ok(Some(self.rest()));
         }
         self.announced = Some((self.following.checkpoint, carried));
@@ -369,7 +390,7 @@ impl Session {
         let Some(hold) = self.hold.as_mut().filter(|hold| hold.is_due) else { return Ok(None) };
         let Some(review) = hold.review(&following.hub, grants, buckets) else { return Ok(None) };
         let (announced, carried) = self.announced.unzip();
-        let claimed = || Aim::Claimed(buckets.claimed_checkpoint().unwrap_or(OpId::MAX));
+        let claimed = || Aim::Claimed(self.bookmark.aimed_at().unwrap_or(OpId::MAX));
         let offer = review.offer(announced.map_or_else(claimed, Aim::Announced))?;
         // A connection begins with the last number that its client was given. That client shows nothing older anyway.
         let may_lack_write = announced.is_some() || review.is_overdue();

@@ -167,6 +167,9 @@ impl Tablet {
                 assert!(self.granted.remove(lost.as_str().unwrap()).is_some());
             }
             for entry in list("/checkpoint/buckets").chain(list("/checkpoint_diff/updated_buckets")) {
+                if bucketsync_model::Branch::of_bookmark(entry["bucket"].as_str().unwrap()).is_some() {
+                    continue;
+                }
                 let subscriptions = entry["subscriptions"]
                     .as_array()
                     .unwrap()

@@ -24,7 +24,7 @@ use self::published::Published;
 use self::rows::Comparison;
 pub use self::verdict::{Period, Promise, Verdict, Violation};
 use self::writes::Writes;
-use crate::device::{Device, RowId};
+use crate::device::{Checkpoint, Device, RowId};
 use crate::migration::config_of;
 use crate::protocol::Id;
 use crate::record::{self, Entry, Event, TabletId};
@@ -71,8 +71,9 @@ struct Tablet {
     /// Of its last completed checkpoint.
     tick: Option<Tick>,
     teams: BTreeSet<Team>,
-    /// The last checkpoint that listed each bucket.
-    listed_at: HashMap<Arc<str>, Id>,
+    completed: Option<Id>,
+    /// The last checkpoint of each history.
+    announced: HashMap<Arc<str>, Id>,
     connection: Connection,
 }
 
@@ -173,10 +174,13 @@ impl Judge {
             ));
         }
         if let Some(target) = tablet.device.target().filter(|_| effect.announced) {
-            breaches.extend(self.published.announce(target));
-            let earlier =
-                target.listings.keys().filter_map(|name| tablet.listed_at.insert(name.clone(), target.id));
-            if let Some(earlier) = earlier.max().filter(|earlier| *earlier > target.id) {
+            let history = self.history_of(target);
+            if let Some(history) = &history {
+                breaches.extend(self.published.announce(history, target));
+            }
+            // A tablet keeps nothing of a checkpoint that was only announced, so another history cannot know of it.
+            let announced = history.and_then(|history| tablet.announced.insert(history, target.id));
+            if let Some(earlier) = announced.max(tablet.completed).filter(|earlier| *earlier > target.id) {
                 breaches
                     .push((Promise::Forward, format!("got checkpoint {} after {}", target.id.0, earlier.0)));
             }
@@ -189,13 +193,20 @@ impl Judge {
         breaches
     }
 
+    /// Ids can be used again only once Postgres has gone back, and then under another bookmark. `None` while two are listed.
+    fn history_of(&self, checkpoint: &Checkpoint) -> Option<Arc<str>> {
+        let mut bookmarks = checkpoint.bookmarks().filter(|_| self.oracle.has_rewinds());
+        Some(bookmarks.next().cloned().unwrap_or_default()).filter(|_| bookmarks.next().is_none())
+    }
+
     fn complete(&mut self, tablet: &mut Tablet, touched: HashSet<RowId>, breaches: &mut Breaches) {
         let Tablet { user, device, writes, connection, .. } = tablet;
-        let (Some(checkpoint), Some((reading, history))) = (device.target(), device.clock()) else {
+        let (Some(checkpoint), Some((reading, _))) = (device.target(), device.clock()) else {
             return breaches
                 .push((Promise::ExactRows, "completed a checkpoint without the clock's row".into()));
         };
-        let previous = tablet.tick;
+        let (previous, history) = (tablet.tick, self.history_of(checkpoint).unwrap_or_default());
+        tablet.completed = Some(checkpoint.id);
         let floor =
             connection.floor.max(previous.unwrap_or(0)).max(self.published.floor(&history, checkpoint.id));
         let tick = self.oracle.tick_of(reading, floor);

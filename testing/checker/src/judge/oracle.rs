@@ -46,6 +46,11 @@ pub struct Oracle {
 }
 
 impl Oracle {
+    /// Whether Postgres ever lost a commit.
+    pub fn has_rewinds(&self) -> bool {
+        !self.rewinds.is_empty()
+    }
+
     /// Fails if the record is not whole, or if its transactions do not lead to what Postgres held at the end.
     pub fn build(entries: impl Iterator<Item = Result<Entry>>) -> Result<Self> {
         let mut oracle = Self::default();

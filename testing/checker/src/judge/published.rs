@@ -10,9 +10,9 @@ use crate::source::Tick;
 
 #[derive(Default)]
 pub struct Published {
-    /// Ids compare only within one history, for which the name of the clock's bucket stands.
+    /// Ids compare only within one history, which the judge names.
     ticks: HashMap<Arc<str>, BTreeMap<Id, Tick>>,
-    sums: HashMap<Arc<str>, HashMap<Id, Sum>>,
+    sums: HashMap<(Arc<str>, Arc<str>), HashMap<Id, Sum>>,
 }
 
 impl Published {
@@ -37,10 +37,14 @@ impl Published {
     }
 
     /// A bucket has one checksum at a checkpoint, on whichever node and however compacted.
-    pub fn announce(&mut self, checkpoint: &Checkpoint) -> Option<(Promise, String)> {
+    pub fn announce(&mut self, history: &Arc<str>, checkpoint: &Checkpoint) -> Option<(Promise, String)> {
         checkpoint.listings.iter().find_map(|(name, listing)| {
-            let first =
-                *self.sums.entry(name.clone()).or_default().entry(checkpoint.id).or_insert(listing.checksum);
+            let first = *self
+                .sums
+                .entry((history.clone(), name.clone()))
+                .or_default()
+                .entry(checkpoint.id)
+                .or_insert(listing.checksum);
             (first != listing.checksum).then(|| {
                 let (id, now) = (checkpoint.id.0, listing.checksum.0);
                 (

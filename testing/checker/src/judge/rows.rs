@@ -30,7 +30,10 @@ impl Comparison<'_> {
         breaches: &mut Vec<(Promise, String)>,
     ) -> u64 {
         let teams = self.teams;
-        let listed = self.device.target().map_or(0, |target| target.listings.len());
+        let listed = self
+            .device
+            .target()
+            .map_or(0, |target| target.listings.len() - target.bookmarks().take(1).count());
         if listed != teams.len() + FIXED_BUCKETS {
             breaches.push((
                 Promise::Access,

@@ -7,7 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Batch, Catalog, Change, Event, Holds, OpId, Replaced, Row, bucket_prefix};
+use bucketsync_model::{
+    ANCESTRY_BUCKET, Ancestry, AncestryEntry, Batch, Branch, Catalog, Change, Event, Holds, OpId, Replaced,
+    Row, bucket_prefix, fenced_incarnation,
+};
 use bucketsync_postgres_api::ObjectId;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -70,6 +73,11 @@ pub struct Judge {
     events: Vec<Event>,
     /// The published rows, by prefix and object type.
     published: BTreeMap<(String, String), Vec<u64>>,
+    ancestry: Ancestry,
+    /// The last id that an op or a checkpoint took.
+    last_used: OpId,
+    /// The incarnation that served each branch.
+    servers: BTreeMap<Branch, u64>,
     catalog: Catalog,
     holds: Holds,
     /// The parts that tablets last had rows of, each with the table that those came from.
@@ -104,16 +112,47 @@ impl Judge {
             {
                 self.condemn(format!("{key:?} is secret, and is in the log"));
             }
+            if op.bucket == ANCESTRY_BUCKET {
+                self.extend_ancestry(op.id, AncestryEntry::decode(row).expect("ingest writes whole entries"));
+            }
+            self.last_used = op.id;
             if let Change::Put { .. } = op.change {
                 let put = Replaced { id: op.id, digest: op.digest, size: row.size() };
                 self.live.insert(key, (put, hash_of_op(op.bucket, row.data)));
             }
         }
+        for event in &batch.events {
+            if let Event::ConfirmIncarnation { incarnation, .. } = event {
+                self.confirm(*incarnation);
+            }
+        }
         self.events.extend(batch.events);
         if batch.publishes {
+            self.last_used = self.last_id;
             self.publish();
             self.count("checkpoints judged");
             self.match_commit(self.commit, server);
+        }
+    }
+
+    /// Nothing is ever restored here, so every id that a tablet may hold must still count after a fork.
+    fn extend_ancestry(&mut self, id: OpId, entry: AncestryEntry) {
+        if let AncestryEntry::Fork { branch, after } = entry {
+            self.count("branches");
+            if self.ancestry.shared_through(branch).is_some() || !(self.last_used..id).contains(&after) {
+                self.condemn(format!("{entry:?} came at {id}, after {}", self.last_used));
+            }
+        }
+        self.ancestry.add(id, entry);
+    }
+
+    /// No two incarnations serve one branch. They are counted from 1, so any other number withdraws one.
+    fn confirm(&mut self, named: u64) {
+        let incarnation = named.min(fenced_incarnation(named));
+        if u32::try_from(incarnation).is_ok()
+            && *self.servers.entry(self.ancestry.current()).or_insert(incarnation) != incarnation
+        {
+            self.condemn(format!("incarnation {incarnation} serves with no branch of its own"));
         }
     }
 

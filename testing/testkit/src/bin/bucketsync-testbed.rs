@@ -50,6 +50,7 @@ enum Request {
     Restart {
         node: usize,
     },
+    RestartAll,
     RestartGently {
         node: usize,
     },
@@ -133,6 +134,12 @@ impl Testbed {
             Request::Kill { node } => json!(self.node(node)?.kill()),
             Request::Restart { node } => {
                 self.node(node)?.restart()?;
+                json!(self.cluster()?.wait_ready().await?)
+            }
+            Request::RestartAll => {
+                let nodes = self.cluster()?.nodes();
+                nodes.iter().for_each(Node::kill);
+                nodes.iter().try_for_each(Node::start)?;
                 json!(self.cluster()?.wait_ready().await?)
             }
             Request::RestartGently { node } => {

@@ -66,8 +66,8 @@ pub enum Request {
     /// Most voters have this leader's settings for the source, so a slot prefix or a publication that is new is meant.
     /// Answered with [`Reply::Noted`].
     ConfirmSettings,
-    /// Some node runs release 0.1, or all are known not to. Answered with [`Reply::Noted`].
-    NoteReleases { has_first_release: bool },
+    /// No node ran release 0.3 when this term began. Answered with [`Reply::Noted`].
+    NoteUpgraded,
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

@@ -153,21 +153,6 @@ impl Configs {
         self.pending = Some(pending);
     }
 
-    /// Gives every definition of the active and the pending config new buckets, and ends all standbys and rebuilds. Returns
-    /// the new definition of each old one.
-    pub fn rename_all(&mut self, now_ms: u64, rng: &mut impl Rng) -> BTreeMap<DefinitionId, DefinitionId> {
-        self.rebuilds.clear();
-        self.keep_standbys(0);
-        let mut renamed = BTreeMap::new();
-        for (id, old) in self.definitions.clone() {
-            let new = self.add_definition(definition_name(&old), rng);
-            self.active.iter_mut().chain(&mut self.pending).for_each(|it| replace_prefix(it, &old, &new));
-            renamed.insert(id, self.last_definition);
-        }
-        self.finish_rebuilds(&[], now_ms);
-        renamed
-    }
-
     pub fn start_rebuild(&mut self, definition: DefinitionId, rng: &mut impl Rng) {
         let prefix = self.definitions[&definition].clone();
         self.add_definition(definition_name(&prefix), rng);

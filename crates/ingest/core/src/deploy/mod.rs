@@ -366,26 +366,6 @@ impl Deploys {
         });
     }
 
-    /// Builds every bucket again under a new name. The same config stays active, and the same one pending. A definition is
-    /// held until its tables have been copied, and one that was held stays so.
-    pub fn rename_buckets(&mut self, writer: &mut Writer) {
-        const REASON: &str = "every bucket gets a new name";
-        tracing::warn!("nothing proves which op ids tablets have seen, so {REASON}");
-        let now_ms = writer.now.unix_ms();
-        let state = writer.state_mut();
-        let renamed = state.configs.rename_all(now_ms, &mut self.rng);
-        state.rename_definitions(&renamed);
-        self.recompile(writer);
-        for (_, table) in writer.state_mut().tables.iter_mut() {
-            table.require(self.rules.urgency_of_fault(table), REASON);
-        }
-        if let Some(catalog) = writer.state().configs.active.clone() {
-            self.announce(writer, catalog.version);
-            writer.event(Event::Activate(catalog));
-        }
-        self.show(writer.state(), None);
-    }
-
     /// Gives new buckets to the definitions that have these prefixes.
     pub fn rebuild(&mut self, writer: &mut Writer, prefixes: &BTreeSet<String>, responder: Responder) {
         rebuild::replace(writer, &self.rules, &mut self.rng, prefixes);

@@ -147,9 +147,9 @@ impl Driver {
 
     /// The source lacks something that the log has read from it.
     async fn note_rollback(&mut self, connection: &dyn Connection, why: &str) -> Result<Stop> {
-        if let Some((logged, marks)) = self.pipeline.plan_renaming() {
+        if let Some((logged, marks)) = self.pipeline.plan_doubt() {
             let marks = record::write_watermarks(connection, self.incarnation, Some(&logged), marks).await?;
-            self.pipeline.note_renaming(marks);
+            self.pipeline.note_doubt(marks);
         }
         Ok(Stop::Gap(format!("the source does not continue what we have read: {why}")))
     }

@@ -32,7 +32,7 @@ pub fn is_owner(record: &Record, incarnation: u64) -> Result<bool> {
 }
 
 pub fn watermarks(record: &Record) -> Result<Option<Watermarks>> {
-    Ok(record.get(WATERMARKS_FIELD)?)
+    Ok(record.get(WATERMARKS_FIELD)?.map(Watermarks::from_record))
 }
 
 pub fn write_ceiling(record: &Record) -> Result<u64> {
@@ -69,10 +69,10 @@ pub async fn write_watermarks(
 ) -> Result<Watermarks> {
     marks.serial += 1;
     let replace = |record: &Record| match watermarks(record)?.as_ref() == expected {
-        true => Ok(marks.clone()),
+        true => Ok(marks.to_record()),
         false => Err(changed()),
     };
-    update(connection, incarnation, WATERMARKS_FIELD, replace).await
+    update(connection, incarnation, WATERMARKS_FIELD, replace).await.map(Watermarks::from_record)
 }
 
 /// Returns the new ceiling, which is at least `wanted`.
@@ -90,7 +90,7 @@ pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Resul
         schema(&record).and(write_ceiling(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
-            Some(renewed) => (WATERMARKS_FIELD, serde_json::json!(renewed)),
+            Some(renewed) => (WATERMARKS_FIELD, serde_json::json!(renewed.to_record())),
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
             None => return Ok(()),
         };

@@ -1,7 +1,8 @@
 //! Finds out whether a cold start has lost checkpoints that tablets may have seen.
 //!
 //! A download leaves out the rows that are superseded at its checkpoint. If it is cut off and that checkpoint is then lost,
-//! those rows may be live again, behind the tablet's position. So the nodes are told of a loss before they serve.
+//! those rows may be live again, behind the tablet's position. A bookmark says which checkpoint that was. For tablets that
+//! have none, and for write checkpoints, the nodes are told of a loss before they serve.
 //!
 //! A restored disk looks like any other, but the source remembers:
 //!
@@ -44,13 +45,9 @@ impl Loss {
         self.tagged_from = Some(self.tagged_from.map_or(next, |era| era.min(next)));
     }
 
-    /// A node of release 0.1 has been seen.
+    /// The record says that an earlier release has seen a node of 0.1.
     pub fn forget_tagging(&mut self) {
         self.tagged_from = None;
-    }
-
-    pub fn counts_on_tags(&self) -> bool {
-        self.tagged_from.is_some()
     }
 
     /// Whether a download that aimed past `id` may have been cut off at a position that looks like a finished one's.
@@ -78,7 +75,9 @@ impl Loss {
 
     /// Takes checkpoints for lost. The cold start has already moved `last_id` past every id that was published.
     pub fn assume(&mut self, last_id: OpId) {
-        tracing::warn!("checkpoints may have been lost, so downloads that were cut off will start over");
+        tracing::info!(
+            "checkpoints may have been lost; a tablet that had one will download its buckets again"
+        );
         (self.gaps, self.before) = (Vec::new(), Some(last_id));
     }
 

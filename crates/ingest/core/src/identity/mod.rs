@@ -6,8 +6,8 @@
 //! | Question | Decided in | If in doubt |
 //! | --- | --- | --- |
 //! | Is this the database that the log came from? | `source` | Wait for an operator to adopt it |
-//! | Which op ids has no tablet seen? | `watermarks` | Rename every bucket |
-//! | Were published checkpoints lost? | `loss` | Start the downloads that were cut off over |
+//! | Which op ids has no tablet seen? | `watermarks` | Believe only tablets that have a bookmark |
+//! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
 //! | Has a later config been deployed? | `watermarks` | Serve nobody until one is deployed again |
 //!
 //! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the

@@ -2,7 +2,7 @@
 //!
 //! Each value is raised in the source first, then in the log, and only then acted on. So whichever of the two is rolled
 //! back, the other is ahead of all that tablets have seen. Both may be rolled back at once, and a standby may lack the
-//! last writes. Where that cannot be ruled out, buckets get new names.
+//! last writes. Where that cannot be ruled out, only a tablet's bookmark tells which history its ids are from.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::config_hash;
 const IDS_PER_MS: u64 = 64;
 /// However wrong the clock is, one cold start skips no more eras than this.
 const MAX_ERAS_SKIPPED: u64 = 1000;
-/// New bucket names make any ids safe. Checkpoint ids keep rising too, if a lost history opened no more eras on request
+/// Bookmarks make any ids safe. Checkpoint ids keep rising too, if a lost history opened no more eras on request
 /// than this. The clock accounts for its hourly ones.
 const ERAS_SKIPPED_IN_DOUBT: u64 = 16;
 /// No row is begun at or above the ceiling, but one that was begun below it may have this many ops.
@@ -39,9 +39,12 @@ pub struct Watermarks {
     pub id_ceiling: OpId,
     /// When the ceiling's era was opened.
     pub era_opened_ms: u64,
-    /// How often every bucket has been renamed.
+    /// How many cold starts were in doubt before the buckets got their names.
     pub renamings: u64,
-    /// How often a node of release 0.1 has turned up after all nodes were known to be later ones.
+    /// How many have been since.
+    #[serde(default)]
+    pub doubts: u64,
+    /// How often a node of release 0.1 had turned up after all were known to be later ones. None can join any more.
     #[serde(default)]
     pub old_node_sightings: u64,
     pub config: ConfigMark,
@@ -75,6 +78,20 @@ impl Watermarks {
     /// No log has an op at or above this id, even in entries that were never committed.
     fn first_free_id(&self) -> OpId {
         self.id_ceiling.plus(OVERRUN)
+    }
+
+    fn all_doubts(&self) -> u64 {
+        self.renamings + self.doubts
+    }
+
+    /// As the source's record has them. Release 0.3 knows no bookmarks. It finds more renamings there than in the log, so if
+    /// it leads after a doubt it renames every bucket, as it would have for its own.
+    pub fn to_record(&self) -> Self {
+        Self { renamings: self.all_doubts(), ..self.clone() }
+    }
+
+    pub fn from_record(found: Self) -> Self {
+        Self { renamings: found.renamings.saturating_sub(found.doubts), ..found }
     }
 
     /// If ids have nearly run out: the watermarks with which a new cluster starts them again. They prove nothing to old disks.
@@ -113,6 +130,8 @@ pub struct Successor<'a> {
     pub may_lack_tags: bool,
     /// Whether the slot has been acknowledged past the log, or is gone and may have been.
     pub is_slot_ahead: bool,
+    /// Whether an earlier cold start has yet to see its stream continue, so that its ids may have been used before.
+    pub is_unproven: bool,
     /// Whether this leader has yet to number an op.
     pub is_new_term: bool,
     /// What release 0.1 left on this server.
@@ -130,7 +149,8 @@ pub struct Succession {
     pub next_id: OpId,
     /// Eras that are skipped are paid for as requests are, so that no loop of restarts can use them up.
     pub eras_paid_ms: u64,
-    pub renames_buckets: bool,
+    /// If tablets may have seen ids that will be used again: the last position that counts without a bookmark.
+    pub doubted_after: Option<OpId>,
     /// Whether the log had never read a source, so that no tablet has its bucket names.
     pub is_founding: bool,
     /// A config that the log has lost. The log must say so before the watermarks are written.
@@ -158,7 +178,8 @@ impl Successor<'_> {
         let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
         let required_config =
             theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark));
-        let renamings = copies().map(|it| it.renamings).max().unwrap_or(0) + u64::from(is_in_doubt);
+        let all_doubts = copies().map(Watermarks::all_doubts).max().unwrap_or(0) + u64::from(is_in_doubt);
+        let renamings = if self.is_founder { all_doubts } else { self.logged.map_or(0, |it| it.renamings) };
         let watermarks = Watermarks {
             serial: copies().map(|it| it.serial).max().unwrap_or(0),
             history: self.history,
@@ -168,6 +189,7 @@ impl Successor<'_> {
             id_ceiling: copies().map(|it| it.id_ceiling).fold(next_id.next_block(), OpId::max),
             era_opened_ms,
             renamings,
+            doubts: all_doubts - renamings,
             old_node_sightings: copies().map(|it| it.old_node_sightings).max().unwrap_or(0),
             config: copies()
                 .map(|it| it.config)
@@ -176,10 +198,11 @@ impl Successor<'_> {
                 .unwrap_or_default(),
             files: copies().max_by_key(|it| it.serial).map(|it| it.files.clone()).unwrap_or_default(),
         };
-        let renames_buckets =
-            !self.is_founder && renamings > self.logged.map_or(0, |logged| logged.renamings);
+        let is_log_sound = is_cold_start && !self.is_unproven && !self.may_lack_tags(found);
+        let doubted_after = (watermarks.doubts > self.logged.map_or(0, |logged| logged.doubts))
+            .then_some(if is_log_sound { self.last_id } else { OpId::ZERO });
         let is_founding = self.is_founder;
-        Succession { watermarks, next_id, eras_paid_ms, renames_buckets, is_founding, required_config }
+        Succession { watermarks, next_id, eras_paid_ms, doubted_after, is_founding, required_config }
     }
 
     /// Whether the source's ceiling is known to be the last that was written. A server that has started again since may
@@ -195,9 +218,12 @@ impl Successor<'_> {
     fn hides_cut_downloads(&self, found: Option<&Watermarks>) -> bool {
         let is_record_ahead =
             found.zip(self.logged).is_some_and(|(found, logged)| found.serial > logged.serial + 1);
+        self.may_lack_tags(found) && (self.is_slot_ahead || is_record_ahead)
+    }
+
+    fn may_lack_tags(&self, found: Option<&Watermarks>) -> bool {
         let sightings = |marks: Option<&Watermarks>| marks.map_or(0, |it| it.old_node_sightings);
-        (self.may_lack_tags || sightings(found) > sightings(self.logged))
-            && (self.is_slot_ahead || is_record_ahead)
+        self.may_lack_tags || sightings(found) > sightings(self.logged)
     }
 
     /// An id above all that may have been published, and when its era counts as opened.

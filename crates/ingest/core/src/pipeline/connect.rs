@@ -9,7 +9,7 @@ use crate::clock::Now;
 use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
-use crate::recorder::{Aftermath, SchemaRecord, SourceFacts, ensure_config_is_current};
+use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current};
 use crate::schema::masks::MaskedColumn;
 use crate::stop::Result;
 
@@ -75,11 +75,7 @@ impl Pipeline {
         {
             state.schema.note_break(&mut state.tables, then.origin.database, now.database);
         }
-        let Aftermath { renames_buckets, lost_slot } = self.recorder.succeed(&mut self.writer, succession);
-        if renames_buckets {
-            self.deploys.rename_buckets(&mut self.writer);
-        }
-        if let Some(reason) = lost_slot {
+        if let Some(reason) = self.recorder.succeed(&mut self.writer, succession) {
             self.abandon_slot(reason);
         }
     }
@@ -149,14 +145,13 @@ impl Pipeline {
         self.recorder.note_continuity(&mut self.writer);
     }
 
-    /// The source has been rolled back. If every bucket needs a new name, returns the watermarks that the source has, and
-    /// those that it must have before [`Self::note_renaming`].
-    pub fn plan_renaming(&self) -> Option<(Watermarks, Watermarks)> {
-        self.recorder.plan_renaming(&self.writer)
+    /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that the source has, and
+    /// those that it must have before [`Self::note_doubt`].
+    pub fn plan_doubt(&self) -> Option<(Watermarks, Watermarks)> {
+        self.recorder.plan_doubt(&self.writer)
     }
 
-    pub fn note_renaming(&mut self, marks: Watermarks) {
-        self.recorder.note_renaming(&mut self.writer, marks);
-        self.deploys.rename_buckets(&mut self.writer);
+    pub fn note_doubt(&mut self, marks: Watermarks) {
+        self.recorder.note_doubt(&mut self.writer, marks);
     }
 }

@@ -111,8 +111,8 @@ impl Pipeline {
         Ok(Self {
             catalog_interval: options.catalog_interval,
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
+            recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),
             deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
-            recorder: Recorder::new(incarnation, address, options),
             schema: SchemaRecorder::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
             copies: Copies::new(options.copy_connections),

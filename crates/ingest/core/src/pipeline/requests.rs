@@ -40,8 +40,8 @@ impl Pipeline {
                 self.recorder.confirm_settings();
                 _ = responder.send(Ok(Reply::Noted));
             }
-            (Request::NoteReleases { has_first_release }, _) => {
-                self.recorder.note_releases(writer, has_first_release);
+            (Request::NoteUpgraded, _) => {
+                self.recorder.note_upgraded();
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::Teardown, _) => {

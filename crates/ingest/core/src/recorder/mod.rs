@@ -1,11 +1,13 @@
 //! Keeps the source's copy of the watermarks ahead of the log's, and carries out what follows from the two.
 
+mod branches;
 mod eras;
 mod schema;
 
-use bucketsync_model::{Era, Event, OpId};
+use bucketsync_model::{Branch, Era, Event, OpId, fenced_incarnation};
 use bucketsync_postgres_api::{ObjectId, Position, Server};
 
+use self::branches::Branches;
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::schema::{SchemaRecord, SchemaRecorder};
 use crate::api::request::Responder;
@@ -44,14 +46,6 @@ pub struct WatermarkWrite {
     pub marks: Watermarks,
 }
 
-/// What a succession asks of the rest of the pipeline, in the same entry.
-#[must_use]
-pub struct Aftermath {
-    pub renames_buckets: bool,
-    /// Why the slot cannot be used, if it cannot.
-    pub lost_slot: Option<&'static str>,
-}
-
 /// What one term knows about the record, beyond the replicated state.
 pub struct Recorder {
     incarnation: u64,
@@ -67,8 +61,6 @@ pub struct Recorder {
     settings: Option<Settings>,
     are_settings_confirmed: bool,
     is_new_term: bool,
-    /// Whether some node runs release 0.1, by the last word.
-    has_old_node: bool,
     /// The version of the newest config, and whether it was active, when the record last described it.
     recorded_config: Option<(u64, bool)>,
     /// Watermarks with a new config's mark, and the entry that must be committed before they are written.
@@ -77,10 +69,12 @@ pub struct Recorder {
     is_writing: bool,
     unsent: Option<Box<WatermarkWrite>>,
     eras: Eras,
+    branches: Branches,
 }
 
 impl Recorder {
-    pub fn new(incarnation: u64, address: String, options: &Options) -> Self {
+    /// `branch` must be random.
+    pub fn new(incarnation: u64, branch: Branch, address: String, options: &Options) -> Self {
         Self {
             incarnation,
             hosts: address.clone(),
@@ -91,12 +85,12 @@ impl Recorder {
             settings: None,
             are_settings_confirmed: false,
             is_new_term: true,
-            has_old_node: false,
             recorded_config: None,
             next_config: None,
             is_writing: false,
             unsent: None,
             eras: Eras::new(options.era_length, options.first_reservation),
+            branches: Branches::new(branch),
         }
     }
 
@@ -114,7 +108,10 @@ impl Recorder {
         let state = writer.state_mut();
         state.identity.confirmed_incarnation = Some(self.incarnation);
         let lost_before = state.identity.recorded.loss.decide();
-        writer.event(Event::ConfirmIncarnation { incarnation: self.incarnation, lost_before });
+        let needs_bookmarks = state.identity.recorded.logged_watermarks().doubts > 0;
+        let incarnation =
+            if needs_bookmarks { fenced_incarnation(self.incarnation) } else { self.incarnation };
+        writer.event(Event::ConfirmIncarnation { incarnation, lost_before });
     }
 
     /// Nodes serve only while the log names their own incarnation as current, so naming another stops them all. That
@@ -240,6 +237,7 @@ impl Recorder {
                 facts.acknowledged > Some(writer.progress.position)
                     || !facts.has_our_slot && slot.wal_id == facts.server.wal_id
             }),
+            is_unproven: state.identity.recorded.is_unproven,
             is_new_term: self.is_new_term,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
@@ -259,12 +257,14 @@ impl Recorder {
         Ok(succession)
     }
 
-    /// Moves past all that the log may have lost.
+    /// Moves past all that the log may have lost. Returns why the slot cannot be used, if it cannot, which must go into the
+    /// same entry.
+    #[must_use]
     pub fn succeed(
         &mut self,
         writer: &mut Writer,
-        Succession { watermarks, next_id, eras_paid_ms, renames_buckets, is_founding, .. }: Succession,
-    ) -> Aftermath {
+        Succession { watermarks, next_id, eras_paid_ms, doubted_after, is_founding, .. }: Succession,
+    ) -> Option<&'static str> {
         let (origin, logged) = (watermarks.origin, writer.state().identity.recorded.watermarks.as_ref());
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
@@ -287,24 +287,27 @@ impl Recorder {
             earlier.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);
         (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);
         state.identity.recorded.is_unproven =
-            (state.identity.recorded.is_unproven || is_cold_start) && !renames_buckets;
+            (state.identity.recorded.is_unproven || is_cold_start) && doubted_after.is_none();
+        state.identity.recorded.loss.note_tagging(next_id.max(last_id));
         if is_founding {
             state.identity.recorded.loss.note_founding();
         }
-        if renames_buckets {
-            assume_loss(writer);
+        if is_cold_start && !self.is_serving(writer) {
+            self.branches.fork(writer, self.incarnation, last_id, is_founding);
+        }
+        if let Some(after) = doubted_after {
+            self.branches.doubt(writer, after);
         }
         if has_moved {
             self.remember_address(writer);
         }
         let system_id = origin.database.wal_id.system_id;
         let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.wal_id.system_id != system_id);
-        let lost_slot = match self.adopted.take() == Some(origin.database) {
+        match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
             false if has_new_prefix => Some("the slot prefix was changed"),
             false => is_upgraded.then_some("Postgres was upgraded"),
-        };
-        Aftermath { renames_buckets, lost_slot }
+        }
     }
 
     /// The stream is known to continue the log, or starts from a new slot.
@@ -331,17 +334,17 @@ impl Recorder {
     }
 
     /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that it has and those
-    /// that it must have before [`Self::note_renaming`].
-    pub fn plan_renaming(&self, writer: &Writer) -> Option<(Watermarks, Watermarks)> {
+    /// that it must have before [`Self::note_doubt`].
+    pub fn plan_doubt(&self, writer: &Writer) -> Option<(Watermarks, Watermarks)> {
         let logged = writer.state().identity.recorded.logged_watermarks();
-        let renamed = Watermarks { renamings: logged.renamings + 1, ..logged.clone() };
-        writer.state().identity.recorded.is_unproven.then(|| (logged.clone(), renamed))
+        let doubted = Watermarks { doubts: logged.doubts + 1, ..logged.clone() };
+        writer.state().identity.recorded.is_unproven.then(|| (logged.clone(), doubted))
     }
 
-    /// The caller must rename every bucket in the same entry.
-    pub fn note_renaming(&self, writer: &mut Writer, marks: Watermarks) {
+    pub fn note_doubt(&mut self, writer: &mut Writer, marks: Watermarks) {
         let recorded = &mut writer.state_mut().identity.recorded;
         (recorded.watermarks, recorded.is_unproven) = (Some(marks), false);
+        self.branches.doubt(writer, OpId::ZERO);
     }
 
     /// Takes an operator's word for the database that was last refused, and for no other.
@@ -362,15 +365,9 @@ impl Recorder {
         self.are_settings_confirmed = true;
     }
 
-    /// Some node runs release 0.1, or all are known not to.
-    pub fn note_releases(&mut self, writer: &mut Writer, has_old_node: bool) {
-        self.has_old_node = has_old_node;
-        let mut loss = writer.state().identity.recorded.loss.clone();
-        loss.note_tagging(writer.progress.last_id);
-        // Until the first connect, the log may lack the eras in which an old node served.
-        if !has_old_node && !self.is_new_term && loss != writer.state().identity.recorded.loss {
-            writer.state_mut().identity.recorded.loss = loss;
-        }
+    /// Every node that can have served since this term began gives out bookmarks.
+    pub fn note_upgraded(&mut self) {
+        self.branches.note_upgraded();
     }
 
     pub fn request_era(&mut self, responder: Responder) {
@@ -379,12 +376,7 @@ impl Recorder {
 
     /// Opens an era if this one is full, old or unwanted, and keeps ids reserved.
     pub fn tend_eras(&mut self, writer: &mut Writer) -> Result {
-        // Disks may be restored to before the old node was seen, so the source must know of it.
-        let recorded = &writer.state().identity.recorded;
-        if self.has_old_node && !self.is_writing && recorded.loss.counts_on_tags() {
-            let logged = recorded.logged_watermarks().clone();
-            self.write(writer, Watermarks { old_node_sightings: logged.old_node_sightings + 1, ..logged });
-        }
+        self.branches.tend(writer);
         if !self.is_writing
             && let Some(marks) = self.eras.tend(writer)?
         {

@@ -133,15 +133,6 @@ impl SchemaState {
         self.abandoned_renames = renames::by_table(tables, &self.abandoned_renames);
     }
 
-    /// Moves the holds to the definitions that replace those which were held.
-    pub fn rename_definitions(&mut self, rename: impl Fn(DefinitionId) -> DefinitionId) {
-        self.unresolved =
-            std::mem::take(&mut self.unresolved).into_iter().map(|(id, it)| (rename(id), it)).collect();
-        if let Some(TransientHold { definitions, .. }) = &mut self.transient_hold {
-            *definitions = definitions.iter().copied().map(rename).collect();
-        }
-    }
-
     /// Whether the stream has yet to pass a schema change, or to show what one did.
     pub fn awaits_stream(&self) -> bool {
         !self.unseen.is_empty() || self.restart_stream_at.is_some() || self.transient_hold.is_some()

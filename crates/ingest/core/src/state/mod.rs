@@ -70,17 +70,6 @@ impl State {
         self.tables.abandon();
     }
 
-    /// Each new definition takes on the holds of the old one, whose buckets it replaces.
-    pub fn rename_definitions(&mut self, renamed: &BTreeMap<DefinitionId, DefinitionId>) {
-        let rename = |id: DefinitionId| renamed.get(&id).copied().unwrap_or(id);
-        self.suspended =
-            std::mem::take(&mut self.suspended).into_iter().map(|(id, why)| (rename(id), why)).collect();
-        self.schema.rename_definitions(rename);
-        for readers in self.tables.with_parked_mut().flat_map(|(_, table)| &mut table.readers) {
-            *readers = readers.iter().copied().map(rename).collect();
-        }
-    }
-
     /// The problems that were [reported](crate::writer::Writer::report), and those that follow from the rest of the
     /// state.
     pub fn problems(&self) -> Vec<Problem> {

@@ -10,7 +10,7 @@ mod window;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_model::{BatchBuilder, Event, Holds, OpId};
+use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId};
 use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Changes, Key, TableId, Value};
 use rand::rngs::StdRng;
@@ -195,6 +195,11 @@ impl Writer {
 
     pub fn event(&mut self, event: Event) {
         self.batch.event(event);
+        self.progress.unpublished = true;
+    }
+
+    pub fn extend_ancestry(&mut self, entry: AncestryEntry) {
+        entry.append_to(&mut self.batch);
         self.progress.unpublished = true;
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_ingest::{OWNER_FIELD, ProblemKind, Refusal, Request, Status};
-use bucketsync_model::{Era, OpId};
+use bucketsync_model::{Ancestry, Era, OpId, fenced_incarnation};
 use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
 use bytes::Bytes;
@@ -42,12 +42,25 @@ pub fn names(rig: &Rig) -> String {
     rig.disks.model.lock().published.prefix("by_list").unwrap().to_owned()
 }
 
+fn ancestry(rig: &Rig) -> Ancestry {
+    rig.disks.model.lock().published.ancestry()
+}
+
+/// Whether only nodes that know bookmarks serve, and they believe no tablet that has the last checkpoint and no bookmark.
+pub fn needs_bookmarks(rig: &Rig) -> bool {
+    let is_fenced =
+        rig.disks.model.lock().published.confirmed_incarnation == Some(fenced_incarnation(rig.incarnation));
+    assert_eq!(ancestry(rig).unmarked_through() < checkpoint(rig), is_fenced);
+    is_fenced
+}
+
 fn lost_before(rig: &Rig) -> Option<OpId> {
     rig.disks.model.lock().published.lost_before
 }
 
 pub fn is_serving(rig: &Rig) -> bool {
-    rig.disks.model.lock().published.confirmed_incarnation == Some(rig.incarnation)
+    let confirmed = rig.disks.model.lock().published.confirmed_incarnation;
+    [rig.incarnation, fenced_incarnation(rig.incarnation)].map(Some).contains(&confirmed)
 }
 
 fn promoted_copy(rig: &Rig) -> Postgres {
@@ -200,27 +213,25 @@ async fn the_era_mark_of_the_first_release_is_passed_and_dropped() {
 }
 
 #[tokio::test]
-async fn a_restore_beside_a_failover_that_lost_the_ceiling_renames_the_buckets_each_time() {
+async fn a_restore_beside_a_failover_that_lost_the_ceiling_is_in_doubt_each_time() {
     let mut rig = start().await;
-    let (backup, mut used, standby) = (back_up(&rig), vec![names(&rig)], promoted_copy(&rig));
+    let (backup, before, standby) = (back_up(&rig), names(&rig), promoted_copy(&rig));
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
     replace_source(&mut rig, standby);
     for _ in 0..2 {
         start_on(&mut rig, &backup);
-        let old = used.clone();
-        rig.at_every_checkpoint(move |it| assert!(!old.iter().any(|old| it.prefix("by_list") == Some(old))));
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-        used.push(names(&rig));
+        assert!(needs_bookmarks(&rig) && names(&rig) == before);
         rig.stop().await;
     }
 }
 
 #[tokio::test]
-async fn buckets_get_new_names_each_time_that_both_sides_are_restored_to_one_moment() {
+async fn a_new_branch_begins_each_time_that_both_sides_are_restored_to_one_moment() {
     let mut rig = start().await;
     rig.stop().await;
-    let (backup, before) = (back_up(&rig), names(&rig));
+    let (backup, first, backed_up) = (back_up(&rig), ancestry(&rig).current(), checkpoint(&rig));
     let [snapshot, twin] = [(); 2].map(|()| rig.postgres_mut().snapshot().unwrap());
     rig.lead();
     for _ in 0..3 {
@@ -235,21 +246,22 @@ async fn buckets_get_new_names_each_time_that_both_sides_are_restored_to_one_mom
     start_on(&mut rig, &backup);
     rig.at_every_checkpoint(move |it| assert!(it.checkpoint > seen));
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-    let after = names(&rig);
-    assert_ne!(after, before);
+    let (second, end) = (ancestry(&rig).current(), ancestry(&rig).shared_through(first).unwrap());
+    assert!((backed_up..seen).contains(&end) && needs_bookmarks(&rig));
 
     rig.stop().await;
     replace_source(&mut rig, twin);
     start_on(&mut rig, &backup);
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-    assert!(![before, after].contains(&names(&rig)));
+    assert_eq!([first, second].map(|it| ancestry(&rig).shared_through(it)), [Some(end), None]);
+    assert_eq!(ancestry(&rig).unmarked_through(), end);
 }
 
 #[tokio::test]
 async fn a_rolled_back_server_that_has_written_past_our_position_is_compared() {
     for is_cold_start in [false, true] {
         let mut rig = start().await;
-        let (before, snapshot) = (names(&rig), rig.postgres_mut().snapshot().unwrap());
+        let snapshot = rig.postgres_mut().snapshot().unwrap();
         rig.sql("UPDATE items SET body = 'rolled back' WHERE id = 1");
         rig.catch_up().await;
         rig.stop().await;
@@ -259,7 +271,7 @@ async fn a_rolled_back_server_that_has_written_past_our_position_is_compared() {
         rig.lead();
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
         // These disks may have been restored too, and the ceiling with the server.
-        assert_eq!(names(&rig) != before, is_cold_start);
+        assert_eq!(needs_bookmarks(&rig), is_cold_start);
     }
 }
 
@@ -498,17 +510,17 @@ async fn clusters_with_different_slot_prefixes_share_a_source() {
 }
 
 #[tokio::test]
-async fn a_masked_column_that_was_renamed_stays_hidden_when_every_bucket_is_built_again() {
+async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover() {
     let mut rig = start().await;
     rig.deploy("bucket_definitions:\n  by_list:\n    data: [\"SELECT *, '***' AS body FROM items\"]").await;
     rig.sql("ALTER TABLE items RENAME body TO secret");
     rig.catch_up().await;
-    let (backup, before, standby) = (back_up(&rig), names(&rig), promoted_copy(&rig));
+    let (backup, standby) = (back_up(&rig), promoted_copy(&rig));
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
     replace_source(&mut rig, standby);
     start_on(&mut rig, &backup);
     let masked = "SELECT '[]'::jsonb, jsonb_build_object('id', id, 'list', list, 'body', '***') FROM items";
     rig.assert_serves("by_list", masked).await;
-    assert_ne!(names(&rig), before);
+    assert!(needs_bookmarks(&rig));
 }

@@ -3,7 +3,7 @@
 use bucketsync_ingest::{Request, Status};
 use bucketsync_model::OpId;
 
-use crate::identity::{back_up, names, start, start_on};
+use crate::identity::{back_up, checkpoint, start, start_on};
 use crate::support::{Disks, ITEMS_BY_LIST, insert_items};
 
 #[tokio::test]
@@ -42,27 +42,20 @@ async fn a_large_transaction_stops_at_the_ceiling_until_that_is_raised() {
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
-/// A node of release 0.1 leaves no sign of a download that was cut off, so only new names are safe.
+/// An old node's tablets have no bookmarks. With no such node, one that is past a cold start is from a lost history.
 #[tokio::test]
-async fn a_loss_renames_the_buckets_until_no_node_of_the_first_release_is_left() {
-    for (is_seen_before_backup, has_left) in [(true, false), (false, false), (true, true)] {
-        let mut rig = start().await;
-        let early = back_up(&rig);
-        rig.insist(Request::NoteReleases { has_first_release: true }).await;
-        for _ in 0..26 {
-            rig.insist(Request::OpenEra).await;
-        }
-        if has_left {
-            rig.insist(Request::NoteReleases { has_first_release: false }).await;
-            rig.insist(Request::OpenEra).await;
-        }
-        let (backup, before) = (if is_seen_before_backup { back_up(&rig) } else { early }, names(&rig));
-        rig.sql("UPDATE items SET body = 'lost'");
-        rig.insist(Request::OpenEra).await;
-        rig.insist(Request::OpenEra).await;
+async fn positions_past_a_cold_start_need_a_bookmark_once_every_node_is_upgraded() {
+    let mut rig = start().await;
+    for is_upgraded in [false, true] {
         rig.stop().await;
-        start_on(&mut rig, &backup);
-        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-        assert_eq!(names(&rig) == before, has_left);
+        let (disks, last) = (back_up(&rig), checkpoint(&rig));
+        start_on(&mut rig, &disks);
+        if is_upgraded {
+            rig.insist(Request::NoteUpgraded).await;
+        }
+        rig.catch_up().await;
+        let published = &rig.disks.model.lock().published;
+        assert_eq!(published.ancestry().unmarked_through(), if is_upgraded { last } else { OpId::MAX });
+        assert_eq!(published.confirmed_incarnation, Some(rig.incarnation));
     }
 }

@@ -200,7 +200,8 @@ async fn a_cold_start_is_confirmed_only_once_it_has_caught_up() {
     rig.stop().await;
     (1..=20).for_each(|batch| _ = rig.sql(&insert_items(batch * 1000 + 1, batch * 1000 + 500)));
     rig.at_every_checkpoint(|it| {
-        assert!(it.confirmed_incarnation == Some(1) || it.served("by_list").count() == 10_010)
+        let is_unconfirmed = [Some(1), Some(!2)].contains(&it.confirmed_incarnation);
+        assert!(is_unconfirmed || it.served("by_list").count() == 10_010)
     });
     rig.incarnation = 2;
     rig.lead();

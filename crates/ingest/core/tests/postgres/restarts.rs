@@ -2,7 +2,7 @@
 
 use bucketsync_ingest::{ConfigHistory, Reply, Request, Status};
 
-use crate::identity::{LOST_CONFIG, NARROW, back_up, is_serving, names, start, start_on};
+use crate::identity::{LOST_CONFIG, NARROW, back_up, is_serving, names, needs_bookmarks, start, start_on};
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const WIDE: &str = "bucket_definitions: {wide: {data: [SELECT * FROM items]}}";
@@ -26,7 +26,7 @@ async fn deploy_before_migration(rig: &Rig, config: &str) -> u64 {
     reply.version
 }
 
-/// Postgres and the nodes all start again, so every bucket gets a new name.
+/// Postgres and the nodes all start again, which looks like a restore of both.
 async fn reboot(rig: &mut Rig) {
     rig.stop().await;
     rig.postgres_mut().restart().unwrap();
@@ -102,7 +102,7 @@ async fn disks_from_before_a_rebuild_do_not_undo_its_deploys_although_its_versio
 }
 
 #[tokio::test]
-async fn a_deploy_goes_on_waiting_for_its_migration_when_every_bucket_gets_a_new_name() {
+async fn a_deploy_goes_on_waiting_for_its_migration_after_a_reboot() {
     for (config, migration, definition, rows) in [
         (AFTER_RENAME, "ALTER TABLE items RENAME TO things", "renamed", "to_jsonb(t) FROM things t"),
         (
@@ -118,7 +118,7 @@ async fn a_deploy_goes_on_waiting_for_its_migration_when_every_bucket_gets_a_new
         rig.catch_up().await;
         assert_eq!(history(&rig).await.pending, Some(version));
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-        assert_ne!(names(&rig), before);
+        assert!(needs_bookmarks(&rig) && names(&rig) == before);
 
         rig.sql(migration);
         rig.active(version).await;
@@ -127,7 +127,7 @@ async fn a_deploy_goes_on_waiting_for_its_migration_when_every_bucket_gets_a_new
 }
 
 #[tokio::test]
-async fn the_readers_of_a_renamed_table_stay_held_when_every_bucket_gets_a_new_name() {
+async fn the_readers_of_a_renamed_table_stay_held_after_a_reboot() {
     let mut rig = start().await;
     rig.sql("ALTER TABLE items RENAME TO things");
     let is_held = |status: &Status| status.problems.iter().any(|it| it.message.contains("`by_list` wait"));
@@ -135,7 +135,7 @@ async fn the_readers_of_a_renamed_table_stay_held_when_every_bucket_gets_a_new_n
     let before = names(&rig);
     reboot(&mut rig).await;
     rig.write_checkpoint("client", None).await;
-    assert_ne!(names(&rig), before);
+    assert!(needs_bookmarks(&rig) && names(&rig) == before);
     assert!(rig.disks.model.lock().published.is_held("by_list"));
 
     rig.at_every_checkpoint(|it| assert_eq!(it.served("by_list").count(), 10));

@@ -67,8 +67,9 @@ async fn a_user_keeps_the_records_of_its_newest_clients_across_leaders() {
         rig.change_leader().await;
         assert_eq!(rig.write_checkpoint(client, Some(7)).await, 7);
     }
-    let buckets: Vec<_> =
+    let mut buckets: Vec<_> =
         rig.disks.model.lock().published.rows.keys().map(|[bucket, ..]| bucket.clone()).collect();
+    buckets.retain(|bucket| bucket != bucketsync_model::ANCESTRY_BUCKET);
     assert_eq!(buckets, ["a", "d", "e"].map(|client| format!(r#"!write["user","{client}"]"#)));
 }
 

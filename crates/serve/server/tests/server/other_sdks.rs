@@ -10,7 +10,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
 use crate::node::*;
-use crate::raw::{read_reply, read_through};
+use crate::raw::{ops_of, read_reply, read_through};
 use crate::rsocket::Client;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -106,8 +106,8 @@ async fn each_reads_whole_lines_of_the_type_that_it_expects() {
         assert_eq!(reply.head.contains("content-encoding"), sdk.inflates, "{}", sdk.name);
 
         let lines = sdk.first_download(&mut socket).await;
-        let op = &lines[1]["data"]["data"][0];
-        assert_eq!((lines.len(), &op["object_id"], &op["data"]), (3, &json!(text), &json!(data)));
+        let op = &lines[2]["data"]["data"][0];
+        assert_eq!((lines.len(), &op["object_id"], &op["data"]), (4, &json!(text), &json!(data)));
     }
 }
 
@@ -138,7 +138,7 @@ async fn longest_frame(node: &Node, mut rows: usize, credits: u32) -> usize {
     while rows > 0 {
         let line = client.whole_line().await;
         longest = longest.max(line.len() + 6);
-        rows -= bson::from_slice::<Value>(&line).unwrap()["data"]["data"].as_array().map_or(0, Vec::len);
+        rows -= ops_of(&bson::from_slice(&line).unwrap()).len();
         client.grant(1).await;
     }
     longest
@@ -181,7 +181,7 @@ async fn op_ids_rise_unless_the_client_is_the_sqlite_core() {
         let mut socket = sdk.send(&node, "POST /sync/stream", &token("ann"), &request).await;
         read_reply(&mut socket).await;
         let lines = sdk.first_download(&mut socket).await;
-        let ops = lines.iter().filter_map(|line| line["data"]["data"].as_array()).flatten();
+        let ops = lines.iter().flat_map(ops_of);
         let ids: Vec<u64> = ops.map(|op| op["op_id"].as_str().unwrap().parse().unwrap()).collect();
         assert_eq!((ids.len(), ids.is_sorted_by(|a, b| a < b)), (8001, should_rise), "{headers}, {request}");
     }

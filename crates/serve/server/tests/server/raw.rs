@@ -59,3 +59,9 @@ impl Node {
         self.call("POST /sync/stream", jwt, "{}").await
     }
 }
+
+/// Those of a data line, unless it is a bookmark's.
+pub fn ops_of(line: &Value) -> &[Value] {
+    let branch = line["data"]["bucket"].as_str().and_then(bucketsync_model::Branch::of_bookmark);
+    line["data"]["data"].as_array().filter(|_| branch.is_none()).map_or(&[], Vec::as_slice)
+}

@@ -115,8 +115,8 @@ async fn each_line_takes_one_credit_and_keepalives_take_none() {
     node.write("ann", 0..3, 50);
     for mime in ["application/json", "application/bson"] {
         let mut client = Client::open(&node, mime, &token("ann"), 1).await;
-        assert_eq!(client.line().await["checkpoint"]["buckets"].as_array().unwrap().len(), 3);
-        for next in ["data", "checkpoint_complete"] {
+        assert_eq!(client.line().await["checkpoint"]["buckets"].as_array().unwrap().len(), 4);
+        for next in ["data", "data", "checkpoint_complete"] {
             client.assert_keepalive_is_answered_next().await;
             client.grant(1).await;
             assert!(client.line().await[next].is_object());
@@ -182,7 +182,7 @@ async fn a_message_and_a_keepalive_come_within_every_20_seconds_of_a_10_kb_link(
         if kind == PAYLOAD_NEXT {
             longest = longest.max(line.len());
             let line: Value = bson::from_slice(&std::mem::take(&mut line)).unwrap();
-            ops += line["data"]["data"].as_array().map_or(0, Vec::len);
+            ops += crate::raw::ops_of(&line).len();
             if line["checkpoint_complete"].is_object() {
                 break;
             }

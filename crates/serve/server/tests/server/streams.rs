@@ -183,7 +183,7 @@ async fn tls_carries_a_download_that_fills_its_buffers() {
         body.extend(response.chunk().await.unwrap().unwrap());
     }
     let lines = serde_json::Deserializer::from_slice(&body).into_iter::<Value>().map_while(Result::ok);
-    assert_eq!(lines.filter_map(|line| Some(line["data"]["data"].as_array()?.len())).sum::<usize>(), 2000);
+    assert_eq!(lines.map(|line| crate::raw::ops_of(&line).len()).sum::<usize>(), 2000);
 }
 
 #[tokio::test]

@@ -64,10 +64,8 @@ impl Cursor {
             alike: OpId::ZERO..OpId((position == TabletPosition::EMPTY).into()),
             is_about_to_scan: false,
         };
-        match position.holds {
-            Possession::Sum(sum) => cursor.scanned.sum = sum,
-            Possession::Claim => {}
-            Possession::Foreign => cursor.reset(),
+        if let Possession::Sum(sum) = position.holds {
+            cursor.scanned.sum = sum;
         }
         cursor
     }

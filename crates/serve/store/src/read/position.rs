@@ -22,8 +22,6 @@ pub(super) enum Possession {
     Sum(Checksum),
     /// It holds the bucket through `id`, from an earlier connection.
     Claim,
-    /// It holds something that this history never sent, or may lack a row that this history would have sent.
-    Foreign,
 }
 
 impl TabletPosition {
@@ -36,12 +34,12 @@ impl TabletPosition {
         Self::sent(Point { id: head.last_op, sum: head.checksum }, Era(0))
     }
 
-    /// The `after` of a request, which may be any number.
-    pub fn claimed(after: WireId, snapshot: &CheckpointGuard) -> Self {
-        match after {
-            WireId(0) => Self::EMPTY,
-            id if snapshot.0.timeline.can_resume(id) => Self { id, holds: Possession::Claim, ..Self::EMPTY },
-            id => Self { id, holds: Possession::Foreign, ..Self::EMPTY },
+    /// The `after` of a request, once it is known to be of this history.
+    pub fn claimed(after: WireId) -> Self {
+        if after == WireId(0) {
+            Self::EMPTY
+        } else {
+            Self { id: after, holds: Possession::Claim, ..Self::EMPTY }
         }
     }
 
@@ -51,18 +49,13 @@ impl TabletPosition {
         Some(after.op()) < timeline.lost_before || Some(after.op().era()) <= timeline.format_2_through
     }
 
-    /// Whether that `after` is in our range of ids, and yet is none that this history has published.
-    pub fn is_of_lost_history(after: WireId, snapshot: &CheckpointGuard) -> bool {
-        after.op().era() >= Era::FIRST && !snapshot.0.timeline.contains(after.op())
-    }
-
     pub(super) fn sent(point: Point, tag: Era) -> Self {
         Self { id: point.id.tagged(tag), holds: Possession::Sum(point.sum), ..Self::EMPTY }
     }
 
     /// Whether the tablet lacks nothing of a bucket with this head.
     pub fn has(&self, head: &Head) -> bool {
-        self.holds != Possession::Foreign && self.id.op() >= head.last_op
+        self.id.op() >= head.last_op
     }
 
     /// The tablet needs no REMOVE at or before this id.

@@ -68,7 +68,7 @@ impl<'a> Review<'a> {
         let (view, fallbacks) = (snapshot.view(), snapshot.fallbacks().to_vec());
         drop(snapshot);
         let kinds = Kinds::new(hub, &newest.holds, |it| buckets.any_has(it) || grants.may_look_up(it));
-        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions: buckets.positions(hub.store()) })
+        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions: buckets.positions() })
     }
 
     /// `None` if the tablet has to wait.

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::{Batch, Catalog, Change, Digest, Event, Holds, OpId, Replaced, Row, bucket_prefix};
+use bucketsync_model::{
+    ANCESTRY_BUCKET, Ancestry, AncestryEntry, Batch, Catalog, Change, Digest, Event, Holds, OpId, Replaced,
+    Row, bucket_prefix,
+};
 use bytes::Bytes;
 
 /// Bucket, object type, object id and subkey.
@@ -38,6 +41,15 @@ impl Published {
         rows.map(|([bucket, ..], data)| {
             (&bucket[bucket_prefix(bucket).len()..], serde_json::from_str(data).unwrap())
         })
+    }
+
+    pub fn ancestry(&self) -> Ancestry {
+        let rows = self.rows.iter().filter(|([bucket, ..], _)| bucket == ANCESTRY_BUCKET);
+        let mut ancestry = Ancestry::default();
+        for (id, data) in BTreeMap::from_iter(rows.map(|(key, data)| (self.put_by[key], data))) {
+            ancestry.add(id, AncestryEntry::decode(Row { data, ..Row::default() }).unwrap());
+        }
+        ancestry
     }
 
     pub fn digests(&self) -> impl Iterator<Item = (&str, Digest)> {
