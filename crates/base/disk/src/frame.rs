@@ -37,10 +37,15 @@ pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> io::Result<
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     write(out)?;
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
-    let length = u32::try_from(body.len()).map_err(io::Error::other)?.to_le_bytes();
-    header.copy_from_slice([length, crc(&length), crc(body)].as_flattened());
+    let (room, body) = out[start..].split_at_mut(HEADER_BYTES);
+    room.copy_from_slice(&header(body.len(), crc32fast::hash(body))?);
     Ok(())
+}
+
+/// For a body that is too large to hold, and so is written first.
+pub fn header(body_len: usize, body_crc: u32) -> io::Result<[u8; HEADER_BYTES]> {
+    let length = u32::try_from(body_len).map_err(io::Error::other)?.to_le_bytes();
+    Ok([length, crc(&length), body_crc.to_le_bytes()].as_flattened().try_into().expect("three fields"))
 }
 
 /// The size of the whole frame that starts with `header`.

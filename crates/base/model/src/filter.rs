@@ -18,6 +18,17 @@ impl Signature {
         let bits = (0..BITS_SET).fold(0, |bits, part| bits | 1 << (hash >> (6 * part) & 63));
         Self { place: (hash >> 32) as u32, bits }
     }
+
+    /// Which word it belongs to, in a filter of this many. `None` if there are none.
+    #[inline]
+    pub fn word_among(self, words: usize) -> Option<usize> {
+        (words > 0).then(|| ((u64::from(self.place) * words as u64) >> 32) as usize)
+    }
+
+    #[inline]
+    pub fn is_in(self, word: u64) -> bool {
+        word & self.bits == self.bits
+    }
 }
 
 /// Says whether a set of keys may have a given key. A filter with no words matches every key.
@@ -34,18 +45,13 @@ impl Filter {
     }
 
     pub fn insert(&mut self, signature: Signature) {
-        if !self.0.is_empty() {
-            let word = self.word_of(signature);
+        if let Some(word) = signature.word_among(self.0.len()) {
             self.0[word] |= signature.bits;
         }
     }
 
     pub fn may_hold(&self, signature: Signature) -> bool {
-        self.0.get(self.word_of(signature)).is_none_or(|word| word & signature.bits == signature.bits)
-    }
-
-    fn word_of(&self, signature: Signature) -> usize {
-        ((u64::from(signature.place) * self.0.len() as u64) >> 32) as usize
+        signature.word_among(self.0.len()).is_none_or(|word| signature.is_in(self.0[word]))
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -77,6 +77,8 @@ pub fn store(config: &Config) -> bucketsync_store::Options {
     (options.cache_bytes, options.flush_bytes) = (block_cache, memtable as usize);
     // They count towards the sessions' part, as followed buckets' heads do.
     options.head_bytes = sessions / 4;
+    // Only a large store takes this much, and new streams are refused before the process passes its budget.
+    options.index_bytes = sessions / 4;
     options.keep_history = tuning.keep_history.unwrap_or(options.keep_history);
     options.sweep_interval = tuning.purge_interval.unwrap_or(options.sweep_interval);
     options

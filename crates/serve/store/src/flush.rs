@@ -15,7 +15,7 @@ use crate::disk::record::Header;
 use crate::disk::run::Run;
 use crate::disk::run_writer::LaneWriter;
 use crate::error::Result;
-use crate::key::Affinity;
+use crate::key::Key;
 use crate::memtable::{Memtable, Tail};
 use crate::placement::{Readings, visit_granted};
 use crate::prefixes::Prefixes;
@@ -93,7 +93,7 @@ impl Flusher {
         let version = &tree.version();
         let (mut prefixes, mut ops, mut lookup_ops) = (Prefixes::clone(&version.prefixes), 0, 0);
         let affinities: Vec<_> = memtable.tails().map(|(name, _)| version.seed.affinity(name)).collect();
-        let (keys, mut tails) = (version.placement.keys(&affinities), Vec::with_capacity(affinities.len()));
+        let (keys, mut tails) = (version.placement.keys(&affinities)?, Vec::with_capacity(affinities.len()));
         let mut packed_names = Vec::new();
         for ((name, tail), key) in memtable.tails().zip(keys) {
             let start = packed_names.len();
@@ -124,7 +124,7 @@ impl Flusher {
             prefix.add(&header.heads.newest, Some(memtable.row(&tail.ops[0])));
             (ops, lookup_ops) = (ops + count, lookup_ops + if prefix.is_lookup { count } else { 0 });
             if prefix.is_lookup && version.placement.current.is_some() {
-                note_grants(key.affinity(), memtable, tail, version, &tree.readings);
+                note_grants(*key, memtable, tail, version, &tree.readings)?;
             }
             writer.record(*key, &packed_names[packed_name.clone()], header, &builder.finish())?;
         }
@@ -193,24 +193,25 @@ fn save(dictionary: &Dictionary, files: &Arc<Files>) -> Result<Arc<DataFile>> {
 
 /// Tells the next adoption of a lookup's new rows, if they or their reader have no group.
 fn note_grants(
-    reader: Affinity,
+    reader: Key,
     memtable: &Memtable,
     tail: &Tail,
     version: &Version,
     readings: &Mutex<Readings>,
-) {
+) -> Result<()> {
     /// Whoever is granted more at once is left to the regrouping.
     const MOST_GRANTS: usize = 256;
     if tail.ops.len() > MOST_GRANTS {
-        return;
+        return Ok(());
     }
     let mut granted = Vec::new();
     for op in tail.ops.iter().filter(|op| !op.entry.is_remove()) {
         let tuple = Row::decode(memtable.row(op)).map_or("", |row| row.data);
         visit_granted(version.seed, tuple, |affinity, _| granted.push(affinity));
     }
-    let has_no_group = |affinity: &Affinity| version.placement.key(*affinity).group().is_default();
-    if !granted.is_empty() && granted.iter().chain([&reader]).any(has_no_group) {
-        readings.lock().add_grants(reader, granted.into_iter());
+    let has_no_group = |key: &Key| key.group().is_default();
+    if !granted.is_empty() && version.placement.keys(&granted)?.iter().chain([&reader]).any(has_no_group) {
+        readings.lock().add_grants(reader.affinity(), granted.into_iter());
     }
+    Ok(())
 }

@@ -25,6 +25,8 @@ pub struct Options {
     pub cache_bytes: u64,
     /// For the heads of all buckets, on a node whose tablets' buckets cannot be grouped. Each record takes 56 bytes.
     pub head_bytes: u64,
+    /// For the runs' indexes and filters, and the table of groups. What does not fit is read from the page cache.
+    pub index_bytes: u64,
     /// A smaller store is read whole in a second, so its buckets are not grouped.
     pub group_from_bytes: u64,
     /// Makes a new store's layout repeatable, for tests. Otherwise it is random.
@@ -45,6 +47,7 @@ impl Default for Options {
             sweep_interval: 24 * HOUR,
             cache_bytes: 32 << 20,
             head_bytes: 256 << 20,
+            index_bytes: 256 << 20,
             group_from_bytes: 32 << 20,
             seed: None,
             #[cfg(feature = "sabotage")]

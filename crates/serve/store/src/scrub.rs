@@ -5,10 +5,10 @@ use bucketsync_model::{Digest, OpId, Row};
 
 use crate::codec::BucketContext;
 use crate::disk::files::Urgency;
+use crate::disk::footer::Outline;
 use crate::disk::page::{Part, Point};
 use crate::disk::record::BucketRecord;
 use crate::disk::root::RootFile;
-use crate::disk::run::Footer;
 use crate::error::{At, Error, Result};
 use crate::flush::Flusher;
 use crate::key::LANES;
@@ -23,11 +23,10 @@ pub(crate) fn root(dir: &Dir, flusher: &Flusher) -> Result<()> {
 }
 
 pub(crate) fn version(version: &Version) -> Result<u64> {
-    for file in version.dictionary_file.iter().chain(version.placement.files()) {
-        file.read_whole()?;
-    }
+    version.dictionary_file.iter().try_for_each(|file| file.read_whole().map(drop))?;
+    version.placement.tables().try_for_each(|table| table.scrub())?;
     for lane in 0..LANES {
-        version.lanes[lane].runs.iter().try_for_each(|run| Footer::read(&run.file).map(drop))?;
+        version.lanes[lane].runs.iter().try_for_each(|run| Outline::scrub(&run.file))?;
         version.scan(lane, |_, records| bucket(version, records))?;
     }
     Ok(version.bytes())

@@ -35,6 +35,7 @@ pub(crate) struct Counters {
     pub bytes_written: Counter,
     pub reads: Counter,
     pub bytes_read: Counter,
+    pub index_reads: Counter,
     pub buckets_compacted: Counter,
     pub ops_stripped: Counter,
     pub ops_folded: Counter,
@@ -61,6 +62,9 @@ pub struct Stats {
     /// The memtables, the block cache, the runs' indexes and the table of groups. It leaves out [heads](crate::Store::followed_bytes).
     #[serde(default)]
     pub memory_bytes: u64,
+    /// The part of that which is indexes, and the table of groups.
+    #[serde(default)]
+    pub index_bytes: u64,
     pub compaction_paused: bool,
     /// Runs beyond the number that their lanes' sizes call for.
     pub compaction_queue: u64,
@@ -73,6 +77,9 @@ pub struct Stats {
     /// Reads of the store's files that a tablet waited for, whether or not the page cache answered them.
     pub reads: u64,
     pub bytes_read: u64,
+    /// Reads of pages of the runs' indexes and of the table of groups. They go on only if those do not fit in memory.
+    #[serde(default)]
+    pub index_reads: u64,
     pub buckets_compacted: u64,
     pub ops_stripped: u64,
     pub ops_folded: u64,
@@ -114,7 +121,8 @@ pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
         disk_bytes: version.bytes(),
         history_bytes: lanes.iter().map(|lane| lane.weight().history_bytes).sum(),
         runs: lanes.iter().map(|lane| lane.runs.len() as u64).sum(),
-        memory_bytes: (memtable_bytes + version.memory_bytes()) as u64 + files.cache.bytes(),
+        memory_bytes: (memtable_bytes + files.index_memory.bytes()) as u64 + files.cache.bytes(),
+        index_bytes: files.index_memory.bytes() as u64,
         compaction_queue: lanes.iter().map(crate::compaction::policy::excess_runs).sum(),
         ops_applied: counters.ops_applied.get(),
         checkpoints: counters.checkpoints.get(),
@@ -122,6 +130,7 @@ pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
         bytes_written: counters.bytes_written.get(),
         reads: counters.reads.get(),
         bytes_read: counters.bytes_read.get(),
+        index_reads: counters.index_reads.get(),
         buckets_compacted: counters.buckets_compacted.get(),
         ops_stripped: counters.ops_stripped.get(),
         ops_folded: counters.ops_folded.get(),

@@ -56,7 +56,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens or creates the store in `home`. It reads each run's footer, and no bucket.
+    /// Opens or creates the store in `home`. It reads the last few kilobytes of each file, and the dictionary.
     pub fn open(home: impl AsRef<Path>, options: Options) -> Result<Arc<Self>> {
         Self::open_in(Dir::create(home)?, options)
     }
@@ -64,6 +64,7 @@ impl Store {
     /// Like [`Store::open`], on any disk.
     pub fn open_in(home: Dir, options: Options) -> Result<Arc<Self>> {
         let files = Files::new(transfer::settle(&home)?, options.cache_bytes);
+        files.index_memory.set_limit(options.index_bytes);
         let tree = Tree::new(Version::load(&files, &options)?);
         let store = Arc::new(Self {
             options,
@@ -195,7 +196,7 @@ impl Store {
     pub fn prefetch<'a>(&self, buckets: impl Iterator<Item = &'a BucketKey>) -> Result<Prefetched> {
         let (version, buckets) = (self.tree.version(), buckets.collect::<Vec<_>>());
         let affinities: Vec<_> = buckets.iter().map(|bucket| version.seed.affinity(bucket.name())).collect();
-        let keys = version.placement.keys(&affinities);
+        let keys = self.note(version.placement.keys(&affinities))?;
         let mut is_scattered = false;
         if version.bytes() >= self.options.group_from_bytes {
             let reading = SessionReading::of(&keys);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bucketsync_model::OpId;
 use bucketsync_model::codec::Malformed;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Dictionary;
@@ -89,7 +90,7 @@ impl Version {
         self.timeline.published
     }
 
-    pub fn key_of(&self, bucket: &str) -> Key {
+    pub fn key_of(&self, bucket: &str) -> Result<Key> {
         self.placement.key(self.seed.affinity(bucket))
     }
 
@@ -97,7 +98,7 @@ impl Version {
     pub fn records(&self, bucket: &str) -> Result<Vec<BucketRecord>> {
         let mut records = Vec::new();
         if let Some(name) = self.prefixes.pack(bucket) {
-            let probe = self.probe(self.key_of(bucket), &name);
+            let probe = self.probe(self.key_of(bucket)?, &name);
             self.find(&probe, &[], &mut OpenBlocks::default(), &mut records)?;
         }
         Ok(records)
@@ -153,10 +154,10 @@ impl Version {
     }
 
     /// Whether a record that a scan has found is of a bucket that has been neither moved nor dropped.
-    pub fn is_current(&self, key: Key, record: &BucketRecord) -> bool {
+    pub fn is_current(&self, key: Key, record: &BucketRecord) -> Result<bool> {
         let may_be_moved = Some(key) <= self.lanes[key.lane()].last_moved;
-        self.prefixes.of_packed(record.name()).is_some()
-            && (!may_be_moved || self.placement.key(key.affinity()) == key)
+        Ok(self.prefixes.of_packed(record.name()).is_some()
+            && (!may_be_moved || self.placement.key(key.affinity())? == key))
     }
 
     pub fn name_of(&self, record: &BucketRecord) -> Result<String> {
@@ -168,7 +169,7 @@ impl Version {
         let (mut scan, mut records) =
             (Scan::new(&self.lanes[lane].runs, Key(0), Urgency::Background)?, Vec::new());
         while let Some(key) = scan.next(&mut records)? {
-            if self.is_current(key, &records[0]) {
+            if self.is_current(key, &records[0])? {
                 visit(key, &records)?;
             }
         }
@@ -188,9 +189,13 @@ impl Version {
         self.files().map(|file| file.len).sum()
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        let footers = self.lanes.iter().flat_map(|lane| &lane.runs).map(|run| run.footer.memory_bytes());
-        footers.chain(self.placement.tables().map(|table| table.memory_bytes())).sum()
+    /// Reads the indexes in long stretches, as far as there is memory for them, so that tablets need not read their pages one
+    /// by one. It does nothing if they have been read.
+    pub fn load_indexes(&self) -> Result<()> {
+        let mut runs: Vec<_> = self.lanes.iter().flat_map(|lane| &lane.runs).collect();
+        runs.sort_by_key(|run| run.file.len);
+        self.placement.tables().try_for_each(|table| table.load_pages())?;
+        runs.iter().try_for_each(|run| run.load_pages(&Bytes::new()))
     }
 
     /// Makes this the version that a restart finds.
@@ -214,7 +219,7 @@ impl Version {
         root.commit(&files.dir)
     }
 
-    /// Reads the version that the root leads to, and deletes the files that it does not. It reads no block.
+    /// Reads the version that the root leads to, and deletes the files that it does not. It reads no block, and no large index.
     pub fn load(files: &Arc<Files>, options: &Options) -> Result<Self> {
         let dir = &files.dir;
         let new = Self { seed: options.seed.map_or_else(Seed::random, Seed), ..Self::default() };

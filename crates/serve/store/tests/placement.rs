@@ -223,3 +223,34 @@ fn where_readers_do_not_cluster_a_head_takes_no_read() {
     while short_of_memory.compact_step().unwrap() {}
     assert!((1..=50_000).contains(&short_of_memory.followed_bytes()));
 }
+
+/// Each lane has a run with several pages of index, under one with several pages of filter. The table has many pages.
+#[test]
+fn opening_reads_no_index_and_any_memory_for_indexes_gives_the_same_rows() {
+    const VANS: u32 = 200_000;
+    let mut node = Node::new();
+    let rows = |data: String| (0..VANS).map(move |number| (van(number), "trips", data.clone()));
+    node.insert(rows("not JSON, ".repeat(20)));
+    node.grant((0..VANS / 4).map(|number| (format!("vans#2[{}]", number / 40), number.to_string())));
+    node.settle();
+    node.store.compact(false).unwrap();
+    node.insert(rows("{}".into()));
+
+    for index_bytes in [0, 200_000, 10 << 20] {
+        let store = Store::open(&node.home, Options { index_bytes, ..options() }).unwrap();
+        assert_eq!(store.stats().index_reads, 0);
+        let index_reads_of_a_pass = || {
+            let before = store.stats().index_reads;
+            for (bucket, rows) in node.rows.iter().step_by(23) {
+                let mut found = Vec::new();
+                store.live_rows(bucket, |row| found.push(row.data.to_owned())).unwrap();
+                assert_eq!(&found, rows, "{bucket}");
+            }
+            store.stats().index_reads - before
+        };
+        assert!(index_reads_of_a_pass() > 100);
+        assert_eq!(index_reads_of_a_pass() == 0, index_bytes > 1 << 20);
+        assert!(store.stats().index_bytes <= index_bytes);
+    }
+    node.store.scrub().unwrap();
+}

@@ -77,7 +77,7 @@ fn write(
     while let Some(key) = scan.next(&mut records)? {
         // Only the bottom can lose a moved bucket's records, since it takes them all.
         let is_wanted = match is_bottom {
-            true => version.is_current(key, &records[0]),
+            true => version.is_current(key, &records[0])?,
             false => version.prefixes.of_packed(records[0].name()).is_some(),
         };
         if is_wanted {

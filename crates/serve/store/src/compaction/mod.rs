@@ -141,6 +141,7 @@ impl Compactor {
         regrouping: Regrouping,
     ) -> Result<Work> {
         let version = parts.tree.version();
+        version.load_indexes()?;
         let policy =
             Policy::new(&version, parts.options, if is_paused { Effort::Copy } else { Effort::Upkeep });
         let figures = std::array::from_fn(|at| {

@@ -16,7 +16,7 @@ const WASTE_SHARE: u64 = 5;
 /// Less waste than this in the whole store is not worth a merge.
 const LEAST_WASTE: u64 = 4 << 10;
 /// Once all history together takes more than one part in this many of the live rows, each bucket's is cut to that.
-const HISTORY_SHARE: u64 = 8;
+pub(crate) const HISTORY_SHARE: u64 = 8;
 /// Runs below this size are soon in the page cache, so they wait until there are three to merge.
 const SMALL_RUN_BYTES: u64 = 4 << 20;
 /// A lane with more runs comes before the store's waste.

@@ -11,6 +11,7 @@ use bucketsync_model::codec::Malformed;
 use bytes::Bytes;
 
 use super::block::BlockCache;
+use super::paged::IndexMemory;
 use super::throttle::Throttle;
 use crate::error::{At, Error, Result};
 use crate::read::KillCache;
@@ -33,6 +34,7 @@ pub struct Files {
     pub throttle: Throttle,
     /// Of the runs' head indexes, as of the last step of compaction.
     pub head_bytes: AtomicUsize,
+    pub index_memory: IndexMemory,
     last_number: AtomicU64,
     last_serial: AtomicU64,
 }
@@ -40,8 +42,18 @@ pub struct Files {
 impl Files {
     pub fn new(dir: Dir, cache_bytes: u64) -> Arc<Self> {
         let (cache, kills) = (BlockCache::new(cache_bytes / 2), KillCache::new(cache_bytes / 2));
-        let (counters, throttle, head_bytes, last_number, last_serial) = Default::default();
-        Arc::new(Self { dir, cache, kills, counters, throttle, head_bytes, last_number, last_serial })
+        let (counters, throttle, head_bytes, index_memory, last_number, last_serial) = Default::default();
+        Arc::new(Self {
+            dir,
+            cache,
+            kills,
+            counters,
+            throttle,
+            head_bytes,
+            index_memory,
+            last_number,
+            last_serial,
+        })
     }
 
     /// Names an empty file `kind-N`.
@@ -185,6 +197,11 @@ impl Draft {
         files.counters.bytes_written.add(bytes.len());
         *len += bytes.len() as u64;
         Ok(())
+    }
+
+    /// Replaces bytes that have been appended.
+    pub fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        Ok(self.0.file.write_at(offset, bytes)?)
     }
 
     /// It is synced by the time that a commit names it.

@@ -8,9 +8,10 @@ use smallvec::SmallVec;
 
 use super::block::{Block, Extent, Piece};
 use super::files::Urgency;
+use super::footer::{BlockRef, Index};
 use super::head_index::Indexed;
 use super::record::BucketRecord;
-use super::run::{BlockRef, Run};
+use super::run::Run;
 use super::run_writer::MOST_BLOCK_BYTES;
 use crate::error::{At, Result};
 use crate::key::{Key, Seed};
@@ -34,6 +35,10 @@ impl<'a> Probe<'a> {
         let name_hash = seed.hash(name);
         Self { key, name, name_hash, signature: Signature::of(name_hash), wants_group }
     }
+
+    fn is_at_or_after(&self, piece: &Piece) -> bool {
+        (piece.first_key, &*piece.first_name) <= (self.key, self.name)
+    }
 }
 
 /// What was last searched in each of a lane's runs. The next bucket of a group is in the same blocks.
@@ -51,9 +56,18 @@ struct Opened {
     serial: u64,
     /// Those that the whole block would hold.
     keys: RangeInclusive<Key>,
-    /// Unless all of the block was read: its number, and which of its pieces were.
-    part: Option<(usize, RangeInclusive<usize>)>,
+    /// The first piece that was read, and the one after the last. `None` at an end of the block.
+    bounds: [Option<Piece>; 2],
     block: Arc<Block>,
+}
+
+impl Opened {
+    fn covers(&self, probe: &Probe) -> bool {
+        let [first, next] = &self.bounds;
+        self.keys.contains(&probe.key)
+            && first.as_ref().is_none_or(|first| probe.is_at_or_after(first))
+            && next.as_ref().is_none_or(|next| !probe.is_at_or_after(next))
+    }
 }
 
 impl OpenBlocks {
@@ -70,15 +84,24 @@ impl OpenBlocks {
 /// A block, and where its pieces after the first begin.
 struct Pieces<'a>(BlockRef, &'a [Piece]);
 
-impl Pieces<'_> {
+impl<'i> Pieces<'i> {
+    fn new(index: &'i Index, number: usize) -> Self {
+        let (block, all) = (index.blocks[number], &index.pieces);
+        let later = &all[all.partition_point(|piece| piece.offset <= block.offset)..];
+        Self(block, &later[..later.partition_point(|piece| piece.offset < block.end())])
+    }
+
+    fn bounds(&self, pieces: &RangeInclusive<usize>) -> [Option<&Piece>; 2] {
+        [pieces.start().checked_sub(1).map(|at| &self.1[at]), self.1.get(*pieces.end())]
+    }
+
     /// The piece that would hold the bucket.
     fn of(&self, probe: &Probe) -> usize {
-        self.1.partition_point(|piece| (piece.first_key, &*piece.first_name) <= (probe.key, probe.name))
+        self.1.partition_point(|piece| probe.is_at_or_after(piece))
     }
 
     fn extent(&self, pieces: &RangeInclusive<usize>) -> Extent {
-        let (Self(block, starts), whole) = (self, self.0.extent());
-        let (first, next) = (pieces.start().checked_sub(1).map(|at| &starts[at]), starts.get(*pieces.end()));
+        let (block, whole, [first, next]) = (self.0, self.0.extent(), self.bounds(pieces));
         let offset = first.map_or(block.offset, |first| first.offset);
         Extent {
             offset,
@@ -111,8 +134,9 @@ impl Pieces<'_> {
 }
 
 impl Run {
+    /// As far as is known with no read.
     pub fn may_hold(&self, probe: &Probe) -> bool {
-        self.footer.filter.may_hold(probe.signature)
+        self.matches_in_memory(probe.signature) != Some(false)
     }
 
     /// What is known of the bucket with no read.
@@ -130,14 +154,13 @@ impl Run {
         upcoming: &[Probe],
         open: &mut OpenBlock,
     ) -> Result<Option<BucketRecord>> {
-        if !self.may_hold(probe) {
+        if !self.matches(probe.signature)? {
             return Ok(None);
         }
         let opened = match &mut open.last {
-            Some(opened) if self.is_within(opened, probe) => opened,
+            Some(opened) if opened.serial == self.file.serial && opened.covers(probe) => opened,
             last => {
-                let Some(number) = self.block_of(probe.key) else { return Ok(None) };
-                let (opened, bytes) = self.open_block(number, probe, upcoming)?;
+                let Some((opened, bytes)) = self.open_block(probe, upcoming)? else { return Ok(None) };
                 open.bytes_opened += bytes;
                 last.insert(opened)
             }
@@ -149,33 +172,23 @@ impl Run {
             .transpose()
     }
 
-    fn is_within(&self, opened: &Opened, probe: &Probe) -> bool {
-        let has_piece =
-            |(number, read): &(usize, RangeInclusive<_>)| read.contains(&self.pieces(*number).of(probe));
-        opened.serial == self.file.serial
-            && opened.keys.contains(&probe.key)
-            && opened.part.as_ref().is_none_or(has_piece)
-    }
-
-    fn pieces(&self, number: usize) -> Pieces<'_> {
-        let (block, all) = (self.footer.blocks[number], &self.footer.pieces);
-        let later = &all[all.partition_point(|piece| piece.offset <= block.offset)..];
-        Pieces(block, &later[..later.partition_point(|piece| piece.offset - block.offset < block.len.into())])
-    }
-
-    /// Returns it with its size.
-    fn open_block(&self, number: usize, probe: &Probe, upcoming: &[Probe]) -> Result<(Opened, usize)> {
-        let (file, blocks, cache) = (&self.file, &self.footer.blocks, &self.file.files.cache);
-        let end = blocks.get(number + 1).map_or(u64::MAX, |next| next.first_key.0.saturating_sub(1));
+    /// The block that would hold the bucket, with its size.
+    fn open_block(&self, probe: &Probe, upcoming: &[Probe]) -> Result<Option<(Opened, usize)>> {
+        let Some(page) = self.page_of(probe.key) else { return Ok(None) };
+        let index = self.index(page)?;
+        let Some(number) = index.block_of(probe.key) else { return Ok(None) };
+        let (file, blocks, cache) = (&self.file, &index.blocks, &self.file.files.cache);
+        let next = blocks.get(number + 1).map(|next| &next.first_key).or(self.first_keys().get(page + 1));
+        let end = next.map_or(u64::MAX, |next| next.0.saturating_sub(1));
         let (serial, keys, whole) =
             (file.serial, blocks[number].first_key..=Key(end), blocks[number].extent());
         if let Some(block) = cache.get((serial, whole.offset, whole.len)) {
-            return Ok((Opened { serial, keys, part: None, block }, whole.len as usize));
+            return Ok(Some((Opened { serial, keys, bounds: [None, None], block }, whole.len as usize)));
         }
         let upcoming = upcoming
             .iter()
             .take_while(|next| keys.contains(&next.key) && next.key.lane() == probe.key.lane());
-        let pieces = self.pieces(number);
+        let pieces = Pieces::new(&index, number);
         let chosen = pieces.choose(probe, upcoming.filter(|next| self.may_hold(next)));
         let extent = chosen.as_ref().map_or(whole, |chosen| pieces.extent(chosen));
         let load = || {
@@ -183,6 +196,7 @@ impl Run {
             Block::decode(bytes, &extent).at(file.path())
         };
         let block = cache.get_or_load((serial, extent.offset, extent.len), load)?;
-        Ok((Opened { serial, keys, part: chosen.map(|chosen| (number, chosen)), block }, extent.len as usize))
+        let bounds = chosen.map_or([None, None], |chosen| pieces.bounds(&chosen).map(|piece| piece.cloned()));
+        Ok(Some((Opened { serial, keys, bounds, block }, extent.len as usize)))
     }
 }

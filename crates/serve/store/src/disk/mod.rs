@@ -13,9 +13,11 @@
 pub mod block;
 pub mod files;
 pub mod find;
+pub mod footer;
 pub mod head_index;
 pub mod page;
 pub mod page_builder;
+pub mod paged;
 pub mod record;
 pub mod root;
 pub mod run;

@@ -6,10 +6,11 @@ use bucketsync_model::filter::{Filter, Signature};
 
 use super::block::BlockBuilder;
 use super::files::{Draft, Files, Urgency};
+use super::footer::{BlockRef, Index, Outline, Summary};
 use super::page::Weight;
 use super::page_builder::{Built, PageBuilder};
 use super::record::{BucketRecord, Header, Pages, put_table_row};
-use super::run::{BlockRef, Footer, Run};
+use super::run::Run;
 use crate::error::Result;
 use crate::key::{Key, Seed};
 
@@ -34,7 +35,8 @@ pub struct RunWriter {
     draft: Draft,
     urgency: Urgency,
     level: Level,
-    footer: Footer,
+    summary: Summary,
+    index: Index,
     signatures: Vec<Signature>,
     unwritten: Vec<u8>,
     block: BlockBuilder,
@@ -54,7 +56,8 @@ impl RunWriter {
             draft: files.create("run")?,
             urgency,
             level,
-            footer: Footer::default(),
+            summary: Summary::default(),
+            index: Index::default(),
             signatures: Vec::new(),
             unwritten: Vec::with_capacity(WRITE_BYTES + MOST_BLOCK_BYTES),
             block: BlockBuilder::default(),
@@ -127,7 +130,7 @@ impl RunWriter {
         }
         self.keys = (if self.block.len() == 0 { key } else { self.keys.0 }, key);
         self.block.add(key, name, record);
-        self.footer.summary.add(name, header);
+        self.summary.add(name, header);
         if let Level::Upper(seed) = self.level {
             self.signatures.push(Signature::of(seed.hash(name)));
         }
@@ -137,9 +140,9 @@ impl RunWriter {
     fn end_block(&mut self) {
         if self.block.len() > 0 {
             let offset = self.offset();
-            self.block.finish(offset, &mut self.unwritten, &mut self.footer.pieces);
+            self.block.finish(offset, &mut self.unwritten, &mut self.index.pieces);
             let len = (self.offset() - offset) as u32;
-            self.footer.blocks.push(BlockRef { first_key: self.keys.0, offset, len });
+            self.index.blocks.push(BlockRef { first_key: self.keys.0, offset, len });
         }
     }
 
@@ -158,17 +161,17 @@ impl RunWriter {
 
     /// `None` if it got no record.
     pub fn finish(mut self) -> Result<Option<Arc<Run>>> {
-        if self.footer.summary.records == 0 {
+        if self.summary.records == 0 {
             return Ok(None);
         }
         self.end_block();
-        self.footer.blocks.shrink_to_fit();
-        self.footer.pieces.shrink_to_fit();
-        self.footer.filter = Filter::with_room_for(self.signatures.len() as u64);
-        self.signatures.iter().for_each(|signature| self.footer.filter.insert(*signature));
-        self.footer.encode(&mut self.unwritten);
+        let mut filter = Filter::with_room_for(self.signatures.len() as u64);
+        self.signatures.iter().for_each(|signature| filter.insert(*signature));
+        let offset = self.offset();
+        let (footer, outline) = Outline::encode(self.summary, &filter, &self.index, offset);
+        self.unwritten.extend_from_slice(&footer);
         self.draft.append(&self.unwritten, self.urgency)?;
-        Ok(Some(Arc::new(Run::new(self.footer, self.draft.finish()?))))
+        Ok(Some(Arc::new(Run::new(outline, self.draft.finish()?, &footer.into())?)))
     }
 }
 

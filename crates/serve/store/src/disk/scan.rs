@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::block::Block;
 use super::files::Urgency;
+use super::footer::BlockRef;
 use super::record::{BucketRecord, name_of};
 use super::run::Run;
 use crate::error::{At, Error, Result};
@@ -27,10 +28,19 @@ impl Scan {
     pub fn new(runs: &[Arc<Run>], from: Key, urgency: Urgency) -> Result<Self> {
         let mut cursors = Vec::with_capacity(runs.len());
         for run in runs {
-            let (next_block, block, index, ahead) = Default::default();
+            let (next_page, blocks, next_block, block, index, ahead) = Default::default();
             let ahead_bytes = MOST_AHEAD_BYTES;
-            let mut cursor =
-                RunCursor { run: run.clone(), urgency, next_block, block, index, ahead, ahead_bytes };
+            let mut cursor = RunCursor {
+                run: run.clone(),
+                urgency,
+                next_page,
+                blocks,
+                next_block,
+                block,
+                index,
+                ahead,
+                ahead_bytes,
+            };
             cursors.extend(cursor.seek(from)?.then_some(cursor));
         }
         Ok(Self { cursors, records_read: 0 })
@@ -102,6 +112,10 @@ impl Scan {
 struct RunCursor {
     run: Arc<Run>,
     urgency: Urgency,
+    /// Of the index.
+    next_page: usize,
+    /// Those of the page before it.
+    blocks: Vec<BlockRef>,
     next_block: usize,
     block: Block,
     index: usize,
@@ -120,7 +134,11 @@ impl RunCursor {
         if self.block.get(self.index).is_some_and(|(current, _)| current >= key) {
             return Ok(true);
         }
-        if let Some(number) = self.run.block_of(key).filter(|number| *number >= self.next_block) {
+        if let Some(page) = self.run.page_of(key).filter(|page| *page >= self.next_page) {
+            self.open_page(page)?;
+        }
+        let number = self.blocks.partition_point(|block| block.first_key <= key).checked_sub(1);
+        if let Some(number) = number.filter(|number| *number >= self.next_block) {
             (self.next_block, self.block) = (number, Block::default());
             self.settle()?;
         }
@@ -128,12 +146,19 @@ impl RunCursor {
         self.settle()
     }
 
+    fn open_page(&mut self, page: usize) -> Result<()> {
+        (self.blocks, self.next_page, self.next_block) = (self.run.blocks(page)?, page + 1, 0);
+        Ok(())
+    }
+
     /// Moves on to the next block if this one has ended. Returns false at the end of the run.
     fn settle(&mut self) -> Result<bool> {
         while self.block.get(self.index).is_none() {
-            let (file, blocks) = (&self.run.file, &self.run.footer.blocks[self.next_block..]);
+            if self.next_block == self.blocks.len() && self.next_page < self.run.first_keys().len() {
+                self.open_page(self.next_page)?;
+            }
+            let (file, blocks, end_of) = (&self.run.file, &self.blocks[self.next_block..], BlockRef::end);
             let Some(block) = blocks.first() else { return Ok(false) };
-            let end_of = |block: &super::run::BlockRef| block.offset.saturating_add(block.len.into());
             let (start, ahead) = &mut self.ahead;
             let read_end = *start + ahead.len() as u64;
             if block.offset < *start || end_of(block) > read_end {

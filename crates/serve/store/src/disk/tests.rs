@@ -181,8 +181,12 @@ fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
     }
     let written = writer.finish().unwrap().unwrap();
     let run = std::sync::Arc::new(Run::open(files.open(&written.file.name).unwrap()).unwrap());
-    let blocks =
-        |group| keys(group).map(|key| run.block_of(key)).collect::<std::collections::BTreeSet<_>>().len();
+    let blocks = |group| {
+        keys(group)
+            .map(|key| run.index(0).unwrap().block_of(key))
+            .collect::<std::collections::BTreeSet<_>>()
+            .len()
+    };
     assert!(blocks(0) > 1, "the default group is cut small");
     assert_eq!((blocks(16), blocks(32)), (1, 1));
 
@@ -239,9 +243,9 @@ fn a_bucket_costs_one_small_read_however_many_share_its_parameters_or_its_group(
     assert!(run.find(&absent, &[], &mut OpenBlock::default()).unwrap().is_none());
 
     // As a release that knows no pieces reads it.
-    let mut whole_blocks = run;
-    whole_blocks.footer.pieces.clear();
-    assert_eq!(cost_of_finding(&whole_blocks, &all).0, 2);
+    let run = std::sync::Arc::new(run);
+    let mut scan = Scan::new(std::slice::from_ref(&run), Key(0), Urgency::Flush).unwrap();
+    assert!(std::iter::from_fn(|| scan.next(&mut Vec::new()).unwrap()).eq(all.iter().map(|(key, _)| *key)));
 }
 
 #[test]
@@ -250,8 +254,9 @@ fn damage_to_any_piece_is_noticed_by_a_reader_of_that_piece() {
     let home = TempDir::new().unwrap();
     let run = run_of(&home, &buckets);
     let sound = fs::read(run.file.path()).unwrap();
-    assert!(run.footer.pieces.len() > 3);
-    for piece in &run.footer.pieces {
+    let pieces = &run.index(0).unwrap().pieces;
+    assert!(pieces.len() > 3);
+    for piece in pieces {
         let mut bytes = sound.clone();
         bytes[piece.offset as usize + 100] ^= 1;
         fs::write(run.file.path(), bytes).unwrap();

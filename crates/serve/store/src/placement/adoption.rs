@@ -30,19 +30,19 @@ pub struct Adoption {
 }
 
 impl Adoption {
-    pub fn begin(readings: &Readings, version: &Version) -> Self {
+    pub fn begin(readings: &Readings, version: &Version) -> Result<Self> {
         let table = version.placement.current.as_deref();
-        let by_key = |(affinity, group)| (version.placement.key(affinity), group);
-        let chosen = homes::choose(readings, table);
+        let by_key = |(affinity, group)| Ok((version.placement.key(affinity)?, group));
+        let chosen = Table::read(table, |entries| homes::choose(readings, entries))?;
         let is_scattered =
-            stay_scattered(readings, &chosen, version).unwrap_or(version.schedule.is_scattered);
-        let mut unchecked: Vec<_> = chosen.into_iter().map(by_key).collect();
+            stay_scattered(readings, &chosen, version)?.unwrap_or(version.schedule.is_scattered);
+        let mut unchecked = chosen.into_iter().map(by_key).collect::<Result<Vec<_>>>()?;
         unchecked.sort_unstable();
         let records: u64 =
             version.lanes.iter().flat_map(|lane| &lane.runs).map(|run| run.summary().records).sum();
         let room_for_absent =
             (2 * records + SPARE_AFFINITIES).saturating_sub(table.map_or(0, Table::len) as u64);
-        Self { unchecked, accepted: Vec::new(), room_for_absent, is_scattered }
+        Ok(Self { unchecked, accepted: Vec::new(), room_for_absent, is_scattered })
     }
 
     /// Returns what is left to do.
@@ -82,21 +82,25 @@ impl Adoption {
 }
 
 /// Whether many of the sessions would lie far apart even with the `chosen` groups. `None` if that is not clear.
-fn stay_scattered(readings: &Readings, chosen: &[(Affinity, Group)], version: &Version) -> Option<bool> {
+fn stay_scattered(
+    readings: &Readings,
+    chosen: &[(Affinity, Group)],
+    version: &Version,
+) -> Result<Option<bool>> {
     let key = |affinity: &Affinity| match chosen.binary_search_by_key(affinity, |(other, _)| *other) {
-        Ok(at) => Key::new(chosen[at].1, *affinity),
+        Ok(at) => Ok(Key::new(chosen[at].1, *affinity)),
         Err(_) => version.placement.key(*affinity),
     };
-    let is_scattered = |session: &&[Affinity]| {
-        let mut keys: Vec<_> = session.iter().map(key).collect();
+    let (mut sessions, mut scattered) = (0, 0);
+    for session in readings.sessions.iter() {
+        let mut keys = session.iter().map(key).collect::<Result<Vec<_>>>()?;
         keys.sort_unstable();
-        count_places(&keys) > MANY_PLACES.max(keys.len() / 4)
-    };
-    let (sessions, scattered) =
-        (readings.sessions.iter().count(), readings.sessions.iter().filter(is_scattered).count());
-    match scattered {
+        sessions += 1;
+        scattered += usize::from(count_places(&keys) > MANY_PLACES.max(keys.len() / 4));
+    }
+    Ok(match scattered {
         _ if sessions < ENOUGH_SESSIONS => None,
         _ if scattered > sessions / 8 => Some(true),
         _ => (scattered < sessions / 32).then_some(false),
-    }
+    })
 }

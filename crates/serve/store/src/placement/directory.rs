@@ -23,10 +23,6 @@ impl Directory {
         directory
     }
 
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.0[..])
-    }
-
     fn share_of(&self, affinity: Affinity) -> usize {
         ((u128::from(affinity.0) * (self.0.len() - 1) as u128) >> AFFINITY_BITS) as usize
     }

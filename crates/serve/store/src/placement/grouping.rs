@@ -4,13 +4,13 @@
 //! its buckets, and brings the others along. That takes one pass, and memory for the buckets but none for who reads them.
 //! A lookup that another leads to waits for a later pass, and then brings its buckets to its own readers' group.
 
-use std::sync::Arc;
+use std::num::NonZero;
 
 use foldhash::{HashMap, HashSet};
 
 use super::directory::Directory;
 use super::homes::tally;
-use super::table::{LOW_BITS, Table};
+use super::table::{Entries, LOW_BITS};
 use crate::key::{Affinity, Group, LANES};
 
 /// A group should fit one block, with room to grow until the next regrouping.
@@ -92,9 +92,9 @@ impl AffinityCounts {
 pub struct Grouping {
     nodes: Vec<Node>,
     directory: Directory,
-    groups: Vec<Option<std::num::NonZero<u32>>>,
-    /// Groups keep their numbers from this table where they can, so that their buckets stay where they are.
-    previous: Option<Arc<Table>>,
+    groups: Vec<Option<NonZero<u32>>>,
+    /// By node, as the last table had them. Groups keep their numbers where they can, so that their buckets stay where they are.
+    previous: Vec<Option<NonZero<u32>>>,
     previous_groups: HashSet<Group>,
     open: HashMap<Group, OpenGroup>,
     last_new: u32,
@@ -121,12 +121,19 @@ struct OpenGroup {
 }
 
 impl Grouping {
-    pub fn new(mut census: AffinityCounts, previous: Option<Arc<Table>>) -> Self {
+    pub fn new(mut census: AffinityCounts, table: Entries) -> Self {
         census.tidy_up();
         let mut nodes = census.nodes;
         nodes.retain(|node| node.size() > 0);
         nodes.shrink_to_fit();
-        let previous_groups = previous.iter().flat_map(|table| table.groups()).collect();
+        let (mut previous, mut previous_groups, mut at) = (vec![None; nodes.len()], HashSet::default(), 0);
+        for (affinity, group) in table {
+            previous_groups.insert(group);
+            at += nodes[at..].iter().take_while(|node| node.affinity() < affinity).count();
+            if nodes.get(at).is_some_and(|node| node.affinity() == affinity) {
+                previous[at] = NonZero::new(group.0);
+            }
+        }
         let (groups, open) = (vec![None; nodes.len()], HashMap::default());
         let (pass, is_waiting) = (Pass::Outer, vec![false; nodes.len()]);
         let directory = Directory::of(nodes.iter().map(|node| node.affinity()));
@@ -185,7 +192,7 @@ impl Grouping {
                 else {
                     return;
                 };
-                (group, self.groups[at]) = (Some(chosen), std::num::NonZero::new(chosen.0));
+                (group, self.groups[at]) = (Some(chosen), NonZero::new(chosen.0));
             }
         }
     }
@@ -202,7 +209,7 @@ impl Grouping {
     }
 
     fn previous_group_of(&self, at: usize) -> Option<Group> {
-        self.previous.as_ref()?.group(self.nodes[at].affinity())
+        self.previous[at].map(|number| Group(number.get()))
     }
 
     /// Books `bytes` in the group, or in one that takes its overflow. A new one is opened for the `members` to come.
@@ -277,7 +284,7 @@ mod tests {
             granted(technician, orders).into_iter().for_each(|each| census.reader_of(each, true));
         }
         (0..20 * orders).for_each(|order| census.bucket(affinity("order", order), Some(700)));
-        let mut grouping = Grouping::new(census, None);
+        let mut grouping = Grouping::new(census, &mut std::iter::empty());
         technicians.iter().for_each(|each| grouping.reader(affinity("user", *each), &granted(*each, orders)));
         let table: BTreeMap<_, _> = grouping.finish().collect();
         let read = |technician| {

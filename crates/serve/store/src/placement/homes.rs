@@ -6,9 +6,9 @@
 
 use foldhash::HashMap;
 
-use super::Table;
 use super::grouping::MOST_READERS;
 use super::readings::Readings;
+use super::table::Entries;
 use crate::key::{Affinity, Group, LANES};
 
 /// Sizes are not known here. At Fieldline's, this many affinities fill a block.
@@ -38,22 +38,20 @@ struct Homes {
 }
 
 /// The affinities that are to have another group, in order.
-pub fn choose(readings: &Readings, table: Option<&Table>) -> Vec<(Affinity, Group)> {
+pub fn choose(readings: &Readings, table: Entries) -> Vec<(Affinity, Group)> {
     let mut homes = Homes { last_new: LANES as u32 - 1, ..Homes::default() };
-    for group in table.iter().flat_map(|table| table.groups()) {
-        homes.homes.entry(group).or_default().members += 1;
-    }
     // A tablet that comes again is no second witness.
     let mut sessions: Vec<_> = readings.sessions.iter().collect();
     sessions.sort_unstable();
     sessions.dedup();
     for &affinity in sessions.iter().copied().chain(readings.grants.iter()).flatten() {
-        let group = || table.and_then(|table| table.group(affinity));
-        homes
-            .buckets
-            .entry(affinity)
-            .or_insert_with(|| Bucket { group: group(), ..Bucket::default() })
-            .readers += 1;
+        homes.buckets.entry(affinity).or_default().readers += 1;
+    }
+    for (affinity, group) in table {
+        homes.homes.entry(group).or_default().members += 1;
+        if let Some(bucket) = homes.buckets.get_mut(&affinity) {
+            bucket.group = Some(group);
+        }
     }
     readings.grants.iter().for_each(|grants| homes.vote(grants, Some(grants[0])));
     sessions.into_iter().for_each(|session| homes.vote(session, None));
@@ -139,11 +137,8 @@ pub(super) fn tally(groups: impl Iterator<Item = Group>) -> Vec<(Group, usize)> 
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
 
-    use bucketsync_disk::Dir;
-
     use super::super::readings::SessionReading;
     use super::*;
-    use crate::disk::files::Files;
     use crate::key::{Key, Seed};
 
     type Groups = BTreeMap<Affinity, Group>;
@@ -154,9 +149,7 @@ mod tests {
 
     /// Applies what the readings decide, and returns how many buckets that moved.
     fn adopt(groups: &mut Groups, readings: &Readings) -> usize {
-        let home = tempfile::TempDir::new().unwrap();
-        let table = Table::write(&Files::new(Dir::existing(&home), 0), groups.clone().into_iter()).unwrap();
-        let chosen = choose(readings, Some(&table));
+        let chosen = choose(readings, &mut groups.clone().into_iter());
         groups.extend(chosen.iter().copied());
         chosen.len()
     }

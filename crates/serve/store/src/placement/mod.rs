@@ -46,23 +46,23 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn key(&self, affinity: Affinity) -> Key {
-        let key = self.key_before_move(affinity);
+    pub fn key(&self, affinity: Affinity) -> Result<Key> {
+        let key = self.key_before_move(affinity)?;
         match &self.next {
             Some((next, moved_below)) if key < *moved_below => next.key(affinity),
-            _ => key,
+            _ => Ok(key),
         }
     }
 
     /// As [`Placement::key`] for each, with the cache misses of many overlapping.
-    pub fn keys(&self, affinities: &[Affinity]) -> Vec<Key> {
+    pub fn keys(&self, affinities: &[Affinity]) -> Result<Vec<Key>> {
         let warmed =
             affinities.chunks(64).inspect(|chunk| self.current.iter().for_each(|table| table.warm(chunk)));
         warmed.flatten().map(|affinity| self.key(*affinity)).collect()
     }
 
-    fn key_before_move(&self, affinity: Affinity) -> Key {
-        let unplaced = || Key::new(Group::default_for(affinity), affinity);
+    fn key_before_move(&self, affinity: Affinity) -> Result<Key> {
+        let unplaced = || Ok(Key::new(Group::default_for(affinity), affinity));
         self.current.as_ref().map_or_else(unplaced, |table| table.key(affinity))
     }
 
@@ -101,11 +101,16 @@ impl Regrouper {
         if version.placement.next.is_some() {
             return self.mover.step(parts).map(|()| true);
         }
+        if let Some(old) = version.placement.current.as_deref().filter(|table| !table.has_outline) {
+            let table = Table::amended(parts.files, Some(old), &[])?;
+            parts.tree.install(|version| version.placement.current = Some(table));
+            return Ok(true);
+        }
         if self.regrouping.is_none()
             && self.adoption.is_none()
             && version.bytes() >= parts.options.group_from_bytes
         {
-            self.begin(parts, &version, is_hurried);
+            self.begin(parts, &version, is_hurried)?;
         }
         // A step that fails gives up its regrouping or adoption.
         match (self.regrouping.take(), self.adoption.take()) {
@@ -116,10 +121,10 @@ impl Regrouper {
         Ok(true)
     }
 
-    fn begin(&mut self, parts: Parts, version: &Version, is_hurried: bool) {
+    fn begin(&mut self, parts: Parts, version: &Version, is_hurried: bool) -> Result<()> {
         if self.is_regrouping_due(version) {
             (self.regrouping, self.is_wanted) = (Some(Regrouping::begin(version)), false);
-            return;
+            return Ok(());
         }
         let placed = version.placement.current.as_ref().map_or(0, |table| table.len());
         let gathering = LEAST_GATHERING + Duration::from_secs((placed / AFFINITIES_PER_SECOND) as u64);
@@ -127,8 +132,9 @@ impl Regrouper {
         if readings.has_waited(if is_hurried { Duration::ZERO } else { gathering }) {
             let taken = std::mem::take(&mut *readings);
             drop(readings);
-            self.adoption = Some(Adoption::begin(&taken, version));
+            self.adoption = Some(Adoption::begin(&taken, version)?);
         }
+        Ok(())
     }
 
     /// Finishes what is under way, and then adopts by the readings so far, if any of them asks for that.

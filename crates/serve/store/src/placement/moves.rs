@@ -24,6 +24,9 @@ use crate::version::Version;
 /// Of a small move. Each may take a read, and merges wait for the step.
 const MOST_KEYS: usize = 1 << 15;
 
+/// Of a large one. Finding them takes twice their 8 MB.
+const MOST_STAGED_KEYS: usize = 1 << 20;
+
 /// The buckets of one step, by their new key and their name.
 #[derive(Default)]
 struct MovingBuckets {
@@ -42,15 +45,27 @@ struct Stage {
 
 impl Stage {
     /// Each step adds a run to every lane, so a small move is one stage. A large one is made a lane at a time.
-    fn at(from: Key, current: Option<&Table>, next: &Table) -> Self {
-        let changed = || next.keys_changed_from(current).filter(|key| *key >= from);
-        let (count, lane) =
-            changed().fold((0, LANES), |(count, lane), key| (count + 1, key.lane().min(lane)));
-        let is_large = count > MOST_KEYS.min(next.len() / LANES);
-        let end = (is_large && lane + 1 < LANES).then(|| Key::first_of_lane(lane + 1));
-        let mut keys: Vec<_> = changed().filter(|key| end.is_none_or(|end| *key < end)).collect();
+    fn at(from: Key, current: Option<&Table>, next: &Table) -> Result<Self> {
+        let (mut keys, mut end) = (Vec::new(), None);
+        let most_keys = MOST_KEYS.min(next.len() / LANES);
+        let mut is_large = false;
+        next.visit_changed_keys(current, |key| {
+            if key >= from && end.is_none_or(|end| key < end) {
+                keys.push(key);
+                is_large |= keys.len() > most_keys;
+                if keys.len() == 2 * MOST_STAGED_KEYS {
+                    end = Some(*keys.select_nth_unstable(MOST_STAGED_KEYS).1);
+                    keys.truncate(MOST_STAGED_KEYS);
+                }
+            }
+        })?;
         keys.sort_unstable();
-        Self { keys, end }
+        if is_large && keys[0].lane() + 1 < LANES {
+            let lane_end = Key::first_of_lane(keys[0].lane() + 1);
+            end = Some(end.map_or(lane_end, |end| end.min(lane_end)));
+            keys.retain(|key| *key < lane_end);
+        }
+        Ok(Self { keys, end })
     }
 }
 
@@ -65,7 +80,8 @@ impl Mover {
         let began = parts.tree.version();
         let (next, from) = began.placement.next.clone().expect("a move is under way");
         let stage = self.stage.take();
-        let mut stage = stage.unwrap_or_else(|| Stage::at(from, began.placement.current.as_deref(), &next));
+        let mut stage =
+            stage.map_or_else(|| Stage::at(from, began.placement.current.as_deref(), &next), Ok)?;
         assert!(stage.keys.first().is_none_or(|first| *first >= from), "no bucket is moved twice");
         let moved = move_some(parts, &began, next, &stage)?;
         stage.keys.drain(..moved);
@@ -142,7 +158,7 @@ impl MovingBuckets {
                 return Ok(Some(key));
             }
             self.stored_bytes[key.lane()] += records.iter().map(BucketRecord::stored_bytes).sum::<u64>();
-            let place = (next.key(key.affinity()), records[0].name().to_vec());
+            let place = (next.key(key.affinity())?, records[0].name().to_vec());
             let gathered = self.buckets.entry(place).or_default();
             assert!(gathered.is_empty() || !records[0].header.is_whole, "a flush writes no whole record");
             // A record shares its buffer with all that was read beside it, which may be a hundred times as much.

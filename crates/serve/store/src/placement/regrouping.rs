@@ -44,10 +44,12 @@ impl Regrouping {
             Phase::Grouping(grouping) => group(version, self.next_lane, grouping)?,
         }
         self.next_lane += 1;
+        let current = version.placement.current.as_deref();
         let grouping = match self.phase {
             _ if self.next_lane < LANES => return Ok(Some(self)),
             Phase::Counting(census) => {
-                let phase = Phase::Grouping(Grouping::new(census, version.placement.current.clone()));
+                let phase =
+                    Phase::Grouping(Table::read(current, |previous| Grouping::new(census, previous))?);
                 return Ok(Some(Self { phase, next_lane: 0, ..self }));
             }
             Phase::Grouping(mut grouping) => {
@@ -57,10 +59,10 @@ impl Regrouping {
                 grouping
             }
         };
-        let table = Table::write(parts.files, grouping.finish())?;
-        let is_same = version.placement.current.as_ref().is_some_and(|current| current.is_same_as(&table));
+        let is_same = current.is_some() && Table::read(current, |previous| previous.eq(grouping.finish()))?;
+        let table = (!is_same).then(|| Table::write(parts.files, grouping.finish())).transpose()?;
         parts.tree.install(|version| {
-            version.placement.next = (!is_same).then_some((table, Key(0)));
+            version.placement.next = table.map(|table| (table, Key(0)));
             version.schedule.ops -= self.schedule.ops;
             version.schedule.lookup_ops -= self.schedule.lookup_ops;
         });

@@ -106,7 +106,7 @@ impl Upgrade {
             let held = held.map(|page| self.segments.read(page)).collect::<Result<Vec<_>>>()?;
             self.prefixes.entry(&bucket.name);
             let name = self.prefixes.pack(&bucket.name).expect("it has an entry");
-            batch.push((self.version.key_of(&bucket.name), name, bucket, held));
+            batch.push((self.version.key_of(&bucket.name)?, name, bucket, held));
         }
         batch.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
 
