@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bucketsync_disk::Dir;
+use bucketsync_disk::FileSet;
 use bucketsync_store::{Options, Store};
 use bucketsync_stream::{Hub, Limits};
 use tempfile::TempDir;
@@ -74,8 +75,6 @@ impl Replica {
 
 /// Replaces a store's contents with exported files, as a copy from a peer does.
 pub fn import(store: &Store, files: &[bucketsync_disk::Pinned]) -> Result<u64, bucketsync_store::Error> {
-    store.discard_staged()?;
-    let staging = store.staging()?;
-    files.iter().try_for_each(|file| file.copy_to(&staging))?;
-    store.import()
+    store.staging().copy(files)?;
+    store.import().map_err(|error| error.downcast().expect("it is the store's own"))
 }

@@ -1,6 +1,7 @@
 //! What a cold start costs a tablet, wherever it is cut off before and after.
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{ColdStart, Key, Reader, Replica, Source, import};
 use bucketsync_model::Branch;
 

@@ -3,6 +3,7 @@
 use std::fs;
 
 use bucketsync_client::{Event, Format, Mode};
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{Key, Reader, Replica, Source, import};
 use bucketsync_model::{Era, WireId};
 use bucketsync_store::{Error, Failure, Options, Store};

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_disk::Pinned;
 use bucketsync_drill::{Breach, Key, Reader, Replica, Source, import};
 use bucketsync_model::{Event, bucket_prefix};

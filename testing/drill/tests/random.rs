@@ -1,6 +1,7 @@
 //! Random writes, compactions, crashes, cuts, moves between replicas and lost history. `PROPTEST_CASES` runs more.
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{Backup, Breach, ColdStart, Key, Reader, Replica, Source, import};
 use bucketsync_model::{Branch, Checksum, Era, OpId};
 use bucketsync_sim_disk::SimDisk;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{Breach, Key, Reader, Replica, Source, import};
 use bucketsync_model::{Event, HoldKind, Holds, OpId, bucket_prefix};
 use bucketsync_sim_disk::SimDisk;

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{Key, Reader, Replica, Source, import};
 use bucketsync_store::{Maintenance, Options};
 use parking_lot::RwLock;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_client::Mode;
+use bucketsync_disk::FileSet;
 use bucketsync_drill::{Key, Reader, Replica, Source, import};
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_store::{Error, Options, Store};
@@ -26,7 +27,8 @@ fn step(store: &Store, peer: &Store, source: &mut Source, rng: &mut SmallRng) ->
         3..5 => store.flush(),
         5..7 => store.compact_step().map(drop),
         _ => {
-            let (_, copy) = catch_up(peer, source).and_then(|()| peer.export()).unwrap();
+            catch_up(peer, source).unwrap();
+            let (_, copy) = peer.export().unwrap();
             import(store, &copy).map(drop)
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bucketsync_cluster::{Entry, Export, Machine};
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, FileSet};
 use bucketsync_drill::Replica;
 use bucketsync_row_index::{Changes, Key, RowIndex, TableId};
 use bucketsync_sim_disk::SimDisk;
@@ -201,7 +201,7 @@ impl Machine for SimMachine {
     }
 
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
-        let (reached, files) = self.store.export().map_err(io::Error::other)?;
+        let (reached, files) = self.store.export()?;
         let (shared, scratch) = (self.shared_chain(), SimDisk::default().root());
         scratch.replace(CHAIN, &encode(&shared))?;
         let export = Export::default().with(STORE, files).with(CHAIN, [scratch.pin(CHAIN, None)?]);
@@ -209,27 +209,27 @@ impl Machine for SimMachine {
         if !with_voter_part {
             return Ok((reached, export));
         }
-        let (index_reached, files) = self.index.export().map_err(io::Error::other)?;
+        let (index_reached, files) = self.index.export()?;
         Ok((reached.min(index_reached), export.with(INDEX, files)))
     }
 
     fn staging(&self, part: &str) -> io::Result<Dir> {
         match part {
-            STORE => self.store.staging().map_err(io::Error::other),
-            INDEX => self.index.staging().map_err(io::Error::other),
+            STORE => Ok(self.store.staging().dir()?),
+            INDEX => Ok(self.index.staging().dir()?),
             _ => Ok(self.dir.create_dir(STAGED_CHAIN)?),
         }
     }
 
     fn discard_staged(&self) -> io::Result<()> {
-        self.store.discard_staged().map_err(io::Error::other)?;
-        self.index.discard_staged().map_err(io::Error::other)?;
+        self.store.staging().discard()?;
+        self.index.staging().discard()?;
         Ok(self.dir.remove_dir(STAGED_CHAIN)?)
     }
 
     fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()> {
-        self.store.scrub_staged().map_err(io::Error::other)?;
-        if with_voter_part { self.index.scrub_staged().map_err(io::Error::other) } else { Ok(()) }
+        self.store.scrub_staged()?;
+        if with_voter_part { self.index.scrub_staged() } else { Ok(()) }
     }
 
     /// No bit flips in these files.
@@ -245,12 +245,15 @@ impl Machine for SimMachine {
 
     fn import(&self, with_voter_part: bool) -> io::Result<()> {
         self.has_begun_import.store(true, Ordering::Relaxed);
-        let reached = self.store.import().map_err(io::Error::other)?;
+        let reached = self.store.import()?;
         if self.spoil_import.swap(false, Ordering::Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let index = if with_voter_part { self.index.import().map(drop) } else { self.index.clear(reached) };
-        index.map_err(io::Error::other)?;
+        if with_voter_part {
+            self.index.import().map(drop)?
+        } else {
+            self.index.clear(reached)?
+        }
         self.shared.lock().0 = decode(&self.staging(CHAIN)?.read(CHAIN)?.unwrap_or_default())?;
         self.save_shared_chain()
     }

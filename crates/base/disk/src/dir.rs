@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::{fmt, fs, panic, thread};
 
 use crate::error::{at, synced};
+use crate::fill::{self, Fills};
 use crate::os::Os;
-use crate::{Disk, File, Mode, Pinned, Result};
+use crate::{Disk, File, Fill, Mode, Pinned, Result};
 
 const DRAFT_SUFFIX: &str = ".draft";
 
@@ -15,17 +16,30 @@ pub fn final_name(name: &str) -> &str {
     name.strip_suffix(DRAFT_SUFFIX).unwrap_or(name)
 }
 
+/// Whether a name stays inside its directory.
+pub fn is_plain_name(name: &str) -> bool {
+    name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
 /// A directory, by its path: after a rename, it is whichever directory has that path. Cheap to clone.
 #[derive(Clone)]
 pub struct Dir {
     disk: Arc<dyn Disk>,
     path: Arc<Path>,
+    /// Shared with its clones, and with the directories that they create.
+    pub(crate) fills: Arc<Fills>,
 }
 
 impl Dir {
     /// A directory that exists on `disk`.
     pub fn on(disk: Arc<dyn Disk>, path: impl AsRef<Path>) -> Self {
-        Self { disk, path: path.as_ref().into() }
+        Self { disk, path: path.as_ref().into(), fills: Arc::default() }
+    }
+
+    /// Another directory of the same disk, whose files are read just as they are stored.
+    pub(crate) fn bare(&self, path: &Path) -> Self {
+        Self::on(self.disk.clone(), path)
     }
 
     /// A directory that exists on the operating system's disk.
@@ -47,12 +61,13 @@ impl Dir {
         unless(ErrorKind::AlreadyExists, at(&path, self.disk.create_dir(&path)))?;
         // Even if it exists: the process that created it may have been killed just then.
         self.sync()?;
-        Ok(Self::on(self.disk.clone(), path))
+        Ok(Self { path: path.into(), ..self.clone() })
     }
 
     /// Removes the directory `name`, if there is one, and all that is in it.
     pub fn remove_dir(&self, name: &str) -> Result<()> {
         let path = self.join(name);
+        self.fills.detach(&path);
         unless(ErrorKind::NotFound, at(&path, self.disk.remove_dir(&path))).map(drop)
     }
 
@@ -79,6 +94,13 @@ impl Dir {
 
     pub fn open(&self, name: &str, mode: Mode) -> Result<File> {
         let path = self.join(name);
+        if let Some(fill) = self.fill() {
+            if let Some(handle) = fill.open(name).filter(|_| mode != Mode::New) {
+                return Ok(File::new(path, handle));
+            } else if mode != Mode::Read {
+                fill.release_names()?;
+            }
+        }
         let handle = at(&path, self.disk.open(&path, mode))?;
         Ok(File::new(path, handle))
     }
@@ -101,12 +123,38 @@ impl Dir {
 
     pub fn remove(&self, name: &str) -> Result<()> {
         let path = self.join(name);
-        at(&path, self.disk.remove(&path))
+        at(&path, self.disk.remove(&path))?;
+        self.fill().inspect(|fill| fill.forget(name));
+        Ok(())
+    }
+
+    /// Readies the directory for a copy: it abandons any fill, and removes the files that are not wanted.
+    pub fn keep_only(&self, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
+        self.fills.detach(&self.path).inspect(|fill| fill.abandon_and_wait());
+        self.list()?.iter().filter(|name| !is_wanted(name)).try_for_each(|name| self.remove(name))
+    }
+
+    /// The fill that is under way here, or has been abandoned.
+    pub fn fill(&self) -> Option<Arc<Fill>> {
+        self.fills.at(&self.path)
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.fill().is_some()
+    }
+
+    /// Whether its files lack parts that nothing will fetch. They must not be read then.
+    pub fn is_unfilled(&self) -> Result<bool> {
+        self.fill().map_or_else(|| self.contains(fill::MARKER), |fill| Ok(fill.is_abandoned()))
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
-        let from = self.join(from);
-        at(&from, self.disk.rename(&from, &self.join(to)))
+        if let Some(fill) = self.fill() {
+            fill.forget(to);
+            fill.release_names()?;
+        }
+        let (from, to) = (self.join(from), self.join(to));
+        self.fills.follow(&from, &to, || at(&from, self.disk.rename(&from, &to)))
     }
 
     /// Makes the creation, renaming and removal of the directory's files durable.

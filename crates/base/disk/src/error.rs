@@ -12,11 +12,20 @@ pub struct Error {
     pub is_sync: bool,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("its source was lost before all of it had arrived")]
+pub(crate) struct Unfilled;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 impl Error {
     pub fn kind(&self) -> io::ErrorKind {
         self.cause.kind()
+    }
+
+    /// Whether the file's [`Fill`](crate::Fill) has been abandoned. That is no damage.
+    pub fn is_unfilled(&self) -> bool {
+        self.cause.get_ref().is_some_and(|cause| cause.is::<Unfilled>())
     }
 }
 

@@ -1,22 +1,29 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fmt, io};
 
 use crate::error::{at, synced};
 use crate::{Dir, FileHandle, Result};
 
 /// A bulk write is synced in pieces of this size. A default cloud volume takes 8 ms to write this much.
-const BULK_SYNC_BYTES: u64 = 1 << 20;
+pub(crate) const BULK_SYNC_BYTES: u64 = 1 << 20;
 
 /// An open file. It has no cursor, so threads can share it, and it stays readable after it is removed.
+#[derive(Clone)]
 pub struct File {
     path: PathBuf,
-    handle: Box<dyn FileHandle>,
+    handle: Arc<dyn FileHandle>,
 }
 
 impl File {
     pub(crate) fn new(path: PathBuf, handle: Box<dyn FileHandle>) -> Self {
-        Self { path, handle }
+        Self { path, handle: handle.into() }
+    }
+
+    /// Whether a clone exists, as in a [`Pinned`].
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.handle) > 1
     }
 
     /// The path that the file had when it was opened.

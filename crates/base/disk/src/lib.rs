@@ -3,10 +3,14 @@
 //! Code holds a [`Dir`], and the [`File`]s that it opens. Behind them is a [`Disk`]: the operating system's,
 //! or a simulated one that tears and loses whatever was not synced. Only what POSIX promises may be assumed.
 //! A write is durable after [`File::sync`], and a name after [`Dir::sync`].
+//!
+//! A [`FileSet`] is state that can be copied as files, and a [`Fill`] lets those be read before they have arrived.
 
 mod dir;
 mod error;
 mod file;
+mod file_set;
+mod fill;
 pub mod frame;
 mod os;
 
@@ -14,9 +18,11 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-pub use dir::{Dir, final_name};
+pub use dir::{Dir, final_name, is_plain_name};
 pub use error::{Error, Result};
 pub use file::{Appender, File, Pinned, Reader};
+pub use file_set::{FileSet, Staging};
+pub use fill::{Fill, Gap};
 
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use bucketsync_cluster::{Entry, Export};
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, FileSet};
 use bucketsync_ingest::{DefinitionTotal, RowIndex};
 use bucketsync_model::{Batch, OpId};
 use bucketsync_store::{Failure, Store};
@@ -59,10 +59,16 @@ impl Machine {
         Ok(totals.into_vec())
     }
 
-    /// A damaged store serves nobody and is about to be replaced. An error would stop the node before that.
+    /// The store, and the row index if it is wanted.
+    pub fn parts(&self, with_voter_part: bool) -> impl Iterator<Item = (&'static str, &dyn FileSet)> {
+        let parts: [(_, &dyn FileSet); 2] = [(STORE, &*self.store), (INDEX, &*self.index)];
+        parts.into_iter().take(1 + usize::from(with_voter_part))
+    }
+
+    /// A damaged or unfilled store serves nobody and is about to be replaced. An error would stop the node before that.
     fn unless_damaged(&self, error: bucketsync_store::Error) -> io::Result<()> {
         match self.store.failure() {
-            Some(Failure::Damaged(_)) => Ok(()),
+            Some(Failure::Damaged(_) | Failure::Unfilled) => Ok(()),
             _ => Err(io::Error::other(error)),
         }
     }
@@ -108,21 +114,18 @@ impl bucketsync_cluster::Machine for Machine {
     }
 
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
-        let (reached, files) = self.store.export().map_err(io::Error::other)?;
-        let export = Export::default().with(STORE, files);
-        if !with_voter_part {
-            return Ok((reached, export));
-        }
-        let (index_reached, files) = self.index.export().map_err(io::Error::other)?;
-        Ok((reached.min(index_reached), export.with(INDEX, files)))
+        self.parts(with_voter_part).try_fold(
+            (u64::MAX, Export::default()),
+            |(least, export), (name, part)| {
+                part.export().map(|(reached, files)| (least.min(reached), export.with(name, files)))
+            },
+        )
     }
 
     fn staging(&self, part: &str) -> io::Result<Dir> {
-        match part {
-            STORE => self.store.staging().map_err(io::Error::other),
-            INDEX => self.index.staging().map_err(io::Error::other),
-            _ => Err(io::Error::other("a peer's copy has a part that this release lacks; upgrade this node")),
-        }
+        let unknown =
+            || io::Error::other("a peer's copy has a part that this release lacks; upgrade this node");
+        Ok(self.parts(true).find(|(name, _)| *name == part).ok_or_else(unknown)?.1.staging().dir()?)
     }
 
     fn forget_voter_part(&self) -> io::Result<()> {
@@ -134,16 +137,11 @@ impl bucketsync_cluster::Machine for Machine {
     }
 
     fn discard_staged(&self) -> io::Result<()> {
-        self.store.discard_staged().map_err(io::Error::other)?;
-        self.index.discard_staged().map_err(io::Error::other)
+        Ok(self.parts(true).try_for_each(|(_, part)| part.staging().discard())?)
     }
 
     fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()> {
-        let kind = |is_damage| if is_damage { io::ErrorKind::InvalidData } else { io::ErrorKind::Other };
-        let is_damage = |error: &_| matches!(error, bucketsync_store::Error::Damaged(_));
-        self.store.scrub_staged().map_err(|error| io::Error::new(kind(is_damage(&error)), error))?;
-        let index = if with_voter_part { self.index.scrub_staged() } else { Ok(()) };
-        index.map_err(|error| io::Error::new(kind(error.is_damage()), error))
+        self.parts(with_voter_part).try_for_each(|(_, part)| part.scrub_staged())
     }
 
     /// Each part keeps what it finds as its failure, which [`watch`](super::repair::watch) acts on.
@@ -162,9 +160,8 @@ impl bucketsync_cluster::Machine for Machine {
 
     fn import(&self, with_voter_part: bool) -> io::Result<()> {
         *self.history.lock() = TotalsHistory::default();
-        let reached = self.store.import().map_err(io::Error::other)?;
-        let index = if with_voter_part { self.index.import().map(drop) } else { self.index.clear(reached) };
-        index.map_err(io::Error::other)
+        let reached = self.store.import()?;
+        if with_voter_part { self.index.import().map(drop) } else { Ok(self.index.clear(reached)?) }
     }
 }
 

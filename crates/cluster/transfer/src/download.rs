@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_disk::{Dir, File, Mode};
+use bucketsync_disk::{Dir, File, Mode, is_plain_name};
 use bucketsync_log::Workers;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
@@ -76,15 +76,13 @@ impl Download {
     ) -> io::Result<Self> {
         assert!((1..=MAX_PIECE_BYTES).contains(&pace.piece_bytes) && pace.depth > 0, "{pace:?}");
         let mut names = BTreeSet::new();
-        if !listing.iter().all(|it| is_plain(&it.name) && names.insert((&it.part, &it.name))) {
+        if !listing.iter().all(|it| is_plain_name(&it.name) && names.insert((&it.part, &*it.name))) {
             return Err(io::Error::other("the peer listed a file that no node has"));
         }
         let (mut files, is_open) = (Vec::new(), WriteGuard::new(true.into()));
         for part in listing.iter().map(|it| &it.part).collect::<BTreeSet<_>>() {
             let dir = staging(part)?;
-            for stale in dir.list()?.iter().filter(|name| !names.contains(&(part, name))) {
-                dir.remove(stale)?;
-            }
+            dir.keep_only(|name| names.contains(&(part, name)))?;
             for (place, listed) in listing.iter().enumerate().filter(|(_, it)| it.part == *part) {
                 let file = dir.open(&listed.name, Mode::Write)?;
                 let found = file.size()?;
@@ -223,10 +221,4 @@ async fn copy<E, F: Future<Output = Result<Piece, E>>>(
         if *is_open { Ok(file.write_at(offset, &data)?) } else { Ok(()) }
     };
     workers.run(write).await.map(|()| wanted).map_err(Interruption::Local)
-}
-
-/// Whether a name stays inside its directory.
-fn is_plain(name: &str) -> bool {
-    name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }

@@ -4,18 +4,23 @@
 //! outlive it. Where a staged file already has bytes, the receiver sends their checksum, and the piece travels only
 //! if it differs. So nothing that is staged is trusted, nor needs to be described on disk: it may be torn, or come
 //! from another sender's file of the same name. A [`Relay`] passes the pieces on to further receivers.
+//!
+//! A [`Filler`] does the same for files that are already being read, from any [`BlockSource`].
 
 mod download;
 mod export;
+mod filler;
 mod relay;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use download::{Download, Interruption, Pace};
 pub use export::Export;
+pub use filler::{BlockSource, Filler, SourceError};
 pub use relay::Relay;
 
 /// The most that one request may ask for.
@@ -59,7 +64,7 @@ impl std::fmt::Debug for Piece {
 }
 
 /// XXH3, 128 bits.
-fn checksum(bytes: &[u8]) -> [u64; 2] {
+pub fn checksum(bytes: &[u8]) -> [u64; 2] {
     let hash = xxhash_rust::xxh3::xxh3_128(bytes);
     [(hash >> 64) as u64, hash as u64]
 }

@@ -16,6 +16,7 @@ mod residency;
 mod run;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod tree;
 
 use std::io::{self, ErrorKind};
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use bucketsync_disk::{Dir, Pinned};
+use bucketsync_disk::Dir;
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -35,14 +36,11 @@ use self::block::{Entries, FORMAT};
 pub use self::buffer::Buffer;
 use self::cache::Allowance;
 pub use self::key::{Key, TableId};
-use self::layers::{blocks_of, keys_in};
-use self::manifest::Manifest;
+use self::layers::keys_in;
 pub use self::manifest::may_outlast_erasure;
-use self::merge::Merged;
-use self::run::{KeySearch, OnMiss, Run};
+use self::run::{KeySearch, OnMiss};
 use self::tree::{SUSPECT, Tree};
 
-const STAGING: &str = "incoming";
 /// The same number on every Unix.
 const EIO: i32 = 5;
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
@@ -236,51 +234,6 @@ impl RowIndex {
         let mut entries = self.tree.layers.read().snapshot(&Key::ALL);
         while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
         Ok(())
-    }
-
-    /// Pins everything applied so far, while entries go on being applied. Returns the index that the files hold.
-    pub fn export(&self) -> Result<(u64, Vec<Pinned>), IndexError> {
-        self.flush()?;
-        self.tree.pin().map_err(|error| if error.is_damage() { self.tree.fail(error) } else { error })
-    }
-
-    /// Where the files of a peer's export are gathered. It outlives a restart, so that a copy can resume.
-    pub fn staging(&self) -> Result<Dir, IndexError> {
-        Ok(self.tree.dir.create_dir(STAGING)?)
-    }
-
-    pub fn discard_staged(&self) -> Result<(), IndexError> {
-        Ok(self.tree.dir.remove_dir(STAGING)?)
-    }
-
-    /// The staged export's log index, and its runs.
-    fn open_staged(&self) -> Result<(u64, Vec<Arc<Run>>), IndexError> {
-        let staged = self.staging()?;
-        let manifest = Manifest::read(&staged)?.ok_or(Malformed("a missing manifest"))?;
-        let runs = manifest.runs.iter().map(|&run| Run::open(&staged, run).map(Arc::new)).try_collect()?;
-        Ok((manifest.index, runs))
-    }
-
-    /// Reads and checks every row of the staged export. What it finds does not fail this index.
-    pub fn scrub_staged(&self) -> Result<(), IndexError> {
-        let mut entries = Merged::new(blocks_of(&self.open_staged()?.1, &Key::ALL));
-        while entries.next()?.is_some() {}
-        Ok(())
-    }
-
-    /// Durably replaces everything with the staged export, and returns its index. Every block is checked on the
-    /// way. If it is interrupted, the index is left as it was.
-    pub fn import(&self) -> Result<u64, IndexError> {
-        let _spiller = self.await_spill()?;
-        let (index, runs) = self.open_staged()?;
-        let mut entries = Merged::new(blocks_of(&runs, &Key::ALL));
-        self.tree.replace(index, keys_in(&runs), |run| {
-            while let Some((key, value)) = entries.next()? {
-                run.put(key, value)?;
-            }
-            Ok(())
-        })?;
-        self.discard_staged().map(|()| index)
     }
 
     /// Durably forgets every row, as a read replica does, and carries on from `index`.

@@ -33,6 +33,9 @@ pub fn run_name(number: u64) -> String {
 impl Manifest {
     /// Reads or creates the manifest, and deletes the runs that a crash left unlisted.
     pub fn recover(dir: &Dir) -> Result<Self, IndexError> {
+        if dir.is_unfilled()? {
+            return Err(Malformed("files that have not all arrived").into());
+        }
         let runs = dir.numbered(RUN_PREFIX)?;
         let manifest = match Self::read(dir)? {
             Some(manifest) => manifest,

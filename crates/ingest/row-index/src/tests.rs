@@ -3,6 +3,7 @@ use std::fs;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bucketsync_disk::FileSet;
 use bucketsync_model::codec::Reader;
 use bucketsync_sim_disk::SimDisk;
 use proptest::prelude::*;
@@ -214,13 +215,12 @@ fn a_purge_takes_deleted_values_off_the_disk() {
     assert!(contents(&RowIndex::open(directory.path()).unwrap()) == before);
 }
 
-fn stage(from: &RowIndex, to: &RowIndex) -> Result<Dir, IndexError> {
-    let staging = to.staging()?;
-    from.export()?.1.iter().try_for_each(|file| file.copy_to(&staging))?;
-    Ok(staging)
+fn stage(from: &RowIndex, to: &RowIndex) -> io::Result<Dir> {
+    to.staging().copy(&from.export()?.1)?;
+    Ok(to.staging().dir()?)
 }
 
-fn copy(from: &RowIndex, to: &RowIndex) -> Result<u64, IndexError> {
+fn copy(from: &RowIndex, to: &RowIndex) -> io::Result<u64> {
     stage(from, to).and_then(|_| to.import())
 }
 
@@ -240,7 +240,7 @@ fn an_import_replaces_everything_or_nothing_and_survives_reopening() {
         let mut run = std::fs::read(&path).unwrap();
         damage(&mut run);
         std::fs::write(path, run).unwrap();
-        assert!(follower.import().unwrap_err().is_damage());
+        assert_eq!(follower.import().unwrap_err().kind(), ErrorKind::InvalidData);
     }
     drop(follower);
     let follower = RowIndex::open(directories[1].path()).unwrap();
@@ -281,7 +281,7 @@ fn failed_and_torn_writes_leave_the_index_as_of_one_entry_no_older_than_it_promi
             let outcome = (0..rng.random_range(0..12)).try_for_each(|_| match rng.random_range(0..10) {
                 0 => index.flush(),
                 1 => index.purge(),
-                2 => copy(&index, &index).map(drop),
+                2 => copy(&index, &index).map(drop).map_err(IndexError::from),
                 _ => {
                     let (n, mut changes) = (index.applied() + 1, Changes::default());
                     entry(n).for_each(|(key, value)| changes.put(key, &value));

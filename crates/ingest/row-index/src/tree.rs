@@ -161,7 +161,9 @@ impl Tree {
     pub fn pin(&self) -> Result<(u64, Vec<Pinned>), IndexError> {
         let _merges = self.merges.lock();
         let runs = self.runs();
-        let names = runs.iter().map(|run| run_name(run.listing.number)).chain([manifest::NAME.to_owned()]);
+        let names = [manifest::NAME.to_owned()]
+            .into_iter()
+            .chain(runs.iter().map(|run| run_name(run.listing.number)));
         let pinned = names.map(|name| self.dir.pin(&name, None).map_err(IndexError::reading));
         Ok((self.durable(), pinned.try_collect()?))
     }

@@ -29,9 +29,12 @@ pub enum Error {
 /// Why a store stopped taking writes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 pub enum Failure {
-    /// Cured by [`Store::import`](crate::Store::import).
+    /// Cured by an import.
     #[error("{0}")]
     Damaged(String),
+    /// Cured by an import too, but nothing is damaged.
+    #[error("the source of its files was lost before they had all arrived")]
+    Unfilled,
     /// Cured by a restart.
     #[error("{0}")]
     Io(String),

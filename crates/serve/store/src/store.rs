@@ -40,7 +40,7 @@ pub struct Store {
     pub(crate) flush_wanted: Bell,
     pub(crate) compaction_wanted: Bell,
     pub(crate) past_heads: PastHeads,
-    home: Dir,
+    pub(crate) home: Dir,
     files: Arc<Files>,
     /// Held throughout a [`Store::compact`], which lets go of the compactor between lanes.
     purging: Mutex<()>,
@@ -367,47 +367,24 @@ impl Store {
     }
 
     /// Pins everything applied so far, while the store carries on. Returns the log index that the files are as of.
-    pub fn export(&self) -> Result<(u64, Vec<Pinned>)> {
+    pub(crate) fn flush_and_pin(&self) -> Result<(u64, Vec<Pinned>)> {
         let mut flusher = self.flusher.lock();
         self.flush_with(&mut flusher)?;
         Ok((self.durable(), self.note(transfer::pin(&self.files.dir, &flusher))?))
     }
 
-    /// Where the files of a peer's export are gathered. It outlives a restart, so that a copy can resume.
-    pub fn staging(&self) -> Result<Dir> {
-        transfer::staging(&self.home)
-    }
-
-    pub fn discard_staged(&self) -> Result<()> {
-        transfer::discard_staged(&self.home)
-    }
-
-    /// Checks the staged export as [`Store::scrub`] does the store. What it finds does not stop this one.
-    pub fn scrub_staged(&self) -> Result<()> {
-        transfer::scrub_staged(&self.home, &self.options)
-    }
-
-    /// Empties the store, to make room for an export. Otherwise it is like [`Store::import`].
-    pub fn clear(&self) -> Result<()> {
-        self.replace(|| transfer::accept_nothing(&self.home))?;
-        self.tend_reserve();
-        Ok(())
-    }
-
-    /// Replaces the contents with the staged export, whose files must be durable, and returns its log index.
-    /// Readers carry on from their positions, unless it [rewinds](Store::rewinds). No [`Store::apply`] may run meanwhile.
-    pub fn import(&self) -> Result<u64> {
-        self.replace(|| transfer::accept_staged(&self.home, &self.options))
-    }
-
-    fn replace(&self, accept: impl FnOnce() -> Result<()>) -> Result<u64> {
+    pub(crate) fn replace(&self, accept: impl FnOnce() -> Result<()>) -> Result<u64> {
         let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
+        // An abandoned fill must be remembered before its files are set aside.
+        self.failure();
         accept()?;
         // From here on the old files are going, so a store that cannot take up the new ones must stop.
-        let loaded = transfer::settle(&self.home).and_then(|_| Version::load(&self.files, &self.options));
+        let loaded =
+            transfer::finish_import(&self.home).and_then(|()| Version::load(&self.files, &self.options));
         let replaced =
             loaded.and_then(|version| self.tree.replace(version, || _ = self.rewinds.fetch_add(1, SeqCst)));
-        self.note(replaced.map_err(|error| Error::Damaged(error.to_string())))?;
+        let doubt = |error: Error| if self.is_unfilled() { error } else { Error::Damaged(error.to_string()) };
+        self.note(replaced.map_err(doubt))?;
         (*compactor, *flusher) = (Compactor::default(), Flusher::resume(self.tree.version()));
         self.durable.store(flusher.committed.timeline.applied, SeqCst);
         *self.failure.lock() = None;
@@ -422,7 +399,15 @@ impl Store {
 
     /// Why the store has stopped, if it has. Its node must then serve nobody.
     pub fn failure(&self) -> Option<Failure> {
-        self.failure.lock().clone()
+        let mut failure = self.failure.lock();
+        if self.is_unfilled() {
+            failure.get_or_insert(Failure::Unfilled);
+        }
+        failure.clone()
+    }
+
+    fn is_unfilled(&self) -> bool {
+        self.files.dir.fill().is_some_and(|fill| fill.is_abandoned())
     }
 
     /// What will stop the store if it goes on, in words for an operator.
@@ -450,7 +435,7 @@ impl Store {
         result
     }
 
-    fn tend_reserve(&self) {
+    pub(crate) fn tend_reserve(&self) {
         if self.reserve.tend(&self.tree.version(), self.options.flush_bytes as u64) {
             self.compaction_wanted.ring();
         }

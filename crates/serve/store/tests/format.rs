@@ -8,6 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use bucketsync_disk::FileSet;
 use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, OpId, Replaced, Row};
 use bucketsync_store::{Options, PastChecksum, Store};
 use bytes::Bytes;
@@ -131,7 +132,7 @@ fn a_tablet_from_before_the_upgrade_of_format_2_may_have_an_unrecorded_write_che
 #[test]
 fn an_export_of_format_2_imports() {
     let (store, _home) = empty_store();
-    copy_files(&Path::new(FIXTURE).join("store"), store.staging().unwrap().path());
+    copy_files(&Path::new(FIXTURE).join("store"), store.staging().dir().unwrap().path());
     store.import().unwrap();
     check(&store);
 }

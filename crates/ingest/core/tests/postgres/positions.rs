@@ -1,5 +1,6 @@
 //! Positions, durability, and what happens when a leader or the source fails.
 
+use bucketsync_disk::FileSet;
 use bucketsync_ingest::{Phase, Refusal, Reply, Request};
 use bucketsync_model::{Era, WriteRequest};
 use bucketsync_testkit::Proxy;
@@ -302,7 +303,7 @@ async fn a_voter_that_was_filled_from_a_snapshot_can_lead() {
     assert_eq!(exported, index.applied());
 
     index.clear(0).unwrap();
-    files.iter().for_each(|file| file.copy_to(&index.staging().unwrap()).unwrap());
+    index.staging().copy(&files).unwrap();
     index.import().unwrap();
     rig.lead();
     rig.sql("UPDATE items SET list = 'moved' WHERE id % 10 = 0");

@@ -145,6 +145,7 @@ impl DataFile {
         };
         bytes.map(Bytes::from).map_err(|error| match error.kind() {
             ErrorKind::OutOfMemory => error.into(),
+            _ if error.is_unfilled() => error.into(),
             _ => Error::Damaged(format!("{} at byte {offset}: {}", error.path.display(), error.cause)),
         })
     }
