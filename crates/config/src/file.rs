@@ -17,6 +17,7 @@ sections! {
         telemetry: Telemetry,
         tls: Placed<Tls>,
         peer_tls: Scalar,
+        serve_stale_seconds: Scalar,
         tuning: Tuning,
     } + unused {
         "storage" => "each node keeps the buckets in its own data directory",

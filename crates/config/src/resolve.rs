@@ -38,6 +38,9 @@ impl Reader<'_> {
             logging: self.logging(file.system.and_then(|system| system.logging).unwrap_or_default()),
             tls: file.tls.and_then(|section| self.tls(&section.keys, section.at)),
             peer_tls: self.flag(&file.peer_tls).unwrap_or(true),
+            serve_stale: Duration::from_secs(
+                self.number(&file.serve_stale_seconds, 0..=7 * 86_400).unwrap_or(0),
+            ),
             tuning: self.tuning(file.tuning.unwrap_or_default()),
         }
     }

@@ -22,6 +22,8 @@ pub struct Config {
     pub tls: Option<TlsIdentity>,
     /// TLS between nodes, which the cluster secret authenticates.
     pub peer_tls: bool,
+    /// For how long a node that has lost the majority serves its last checkpoint.
+    pub serve_stale: Duration,
     pub tuning: Tuning,
 }
 

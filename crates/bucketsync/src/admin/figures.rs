@@ -92,6 +92,8 @@ figures! {
     Gauge draining: bool = node.draining.is_cancelled();
     /// This node has all that the source had committed this long ago.
     Gauge staleness_seconds: Option<f64> = staleness.map(|age| age.as_secs_f64());
+    /// For how much longer this node will serve without a majority. Absent unless it is doing so.
+    Gauge serve_stale_left_seconds: Option<f64> = node.stale_time_left().map(|left| left.as_secs_f64());
     /// The version of the sync config that this node serves by.
     Gauge config_version: u64 = machine.store.catalog().map_or(0, |catalog| catalog.version);
     /// Time since the process started.

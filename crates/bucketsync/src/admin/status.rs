@@ -172,6 +172,11 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
                 &cluster.waiting_for.as_ref().map_or(reason.clone(), |what| format!("{reason} ({what})")),
             );
         }
+        if let Some(left) = figures.serve_stale_left_seconds {
+            problem(&format!(
+                "it has lost the majority, and serves its last checkpoint for {left:.0} s more"
+            ));
+        }
         // A node hears of its own freshness only at its next poll.
         let is_known_fresh = source.is_some_and(|source| {
             *checkpoint >= source.checkpoint

@@ -27,14 +27,15 @@ pub struct Backend {
     pub ingest: Ingest,
     pub freshness: Arc<Freshness>,
     pub ready_peers: ReadyPeers,
+    pub serve_stale: Duration,
     pub readiness: watch::Receiver<Result<(), Unavailable>>,
 }
 
 /// The reason is shown to anyone who asks, so it names no host and no table.
-fn may_serve(cluster: &Cluster, store: &Store) -> Result<(), Unavailable> {
+fn may_serve(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Result<(), Unavailable> {
     let reason = if store.failure().is_some() {
         "this node's storage has failed"
-    } else if !*cluster.in_sync().borrow() {
+    } else if !*cluster.in_sync().borrow() && stale_time_left(cluster, serve_stale).is_none() {
         "this node is not in touch with its cluster"
     } else if store.catalog().is_none() {
         "no sync config is active yet"
@@ -45,6 +46,11 @@ fn may_serve(cluster: &Cluster, store: &Store) -> Result<(), Unavailable> {
         return Ok(());
     };
     Err(Unavailable(reason.into()))
+}
+
+/// For how much longer a node that has lost the majority may serve.
+fn stale_time_left(cluster: &Cluster, serve_stale: Duration) -> Option<Duration> {
+    serve_stale.checked_sub(cluster.cut_off_for()?).filter(|left| !left.is_zero())
 }
 
 fn is_confirmed(cluster: &Cluster, store: &Store) -> bool {
@@ -92,9 +98,15 @@ impl bucketsync_server::Backend for Backend {
             let barrier = self.cluster.barrier().await;
             barrier.map_err(|_| Unavailable("this node cannot confirm that it is up to date".into()))?;
             // The barrier may have brought news of a cold start.
-            may_serve(&self.cluster, &self.store)
+            may_serve(&self.cluster, &self.store, self.serve_stale)
         }
         .boxed()
+    }
+
+    fn serves_stale(&self) -> bool {
+        !self.serve_stale.is_zero()
+            && stale_time_left(&self.cluster, self.serve_stale).is_some()
+            && may_serve(&self.cluster, &self.store, self.serve_stale).is_ok()
     }
 
     fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
@@ -124,10 +136,15 @@ impl bucketsync_server::Backend for Backend {
 }
 
 impl Node {
+    /// For how much longer this node will serve without a majority, if it is doing so.
+    pub fn stale_time_left(&self) -> Option<Duration> {
+        stale_time_left(&self.cluster, self.config.serve_stale).filter(|_| self.readiness.borrow().is_ok())
+    }
+
     /// Brings [`Node::readiness`] up to date at once.
     pub fn refresh_readiness(&self) {
         self.readiness.send_if_modified(|shown| {
-            let now = may_serve(&self.cluster, &self.machine.store);
+            let now = may_serve(&self.cluster, &self.machine.store, self.config.serve_stale);
             match &now {
                 _ if *shown == now => return false,
                 Ok(()) => info!(address = %self.address, "ready for tablets"),

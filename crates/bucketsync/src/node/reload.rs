@@ -77,6 +77,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         limits,
         logging,
         peer_tls,
+        serve_stale,
         tuning,
         client_auth: _,
         admin_tokens: _,
@@ -90,6 +91,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         ("api.parameters", *limits != now.limits),
         ("system.logging", *logging != now.logging),
         ("peer_tls", *peer_tls != now.peer_tls),
+        ("serve_stale_seconds", *serve_stale != now.serve_stale),
         ("tuning", *tuning != now.tuning),
     ];
     parts.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name.to_owned()).collect()

@@ -180,6 +180,7 @@ fn assemble(
         store,
         ingest: ingest.clone(),
         ready_peers: ReadyPeers::new(cluster.clone(), first_voters),
+        serve_stale: config.serve_stale,
         readiness: readiness.subscribe(),
     };
     Ok(Arc::new(Node {

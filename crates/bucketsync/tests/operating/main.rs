@@ -11,6 +11,7 @@ mod explain;
 mod lifecycle;
 mod manual;
 mod moves;
+mod no_majority;
 mod open_files;
 mod reports;
 mod restricted;

@@ -156,6 +156,12 @@ impl Cluster {
         self.node.sync_state.watch()
     }
 
+    /// The time since a majority last answered, if that alone is why the node fell out of sync. What it has applied is
+    /// then still whole.
+    pub fn cut_off_for(&self) -> Option<Duration> {
+        self.node.sync_state.last_contact().map(|moment| moment.elapsed())
+    }
+
     /// A random number that changes at each cold start. `None` until this
     /// node has been in sync.
     pub fn incarnation(&self) -> Option<u64> {

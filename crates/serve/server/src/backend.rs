@@ -53,6 +53,11 @@ pub trait Backend: Send + Sync + 'static {
     /// It is called for each new stream, so concurrent calls should share their round trips.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
 
+    /// Whether the node has lost its cluster's majority, and may serve its last checkpoint all the same.
+    fn serves_stale(&self) -> bool {
+        false
+    }
+
     /// Has a checkpoint published in a later era, unless that has been asked for too often.
     fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
 

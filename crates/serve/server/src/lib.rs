@@ -34,6 +34,7 @@ mod overload;
 mod port;
 mod priority;
 mod pump;
+mod read_barrier;
 mod referral;
 mod refusal;
 mod registry;

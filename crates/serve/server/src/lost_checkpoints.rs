@@ -2,7 +2,10 @@
 //!
 //! Neither of them then knows how far the lost history got, but a returning tablet's positions show it.
 
+use std::sync::Arc;
+
 use bucketsync_model::OpId;
+use bucketsync_stream::History;
 use bucketsync_wire::StreamRequest;
 
 use crate::refusal::{Reason, Refusal};
@@ -15,15 +18,7 @@ const MAX_ERAS_PAST_START: u32 = 256;
 ///
 /// If the tablet is from a lost history, returns an id from which on nothing was lost.
 pub async fn pass(shared: &Shared, request: &StreamRequest) -> Result<Option<OpId>, Refusal> {
-    let (hub, store) = (&shared.hub, shared.hub.store());
-    let history = match hub.cached_history() {
-        Some(history) => history,
-        None => {
-            let hub = hub.clone();
-            let read = tokio::task::spawn_blocking(move || hub.history()).await;
-            read.map_err(|_| Reason::Failed.because("The request failed"))??
-        }
-    };
+    let (history, store) = (history(shared).await?, shared.hub.store());
     let Some(newest) = history.newest_lost(&request.buckets, &store.snapshot()) else { return Ok(None) };
     let started = history.began().max(store.lost_before().unwrap_or_default());
     if newest.era().0 > started.era().0 + MAX_ERAS_PAST_START {
@@ -41,4 +36,13 @@ pub async fn pass(shared: &Shared, request: &StreamRequest) -> Result<Option<OpI
             return Err(Reason::NotReady.because("The cluster has yet to pass this tablet's last checkpoint"));
         }
     }
+}
+
+pub async fn history(shared: &Shared) -> Result<Arc<History>, Refusal> {
+    if let Some(history) = shared.hub.cached_history() {
+        return Ok(history);
+    }
+    let hub = shared.hub.clone();
+    let read = tokio::task::spawn_blocking(move || hub.history()).await;
+    Ok(read.map_err(|_| Reason::Failed.because("The request failed"))??)
 }

@@ -25,7 +25,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
 use crate::waiting::{self, Queued, SILENT_WAIT};
-use crate::{enrollment, line_size, lost_checkpoints, negotiate, referral, request};
+use crate::{enrollment, line_size, lost_checkpoints, negotiate, read_barrier, referral, request};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -175,7 +175,7 @@ impl Applicant {
         let (began, place) = (Instant::now(), shared.metrics.applicants.add(1));
         // Checked again now that it is registered, so that a node that stops either refuses or dismisses it.
         shared.availability.may_serve()?;
-        shared.availability.ask(shared.backend.read_barrier()).await?;
+        read_barrier::pass(shared, &self.request).await?;
         shared.metrics.read_barrier.record(began.elapsed());
         let lost_before = lost_checkpoints::pass(shared, &self.request).await?;
         enrollment::renew_if_back(shared, &self.identity.user_id, &self.request, lost_before).await?;

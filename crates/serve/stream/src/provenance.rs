@@ -32,6 +32,16 @@ impl History {
         self.ancestry.began()
     }
 
+    /// Whether these positions prove that their tablet has neither completed a checkpoint that `snapshot` lacks, nor left
+    /// out a row for the sake of one. Only a bookmark can show the second.
+    pub fn covers(&self, positions: &[BucketPosition], snapshot: &CheckpointGuard) -> bool {
+        let provenance = Provenance::of(positions, &self.ancestry);
+        let mut branches = positions.iter().filter_map(|it| Branch::of_bookmark(&it.name));
+        let mut begun = positions.iter().filter(|it| it.after != WireId(0));
+        branches.all(|branch| self.ancestry.shared_through(branch).is_some())
+            && begun.all(|it| provenance.bookmark.is_some() && provenance.shares(id_of(it), snapshot))
+    }
+
     /// The highest of these positions that is from a history which was lost.
     pub fn newest_lost(&self, positions: &[BucketPosition], snapshot: &CheckpointGuard) -> Option<OpId> {
         let provenance = Provenance::of(positions, &self.ancestry);

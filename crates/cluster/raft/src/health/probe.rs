@@ -46,7 +46,7 @@ impl Prober {
                 let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
                 let is_over = self.peers.detector().awake_since(confirmed) >= LONGEST_ELECTION;
                 if is_over || !survey.shows_election(&own, term) {
-                    self.sync_state.set(false);
+                    self.sync_state.lose_contact(confirmed);
                 }
                 term = survey.term();
             }
