@@ -42,6 +42,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [What the catalog cannot prove of a partition](a-witness-for-partitions.md) | Current |
 | [Counting the catalog's dead rows](counting-dead-catalog-rows.md) | Current |
 | [Values that name objects](values-that-name-objects.md) | Current |
+| [Beside a mask, `*` is pinned](pinning-the-star.md) | Current |
+| [Serve held tablets the last checkpoint before the hold](serving-held-tablets.md) | Current |
 
 ## Sync configs and deploys
 
@@ -57,6 +59,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [A way back from a deploy](a-way-back-from-a-deploy.md) | Current |
 | [Who gains from a deploy](who-gains-from-a-deploy.md) | Current |
 | [Generating the client schema](generating-the-client-schema.md) | Current |
+| [Trees and denials are routes within a route](trees-and-denials.md) | Current |
+| [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 
 ## The store and compaction
 
@@ -97,6 +101,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [Staleness is measured without comparing clocks](staleness.md) | Current |
 | [How a node stops: by a drain, or all at once](stopping-a-node.md) | Current |
 | [A planned restart that costs no tablet its retry wait](restarts-without-a-retry-wait.md) | Current |
+| [A backlog behind the log](a-backlog-behind-the-log.md) | Current |
+| [One failure detector, and peers that are too old](one-failure-detector.md) | Current |
+| [Serving without a majority](serving-without-a-majority.md) | Current |
+| [The tablet says which history it is from](the-tablet-says-which-history-it-is-from.md) | Current |
 
 ## Load and memory
 
@@ -183,11 +191,12 @@ day. [The manual](../docs/README.md) describes today's.
 | [Looking for the worst shape](odd-shapes.md) | Figures of ad2855b |
 | [What the full fleet showed](the-fleet-at-full-size.md) | Figures of ad2855b |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |
+| [One node's share of the wave](one-nodes-share.md) | Current |
 
 ## Bugs
 
 One entry for each: who found it, how it showed, its cause, the fix with its cost, and its test. Those still open are among the
-[known issues](../README.md#known-issues).
+[known issues](../docs/known-issues.md).
 
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
@@ -222,6 +231,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The dry run says that nobody gains anything, and someone does](bug-dry-run-misses-access.md)
 - [A change of edition reaches tablets in two steps](bug-edition-switch-in-two-steps.md)
 - [An emptied voter whose name was late served as a ready read replica](bug-emptied-voter-stays-replica.md)
+- [A start on empty disks took a held table's rows off every tablet](bug-empty-disks-forget-a-hold.md)
 - [`erase` said Done while a replica held the row](bug-erase-forgot-a-replica.md)
 - [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
@@ -231,6 +241,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)
 - [The upgrade held streams whose queries were exact](bug-harmless-configs-held.md)
+- [`status` said Healthy while a user was locked out](bug-healthy-while-locked-out.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
 - [A deploy lost count of identical rows, and a later delete removed a row that was still there](bug-identical-rows-miscounted-after-tidying.md)
 - [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)
@@ -245,8 +256,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)
 - [One voter's wrong slot prefix stopped the cluster](bug-one-voter-with-another-prefix.md)
+- [A client that checks the order of op ids never synced](bug-op-ids-did-not-rise.md)
 - [A row that two streams give flipped between their columns](bug-overlapping-streams.md)
 - [A partition's query took its rows from the parent's](bug-parent-query-loses-partition.md)
+- [Priority 0 waited for pending uploads on an open stream](bug-priority-0-waited-for-uploads.md)
 - [A priority's completion was skipped when its round was given up](bug-priority-never-completed.md)
 - [Queries that gave out more than they say](bug-queries-that-give-out-more.md)
 - [A node that could verify no token said that it was ready](bug-ready-without-keys.md)
@@ -268,12 +281,16 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A sole voter with a damaged log never started](bug-sole-voter-with-a-damaged-log.md)
 - [A node with an older `--peers` never found the cluster](bug-stale-peers.md)
 - [Restarting a standby made the leader drop its slot](bug-standby-restart-drops-slot.md)
+- [The status page cut its tables off on a phone, and dropped the selection](bug-status-page-on-a-phone.md)
 - [Damage that `verify --repair` could not mend](bug-stray-rows.md)
 - [Rows that were streamed otherwise than they were copied](bug-streamed-otherwise-than-copied.md)
 - [A vacuum hid a short-lived table](bug-table-passes-during-vacuum.md)
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
+- [Tests that left their trigger to chance](bug-tests-that-left-their-trigger-to-chance.md)
+- [A claim of `"1"` passed `auth.parameter('level') >= 3`](bug-text-claim-passes-threshold.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
+- [The barrier for synchronous standbys, and standing in for one](bug-the-standby-barrier.md)
 - [`REINDEX CONCURRENTLY` starved a `regclass` column's table, and temporary names stayed](bug-transient-objects.md)
 - [A truncated partition passed for one that had been empty](bug-truncate-taken-for-empty.md)
 - [One table's name stopped every checkpoint](bug-unconvertible-name.md)
@@ -284,5 +301,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Four things that a cold start cannot know](bug-what-a-cold-start-cannot-know.md)
 - [A transaction of wide rows takes a node past its memory budget](bug-wide-rows-pass-the-budget.md)
 - [Comparisons still differed from Postgres's just after midnight, or inside `coalesce`](bug-wrapped-comparisons.md)
+- [Write checkpoints came early, or went back](bug-write-checkpoints-early-or-lost.md)
 - [Write checkpoints were taken back, and a missed deploy needed Postgres](bug-write-checkpoints-taken-back.md)
 - [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)
