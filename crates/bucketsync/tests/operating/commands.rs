@@ -23,7 +23,11 @@ async fn status_and_metrics_show_the_cluster_and_then_what_is_wrong_with_it() {
     assert_eq!(status["cluster"]["leader"], leader.peer_address().to_string());
     assert_eq!(status["nodes"].as_array().unwrap().len(), 3);
     assert_eq!(node.metric("bucketsync_tablets").await.unwrap(), 1.0);
-    assert_eq!(node.metric("bucketsync_live_rows").await.unwrap(), 402.0, "400 jobs and 2 lookup rows");
+    assert_eq!(
+        node.metric("bucketsync_live_rows").await.unwrap(),
+        403.0,
+        "400 jobs, 2 lookup rows and the first branch of the history"
+    );
     assert_eq!(node.metric("bucketsync_catch_up_seconds_count").await.unwrap(), 1.0);
     assert!(node.metric("process_resident_memory_bytes").await.unwrap() > 1e6);
 
