@@ -31,9 +31,15 @@ impl Replica {
         Self { hub: Hub::new(store.clone(), Limits::default()), store, options, dir, temporary: None }
     }
 
-    /// Options under which a few dozen rows make several pages and lines, and are grouped by their readers.
+    /// Options under which a few dozen rows make several pages, lines and segments, and are grouped by their readers.
     pub fn tiny_pages() -> Options {
-        Options { page_bytes: 512, line_bytes: 256, group_from_bytes: 0, ..Options::default() }
+        Options {
+            page_bytes: 512,
+            line_bytes: 256,
+            segment_bytes: 4096,
+            group_from_bytes: 0,
+            ..Options::default()
+        }
     }
 
     /// Opens the store again as a kill would leave it. Sessions on the old one must be dropped first.

@@ -12,8 +12,8 @@ use crate::disk::files::{DataFile, Files};
 use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::record::Header;
-use crate::disk::run::Run;
-use crate::disk::run_writer::LaneWriter;
+use crate::disk::segment::Segment;
+use crate::disk::segment_writer::LaneWriter;
 use crate::error::Result;
 use crate::key::Key;
 use crate::memtable::{Memtable, Tail};
@@ -39,7 +39,7 @@ pub(crate) struct Flusher {
 
 /// A memtable as runs.
 struct Written {
-    runs: Vec<(usize, Arc<Run>)>,
+    runs: Vec<(usize, Arc<Segment>)>,
     prefixes: Prefixes,
     ops: u64,
     lookup_ops: u64,
@@ -164,7 +164,7 @@ impl Flusher {
             for lane in version.lanes.iter_mut().filter(|lane| !forgotten.is_empty() && !lane.runs.is_empty())
             {
                 // A lane may hold any part of them, and a merge finds out.
-                lane.stale_bytes += (lane.bytes() as f64 * share) as u64 + 1;
+                lane.add_stale((lane.bytes() as f64 * share) as u64 + 1);
             }
         });
         self.packer.mark_saved();

@@ -7,7 +7,7 @@ use bucketsync_model::{WRITE_CHECKPOINT_PREFIX, bucket_prefix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The store frees its space one lane at a time, so a merge needs room for a sixteenth of it.
+/// The store frees its space one lane at a time, so a merge needs room for a sixteenth of it at most.
 pub(crate) const LANES: usize = 16;
 pub(crate) const AFFINITY_BITS: u32 = 40;
 const GROUP_BITS: u32 = 64 - AFFINITY_BITS;
@@ -115,6 +115,11 @@ impl Key {
     pub fn group(self) -> Group {
         let rank = (self.0 << LANE_BITS >> (AFFINITY_BITS + LANE_BITS)) as u32;
         Group(rank * LANES as u32 + self.lane() as u32)
+    }
+
+    /// Whether their records should share a block, and so a file.
+    pub fn is_read_with(self, other: Self) -> bool {
+        self == other || self.group() == other.group() && !self.group().is_default()
     }
 
     pub fn affinity(self) -> Affinity {

@@ -8,7 +8,7 @@
 //! The replicated log is the write-ahead log, and a bucket's head is a sum over its records, so applying a batch does no
 //! I/O. Only the buckets that someone follows have a head in memory.
 //!
-//! Locks nest in this order: a purge, the compactor, the flusher, the tree, a memtable, the followers. No I/O happens under the
+//! Locks nest in this order: a purge, the compactor, its claims, the flusher, the tree, a memtable, the followers. No I/O happens under the
 //! last three.
 
 mod codec;

@@ -1,4 +1,4 @@
-//! The two threads that keep a store flushed and compact.
+//! The threads that keep a store flushed and compact.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -34,7 +34,7 @@ impl Bell {
     }
 }
 
-/// Runs until it is dropped. Compaction has one thread, so it takes at most one core.
+/// Runs until it is dropped. Compaction has one thread, and another makes small merges while that one is busy.
 pub struct Maintenance {
     store: Arc<Store>,
     stopping: Arc<AtomicBool>,
@@ -58,10 +58,16 @@ impl Maintenance {
             }
             Ok(())
         });
+        maintenance.repeat("merge", |store| {
+            if !store.merge_step()? {
+                store.merge_wanted.wait(store.options.flush_interval);
+            }
+            Ok(())
+        });
         maintenance
     }
 
-    /// Stops without waiting for a merge, which may take minutes. The process must exit next, as if it had been killed.
+    /// Stops without waiting for a step of a merge, which may take many seconds. The process must exit next, as if it had been killed.
     pub fn abandon(mut self) {
         self.threads.clear();
     }
@@ -93,6 +99,7 @@ impl Drop for Maintenance {
         self.stopping.store(true, SeqCst);
         self.store.flush_wanted.ring();
         self.store.compaction_wanted.ring();
+        self.store.merge_wanted.ring();
         for thread in self.threads.drain(..) {
             // A panic there has been reported by the panic hook already.
             let _ = thread.join();

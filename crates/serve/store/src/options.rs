@@ -10,6 +10,8 @@ pub struct Options {
     /// The longest that anything stays unflushed, and so about the most log that a restart replays. A memtable that is half
     /// full waits only two fifths of this, so that it takes all of `flush_bytes` only under a load where that saves much work.
     pub flush_interval: Duration,
+    /// A merge writes files of about this size, one at a step. A merge of under an eighth of it waits for no larger one.
+    pub segment_bytes: u64,
     /// Row bytes in a full page.
     pub page_bytes: usize,
     /// Row bytes after which a data line ends at the next page boundary.
@@ -40,6 +42,7 @@ impl Default for Options {
         Self {
             flush_bytes: 48 << 20,
             flush_interval: Duration::from_secs(5),
+            segment_bytes: 256 << 20,
             page_bytes: 2 * crate::LINE_BYTES,
             line_bytes: crate::LINE_BYTES,
             fold_after: HOUR,

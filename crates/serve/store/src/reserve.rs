@@ -1,6 +1,6 @@
 //! Keeps room for compaction on a disk that is filling up.
 //!
-//! A merge writes a lane before it frees one, so it cannot start on a full disk. While free space is limited, the
+//! A merge writes a file before it frees one, so it cannot start on a full disk. While free space is limited, the
 //! store therefore holds a file of the size that a merge and its flush need, and deletes it when the disk is
 //! full. The first merge then frees the room for the next. A disk with plenty of space pays nothing.
 
@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_disk::{Dir, Mode};
 
-use crate::version::{Lane, Version};
+use crate::Options;
+use crate::version::Version;
 
 /// In the store's home, as an import replaces the folder below it.
 const NAME: &str = "reserve";
@@ -56,11 +57,14 @@ impl Reserve {
     }
 
     /// Takes or gives up the reserve, by how much of the disk is free. Returns whether the disk has just become tight.
-    pub fn tend(&self, version: &Version, flush_bytes: u64) -> bool {
+    pub fn tend(&self, version: &Version, options: &Options) -> bool {
         let (bytes, was_tight) = (version.bytes(), self.is_tight());
-        let largest_lane = version.lanes.iter().map(Lane::bytes).max().unwrap_or(0);
-        let needed =
-            if bytes < LEAST_STORE_BYTES { 0 } else { largest_lane + (2 * flush_bytes).min(bytes / 4) };
+        let to_merge = version.lanes.iter().map(|lane| lane.room_to_merge(options.segment_bytes)).max();
+        let needed = if bytes < LEAST_STORE_BYTES {
+            0
+        } else {
+            to_merge.unwrap_or(0) + (2 * options.flush_bytes as u64).min(bytes / 4)
+        };
         if let Err(error) = self.resize(needed) {
             // Some file systems cannot allocate ahead. The store works without a reserve.
             tracing::debug!(%error, "could not reserve room for compaction");

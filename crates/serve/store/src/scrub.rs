@@ -25,8 +25,8 @@ pub(crate) fn root(dir: &Dir, flusher: &Flusher) -> Result<()> {
 pub(crate) fn version(version: &Version) -> Result<u64> {
     version.dictionary_file.iter().try_for_each(|file| file.read_whole().map(drop))?;
     version.placement.tables().try_for_each(|table| table.scrub())?;
+    version.segments().try_for_each(|segment| Outline::scrub(&segment.file))?;
     for lane in 0..LANES {
-        version.lanes[lane].runs.iter().try_for_each(|run| Outline::scrub(&run.file))?;
         version.scan(lane, |_, records| bucket(version, records))?;
     }
     Ok(version.bytes())

@@ -112,10 +112,7 @@ pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
         applied,
         published,
         published_ms,
-        buckets: lanes
-            .iter()
-            .filter_map(|lane| lane.runs.iter().map(|run| run.summary().records).max())
-            .sum(),
+        buckets: version.buckets(),
         live_rows: version.prefixes.iter().map(|prefix| prefix.live_rows).sum(),
         live_bytes: version.prefixes.live_bytes(),
         disk_bytes: version.bytes(),
@@ -152,8 +149,7 @@ pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
 /// Each run names its largest buckets, and the memtables are searched.
 pub(crate) fn biggest_buckets(view: &View, count: usize) -> Result<Vec<BucketStats>> {
     let (layers, mut sizes) = (&view.layers, foldhash::HashMap::<String, u64>::default());
-    let runs = layers.version.lanes.iter().flat_map(|lane| &lane.runs);
-    for (bytes, packed) in runs.flat_map(|run| &run.summary().largest) {
+    for (bytes, packed) in layers.version.segments().flat_map(|segment| &segment.summary().largest) {
         // It fails for a bucket that has been dropped.
         if let Ok(name) = layers.version.prefixes.unpack(packed) {
             *sizes.entry(name).or_default() += bytes;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::compaction::policy::Pressure;
-use crate::compaction::{Compactor, Parts, Regrouping, Report, Work};
+use crate::compaction::{Claims, Compactor, Parts, Regrouping, Report, Work};
 use crate::disk::files::Files;
 use crate::error::{Error, Failure, Result};
 use crate::flush::Flusher;
@@ -39,12 +39,14 @@ pub struct Store {
     pub(crate) tree: Tree,
     pub(crate) flush_wanted: Bell,
     pub(crate) compaction_wanted: Bell,
+    pub(crate) merge_wanted: Bell,
     pub(crate) past_heads: PastHeads,
     pub(crate) home: Dir,
     files: Arc<Files>,
     /// Held throughout a [`Store::compact`], which lets go of the compactor between lanes.
     purging: Mutex<()>,
     compactor: Mutex<Compactor>,
+    claims: Mutex<Claims>,
     flusher: Mutex<Flusher>,
     reserve: Reserve,
     durable: AtomicU64,
@@ -70,12 +72,14 @@ impl Store {
             options,
             flush_wanted: Bell::default(),
             compaction_wanted: Bell::default(),
+            merge_wanted: Bell::default(),
             past_heads: PastHeads::default(),
             reserve: Reserve::new(home.clone()),
             home,
             files,
             purging: Mutex::default(),
             compactor: Mutex::default(),
+            claims: Mutex::default(),
             flusher: Flusher::resume(tree.version()).into(),
             durable: tree.version().timeline.applied.into(),
             tree,
@@ -130,6 +134,9 @@ impl Store {
         let flushed = flusher.flush(&self.tree, &self.files, &self.options);
         self.durable.store(flusher.committed.timeline.applied, SeqCst);
         self.compaction_wanted.ring();
+        if self.compactor.is_locked() {
+            self.merge_wanted.ring();
+        }
         self.note(flushed)
     }
 
@@ -270,17 +277,10 @@ impl Store {
             self.note(self.compactor.lock().adopt_now(self.parts()))?;
         }
         let began_ms = self.tree.version().timeline.published_ms;
+        let free_room = || if self.tree.has_retired() { self.flush() } else { Ok(()) };
         for lane in 0..LANES {
-            self.note(self.compactor.lock().purge(
-                Parts { erasure, ..self.parts() },
-                lane,
-                fold_all,
-                &mut report,
-            ))?;
-            // Frees the lane's old runs, so that no more than one lane is on the disk twice.
-            if self.tree.has_retired() {
-                self.flush()?;
-            }
+            let parts = Parts { erasure, ..self.parts() };
+            self.note(self.compactor.lock().purge(parts, lane, fold_all, &mut report, free_room))?;
         }
         self.note(self.compactor.lock().finish_sweep(self.parts(), began_ms))?;
         self.flush()?;
@@ -300,12 +300,24 @@ impl Store {
 
     /// The same, but puts off what can wait if tablets' reads have lately been slow.
     pub(crate) fn yielding_compact_step(&self) -> Result<bool> {
-        let pressure = match &self.files.throttle {
+        self.compact_step_while(self.pressure(), Regrouping::WhenDue)
+    }
+
+    /// Makes a small merge that would otherwise wait for the compactor. Returns whether there was one.
+    pub(crate) fn merge_step(&self) -> Result<bool> {
+        self.ensure_running()?;
+        if !self.compactor.is_locked() || self.reserve.is_tight() {
+            return Ok(false);
+        }
+        self.note(self.parts().merge_small(self.is_paused.load(SeqCst), self.pressure()))
+    }
+
+    fn pressure(&self) -> Pressure {
+        match &self.files.throttle {
             throttle if throttle.has_queue() => Pressure::TabletsQueue,
             throttle if throttle.is_contended() => Pressure::ReadersWait,
             _ => Pressure::None,
-        };
-        self.compact_step_while(pressure, Regrouping::WhenDue)
+        }
     }
 
     /// Says that tablets are queueing for this node. For the next two seconds, it starts no large merge that can wait.
@@ -339,6 +351,7 @@ impl Store {
             tree: &self.tree,
             files: &self.files,
             flusher: &self.flusher,
+            claims: &self.claims,
             options: &self.options,
             erasure: None,
             keeps_fallbacks: !self.reserve.is_tight() && self.options.keeps(crate::Safeguard::Fallbacks),
@@ -374,7 +387,9 @@ impl Store {
     }
 
     pub(crate) fn replace(&self, accept: impl FnOnce() -> Result<()>) -> Result<u64> {
-        let (mut compactor, mut flusher) = (self.compactor.lock(), self.flusher.lock());
+        let mut compactor = self.compactor.lock();
+        compactor.give_up_merge(self.parts());
+        let (_no_merge, mut flusher) = (self.claims.lock(), self.flusher.lock());
         // An abandoned fill must be remembered before its files are set aside.
         self.failure();
         accept()?;
@@ -436,8 +451,52 @@ impl Store {
     }
 
     pub(crate) fn tend_reserve(&self) {
-        if self.reserve.tend(&self.tree.version(), self.options.flush_bytes as u64) {
+        if self.reserve.tend(&self.tree.version(), &self.options) {
             self.compaction_wanted.ring();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use bucketsync_model::{BatchBuilder, Change, Event};
+
+    use super::*;
+    use crate::Maintenance;
+
+    #[test]
+    fn small_merges_go_on_while_a_large_one_is_stuck_half_way() {
+        let home = tempfile::TempDir::new().unwrap();
+        let store = Store::open(&home, Options { segment_bytes: 200_000, ..Options::default() }).unwrap();
+        let add_rows = |buckets: u32, data: &str| {
+            let mut batch = BatchBuilder::new(store.published().max(Era::FIRST.start()));
+            batch.event(Event::Activate(Catalog::default()));
+            let row = Row { object_type: "t", object_id: &store.applied().to_string(), subkey: "", data };
+            (0..buckets).for_each(|nth| {
+                _ = batch.push(&format!("b[{nth}]"), Change::Put { replaces: None }, &row, row.digest())
+            });
+            store.apply(store.applied() + 1, &batch.finish(true, 1).unwrap().0).unwrap();
+            store.flush().unwrap();
+        };
+        (0..3).for_each(|_| add_rows(2000, &"x".repeat(1000)));
+        assert!(store.compact_step().unwrap() && store.claims.lock().contains(&3));
+
+        let stuck = store.compactor.lock();
+        let maintenance = Maintenance::spawn(store.clone());
+        (0..40).for_each(|_| add_rows(100, "y"));
+        let (began, has_few_runs) = (Instant::now(), || store.stats().runs <= 9 * LANES as u64);
+        while !has_few_runs() && began.elapsed() < Duration::from_secs(60) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let went_on = has_few_runs();
+        drop((stuck, maintenance));
+        assert!(went_on);
+
+        while store.compact_step().unwrap() {}
+        store.scrub().unwrap();
+        let rows = |nth| store.live_rows(&format!("b[{nth}]"), |_| {}).unwrap().live_rows;
+        assert!((0..2000).all(|nth| rows(nth) == if nth < 100 { 43 } else { 3 }));
     }
 }

@@ -14,9 +14,10 @@ use crate::disk::find::{OpenBlocks, Probe};
 use crate::disk::head_index::Indexed;
 use crate::disk::page::Weight;
 use crate::disk::record::BucketRecord;
-use crate::disk::root::{self, Root, RootFile, RootLane};
-use crate::disk::run::Run;
+use crate::disk::root::{self, Cut, Root, RootFile, RootLane};
+use crate::disk::run::{Run, Slice};
 use crate::disk::scan::Scan;
+use crate::disk::segment::Segment;
 use crate::error::{At, Error, Result};
 use crate::head::{Head, Heads};
 use crate::key::{Key, LANES, Seed};
@@ -42,11 +43,11 @@ pub(crate) struct Version {
 #[derive(Clone, Default)]
 pub(crate) struct Lane {
     /// Oldest first.
-    pub runs: Vec<Arc<Run>>,
+    pub runs: Vec<Run>,
     /// About how much of them is buckets that have since been moved or dropped.
     pub stale_bytes: u64,
     /// No bucket with a later key has left records behind. Most moves are out of the default group, which comes first.
-    pub last_moved: Option<Key>,
+    pub last_stale: Option<Key>,
 }
 
 /// What tells when the rare jobs are due.
@@ -63,19 +64,72 @@ pub(crate) struct Schedule {
 }
 
 impl Lane {
+    pub fn slices(&self) -> impl DoubleEndedIterator<Item = &Slice> {
+        self.runs.iter().flat_map(Run::slices)
+    }
+
+    /// Those that would hold the key, the newest first.
+    #[inline]
+    fn segments_of(&self, key: Key) -> impl Iterator<Item = (usize, &Segment)> {
+        let runs = self.runs.iter().rev().enumerate();
+        runs.filter_map(move |(depth, run)| Some((depth, &*run.slices()[run.slice_of(key)?].segment)))
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.file.len).sum()
+        self.runs.iter().map(Run::bytes).sum()
+    }
+
+    /// The most that a merge of it adds to the disk before it frees any.
+    pub fn room_to_merge(&self, segment_bytes: u64) -> u64 {
+        let largest = |run: &Run| run.segments().map(|segment| segment.file.len).max();
+        self.bytes().min(segment_bytes + self.runs.iter().filter_map(largest).sum::<u64>())
     }
 
     pub fn weight(&self) -> Weight {
         let mut weight = Weight::default();
-        self.runs.iter().for_each(|run| weight += run.summary().weight);
+        self.slices().for_each(|slice| weight += slice.weight());
         weight
     }
 
     /// The bytes of superseded rows, before packing.
     pub fn garbage(&self) -> u64 {
-        self.runs.iter().map(|run| run.summary().garbage()).fold(0, u64::wrapping_add)
+        self.runs.iter().map(Run::garbage).fold(0, u64::wrapping_add)
+    }
+
+    /// For stale records that may have any key.
+    pub fn add_stale(&mut self, bytes: u64) {
+        self.stale_bytes += bytes;
+        self.last_stale = self.last_stale.max((bytes > 0).then_some(Key(u64::MAX)));
+    }
+
+    fn to_root(&self) -> RootLane {
+        let mut root = RootLane { stale_bytes: self.stale_bytes, ..RootLane::default() };
+        for (nth, slice) in self.runs.iter().flat_map(|run| run.slices().iter().enumerate()) {
+            let from = (!slice.is_whole()).then_some((slice.first_key, slice.merged));
+            let cut = Cut { continues_run: nth > 0, from };
+            root.cuts.extend((cut != Cut::default()).then_some((root.segments.len(), cut)));
+            root.segments.push((slice.segment.file.name.clone(), slice.segment.file.len));
+        }
+        root
+    }
+
+    fn open(files: &Arc<Files>, root: RootLane) -> Result<Self> {
+        let mut runs = Vec::<Vec<Slice>>::new();
+        for (at, (name, len)) in root.segments.into_iter().enumerate() {
+            let (file, cut) = (files.open(&name)?, root.cuts.get(&at).copied().unwrap_or_default());
+            if file.len != len {
+                return Err(Malformed("it has another length than the root says")).at(file.path());
+            }
+            let mut slice = Slice::from(Arc::new(Segment::open(file)?));
+            (slice.first_key, slice.merged) = cut.from.unwrap_or((slice.first_key, slice.merged));
+            match runs.last_mut().filter(|_| cut.continues_run) {
+                Some(run) => run.push(slice),
+                None => runs.push(vec![slice]),
+            }
+        }
+        let mut lane = Self { runs: runs.into_iter().map(Run::from_iter).collect(), ..Self::default() };
+        lane.add_stale(root.stale_bytes);
+        Ok(lane)
     }
 }
 
@@ -112,6 +166,10 @@ impl Version {
         Probe::new(key, name, self.seed, wants_group)
     }
 
+    fn segments_of(&self, probe: &Probe) -> impl Iterator<Item = (usize, &Segment)> {
+        self.lanes[probe.key.lane()].segments_of(probe.key)
+    }
+
     /// Appends a bucket's records, oldest first. The `upcoming` probes, in order, may share its reads.
     pub fn find(
         &self,
@@ -121,8 +179,8 @@ impl Version {
         records: &mut Vec<BucketRecord>,
     ) -> Result<()> {
         let first = records.len();
-        for (depth, run) in self.lanes[probe.key.lane()].runs.iter().rev().enumerate() {
-            records.extend(run.find(probe, upcoming, blocks.at(depth))?);
+        for (depth, segment) in self.segments_of(probe) {
+            records.extend(segment.find(probe, upcoming, blocks.at(depth))?);
             if records[first..].last().is_some_and(|record| record.header.is_whole) {
                 break;
             }
@@ -134,8 +192,8 @@ impl Version {
     /// The head of all of a bucket's records, if that takes no read and they hold no unpublished op.
     pub fn indexed_head(&self, probe: &Probe) -> Option<Head> {
         let mut later = Head::default();
-        for run in self.lanes[probe.key.lane()].runs.iter().rev() {
-            match run.indexed(probe) {
+        for (_, segment) in self.segments_of(probe) {
+            match segment.indexed(probe) {
                 Indexed::Nothing => {}
                 Indexed::Part(head) => later = head.then(later),
                 Indexed::Whole(head) => return Some(head.then(later)),
@@ -147,15 +205,14 @@ impl Version {
 
     /// Pulls what the probes need of the filters into the processor's cache. In a plain loop the misses overlap.
     pub fn warm_filters(&self, probes: &[Probe]) {
-        let matches = |probe: &Probe| {
-            self.lanes[probe.key.lane()].runs.iter().filter(|run| run.may_hold(probe)).count()
-        };
+        let matches =
+            |probe: &Probe| self.segments_of(probe).filter(|(_, segment)| segment.may_hold(probe)).count();
         std::hint::black_box(probes.iter().map(matches).sum::<usize>());
     }
 
     /// Whether a record that a scan has found is of a bucket that has been neither moved nor dropped.
     pub fn is_current(&self, key: Key, record: &BucketRecord) -> Result<bool> {
-        let may_be_moved = Some(key) <= self.lanes[key.lane()].last_moved;
+        let may_be_moved = Some(key) <= self.lanes[key.lane()].last_stale;
         Ok(self.prefixes.of_packed(record.name()).is_some()
             && (!may_be_moved || self.placement.key(key.affinity())? == key))
     }
@@ -166,23 +223,52 @@ impl Version {
 
     /// Visits the records of each of a lane's buckets, in key order.
     pub fn scan(&self, lane: usize, mut visit: impl FnMut(Key, &[BucketRecord]) -> Result<()>) -> Result<()> {
-        let (mut scan, mut records) =
-            (Scan::new(&self.lanes[lane].runs, Key(0), Urgency::Background)?, Vec::new());
-        while let Some(key) = scan.next(&mut records)? {
-            if self.is_current(key, &records[0])? {
-                visit(key, &records)?;
-            }
-        }
-        Ok(())
+        let visit_all = |key, records: &[_]| visit(key, records).map(|()| true);
+        self.scan_from(Key::first_of_lane(lane), u64::MAX, visit_all).map(drop)
     }
 
-    pub fn add_runs(&mut self, runs: Vec<(usize, Arc<Run>)>) {
-        runs.into_iter().for_each(|(lane, run)| self.lanes[lane].runs.push(run));
+    /// The same from one key on, until it has read `most_bytes` or `visit` has returned false, and the key has changed. It
+    /// also stops at the end of the lane. Returns where to go on, unless that was the last.
+    pub fn scan_from(
+        &self,
+        from: Key,
+        most_bytes: u64,
+        mut visit: impl FnMut(Key, &[BucketRecord]) -> Result<bool>,
+    ) -> Result<Option<Key>> {
+        let mut scan = Scan::new(&self.lanes[from.lane()].runs, from, Urgency::Background)?;
+        let (mut records, mut wants_more) = (Vec::new(), true);
+        while let Some(key) = scan.next(&mut records)? {
+            if self.is_current(key, &records[0])? {
+                wants_more &= visit(key, &records)?;
+            }
+            if (!wants_more || scan.bytes_read() >= most_bytes) && scan.least_key() > Some(key) {
+                return Ok(scan.least_key());
+            }
+        }
+        Ok((from.lane() + 1 < LANES).then(|| Key::first_of_lane(from.lane() + 1)))
+    }
+
+    /// Each is one segment, given with its lane.
+    pub fn add_runs(&mut self, runs: Vec<(usize, Arc<Segment>)>) {
+        runs.into_iter().for_each(|(lane, segment)| self.lanes[lane].runs.push(segment.into()));
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.lanes.iter().flat_map(Lane::slices).map(|slice| &slice.segment)
     }
 
     pub fn files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
-        let runs = self.lanes.iter().flat_map(|lane| &lane.runs).map(|run| &run.file);
-        runs.chain(&self.dictionary_file).chain(self.placement.files())
+        let segments = self.segments().map(|segment| &segment.file);
+        segments.chain(&self.dictionary_file).chain(self.placement.files())
+    }
+
+    /// As of each lane's last large merge, so it leaves out the newest.
+    pub fn buckets(&self) -> u64 {
+        self.lanes.iter().filter_map(|lane| lane.runs.iter().map(Run::records).max()).sum()
+    }
+
+    pub fn record_count(&self) -> u64 {
+        self.lanes.iter().flat_map(Lane::slices).map(Slice::records).sum()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -192,24 +278,20 @@ impl Version {
     /// Reads the indexes in long stretches, as far as there is memory for them, so that tablets need not read their pages one
     /// by one. It does nothing if they have been read.
     pub fn load_indexes(&self) -> Result<()> {
-        let mut runs: Vec<_> = self.lanes.iter().flat_map(|lane| &lane.runs).collect();
-        runs.sort_by_key(|run| run.file.len);
+        let mut segments: Vec<_> = self.segments().collect();
+        segments.sort_by_key(|segment| segment.file.len);
         self.placement.tables().try_for_each(|table| table.load_pages())?;
-        runs.iter().try_for_each(|run| run.load_pages(&Bytes::new()))
+        segments.iter().try_for_each(|segment| segment.load_pages(&Bytes::new()))
     }
 
     /// Makes this the version that a restart finds.
     pub fn commit(&self, files: &Files) -> Result<()> {
         files.sync(self.files())?;
-        let lane = |lane: &Lane| RootLane {
-            runs: lane.runs.iter().map(|run| (run.file.name.clone(), run.file.len)).collect(),
-            stale_bytes: lane.stale_bytes,
-        };
         let Placement { current, next } = &self.placement;
         let root = Root {
             timeline: Timeline::clone(&self.timeline),
             seed: self.seed,
-            lanes: self.lanes.each_ref().map(lane),
+            lanes: self.lanes.each_ref().map(Lane::to_root),
             prefixes: Prefixes::clone(&self.prefixes),
             dictionary: self.dictionary_file.as_ref().map(|file| file.name.clone()),
             placement: current.as_ref().map(|table| table.file.name.clone()),
@@ -224,7 +306,7 @@ impl Version {
         let dir = &files.dir;
         let new = Self { seed: options.seed.map_or_else(Seed::random, Seed), ..Self::default() };
         let version = match RootFile::read(dir)? {
-            Some(file) if file.format == root::FORMAT => Self::open(files, file.parse(dir)?)?,
+            Some(file) if file.format >= root::UNCUT_FORMAT => Self::open(files, file.parse(dir)?)?,
             Some(file) => upgrade::from_format_2(files, &file, new, options)?,
             None if dir.list()?.iter().any(|name| !name.contains('.')) => {
                 return Err(Error::Damaged(format!("{} has lost its root file", dir.path().display())));
@@ -249,15 +331,8 @@ impl Version {
             schedule: root.schedule,
             ..Self::default()
         };
-        for (lane, RootLane { runs, stale_bytes }) in version.lanes.iter_mut().zip(root.lanes) {
-            (lane.stale_bytes, lane.last_moved) = (stale_bytes, (stale_bytes > 0).then_some(Key(u64::MAX)));
-            for (name, len) in runs {
-                let file = files.open(&name)?;
-                if file.len != len {
-                    return Err(Malformed("it has another length than the root says")).at(file.path());
-                }
-                lane.runs.push(Arc::new(Run::open(file)?));
-            }
+        for (lane, root) in version.lanes.iter_mut().zip(root.lanes) {
+            *lane = Lane::open(files, root)?;
         }
         if let Some(name) = root.dictionary {
             let file = files.open(&name)?;

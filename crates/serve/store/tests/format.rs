@@ -137,11 +137,14 @@ fn an_export_of_format_2_imports() {
     check(&store);
 }
 
-/// Has what format 3 added: groups, each kind of packed value, and records whose pages lie outside their blocks.
-mod format_3 {
+/// Has what format 3 added: groups, each kind of packed value, and records whose pages lie outside their blocks. The
+/// one of format 4 has the same rows in runs of several segments, and stops in the middle of a merge.
+mod formats_3_and_4 {
     use super::*;
 
-    const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-3");
+    fn fixture(format: u8) -> std::path::PathBuf {
+        format!("{}/tests/format-{format}", env!("CARGO_MANIFEST_DIR")).into()
+    }
 
     fn uuid(number: usize) -> String {
         format!("{:08x}-7c1d-4e0f-9a33-5d2f1c7b9e44", number * 0x9e37)
@@ -169,10 +172,23 @@ mod format_3 {
     }
 
     #[test]
-    fn it_opens() {
-        let home = TempDir::new().unwrap();
-        copy_files(Path::new(FIXTURE), &home.path().join("current"));
-        let (store, mut found) = (Store::open(&home, options()).unwrap(), Vec::new());
+    fn they_open_and_a_store_with_no_cut_run_is_written_as_release_0_3_reads_it() {
+        for format in [3, 4] {
+            let home = TempDir::new().unwrap();
+            copy_files(&fixture(format), &home.path().join("current"));
+            let stored_format = || fs::read(home.path().join("current/root")).unwrap()[4];
+            assert_eq!(stored_format(), format);
+            let store = Store::open(&home, options()).unwrap();
+            check(&store);
+            while store.compact_step().unwrap() {}
+            store.erase(&bucketsync_store::Erasure::new(Era::FIRST, None)).unwrap();
+            check(&Store::open(&home, options()).unwrap());
+            assert_eq!(stored_format(), 3);
+        }
+    }
+
+    fn check(store: &Store) {
+        let mut found = Vec::new();
         let mut expected: Vec<_> =
             rows(2).into_iter().map(|(bucket, _, id, data)| (bucket, id, data)).collect();
         expected.sort();
@@ -189,9 +205,11 @@ mod format_3 {
     #[test]
     #[ignore = "writes a fixture, and fails where there is one"]
     fn write_the_fixture() {
-        assert!(!Path::new(FIXTURE).exists());
+        assert!(!fixture(4).exists());
         let home = TempDir::new().unwrap();
-        let store = Store::open(&home, options()).unwrap();
+        let store =
+            Store::open(&home, Options { segment_bytes: 1000, group_from_bytes: u64::MAX, ..options() })
+                .unwrap();
         let (mut last_id, mut live) = (Era::FIRST.start(), BTreeMap::new());
         for version in 0..3 {
             let mut batch = BatchBuilder::new(last_id);
@@ -207,6 +225,12 @@ mod format_3 {
             store.flush().unwrap();
             while version < 2 && store.compact_step().unwrap() {}
         }
-        copy_files(&home.path().join("current"), Path::new(FIXTURE));
+        let root =
+            || String::from_utf8_lossy(&fs::read(home.path().join("current/root")).unwrap()).into_owned();
+        while !(root().contains(r#""from""#) && root().contains(r#""continues_run":true"#)) {
+            assert!(store.compact_step().unwrap());
+            store.flush().unwrap();
+        }
+        copy_files(&home.path().join("current"), &fixture(4));
     }
 }

@@ -1,15 +1,15 @@
 //! Live compaction, local to the node.
 //!
 //! - [`policy`] picks the next merge from the runs' sizes and their exact garbage, and says how far to fold.
-//! - [`merge`] writes a lane's newest runs, or all of them, as one.
+//! - [`merge`] writes a lane's newest runs, or all of them, as one, a segment at a step.
 //! - [`rewrite`] joins one bucket's records, which [`input`] parses. It *strips* superseded PUTs down to markers, and *folds*
 //!   old markers and REMOVEs away.
 //! - [`proof`] checks the new pages against the old before they replace them.
 //! - [`heads`] keeps the runs' heads in memory, where that saves tablets reads.
 //! - [`prune`] ends a purge of all lanes: it takes what their rows no longer use out of the dictionary.
 //!
-//! A new run replaces old ones in memory, and the next flush commits that. Until then the old files stay, so a kill at
-//! any step leaves each lane as it was before a merge or after it.
+//! A new segment replaces old records in memory, and the next flush commits that. Until then the old files stay, so a kill
+//! leaves each lane as it was before a step or after it.
 
 mod heads;
 mod input;
@@ -26,9 +26,10 @@ use bucketsync_model::OpId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::merge::merge;
-use self::policy::{Effort, LaneFigures, Merge, Policy, Pressure, next_merge};
+use self::merge::Merging;
+use self::policy::{Effort, LaneFigures, Merge, Policy, Pressure, next_merge, next_small_merge};
 use crate::disk::files::Files;
+use crate::disk::run::Run;
 use crate::error::Result;
 use crate::flush::Flusher;
 use crate::follow::Follower;
@@ -57,12 +58,16 @@ pub struct Report {
     pub disk_bytes_after: u64,
 }
 
+/// By lane: how many of its oldest runs the compactor is working on. A small merge holds their lock while it lasts.
+pub(crate) type Claims = [usize; LANES];
+
 /// The parts of the store that background work uses.
 #[derive(Clone, Copy)]
 pub(crate) struct Parts<'a> {
     pub tree: &'a Tree,
     pub files: &'a Arc<Files>,
     pub flusher: &'a Mutex<Flusher>,
+    pub claims: &'a Mutex<Claims>,
     pub options: &'a Options,
     /// The one that the work is for, if any.
     pub erasure: Option<&'a Erasure>,
@@ -71,6 +76,22 @@ pub(crate) struct Parts<'a> {
 }
 
 impl Parts<'_> {
+    fn small_merge_bytes(self) -> u64 {
+        self.options.segment_bytes / 8
+    }
+
+    /// Makes one small merge, if one is due, beside whatever the compactor is doing. Returns whether it did.
+    pub fn merge_small(self, is_paused: bool, pressure: Pressure) -> Result<bool> {
+        let (mut claims, version) = (self.claims.lock(), self.tree.version());
+        let chosen = next_small_merge(&version, &claims, self.small_merge_bytes(), pressure.on(&version));
+        let Some(chosen) = chosen.filter(|_| pressure != Pressure::ShortOfRoom) else { return Ok(false) };
+        let policy = Policy::new(&version, self.options, Effort::automatic(is_paused));
+        let mut merging = Merging::new(self, &version, chosen, policy);
+        let stepped = merging.step(self, &mut Report::default());
+        merging.end(self, &mut claims, false);
+        stepped.map(|_| true)
+    }
+
     /// The checkpoints that a merge of this version keeps for held tablets. A later hold's is at or past its horizon.
     fn fallbacks(self, version: &Version) -> impl Iterator<Item = OpId> {
         version.timeline.fallbacks.ids().filter(move |_| self.keeps_fallbacks)
@@ -93,10 +114,12 @@ pub(crate) enum Regrouping {
     AtOnce,
 }
 
-/// Whoever holds it knows that no run is removed, and that the placement stays as it is.
+/// Whoever holds it knows that the placement stays as it is, and that only [small merges](Parts::merge_small) remove runs.
 #[derive(Default)]
 pub(crate) struct Compactor {
     left_behind: [LeftBehind; LANES],
+    /// It has claimed its runs. No bucket is moved until it has ended.
+    merging: Option<Merging>,
     sweep: Option<Sweep>,
     regrouper: Regrouper,
     giving_way_since: Option<Instant>,
@@ -140,25 +163,46 @@ impl Compactor {
         pressure: Pressure,
         regrouping: Regrouping,
     ) -> Result<Work> {
-        let version = parts.tree.version();
-        version.load_indexes()?;
-        let policy =
-            Policy::new(&version, parts.options, if is_paused { Effort::Copy } else { Effort::Upkeep });
-        let figures = std::array::from_fn(|at| {
-            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(parts, &version), &policy)
-        });
+        parts.tree.version().load_indexes()?;
         // A node whose readers always wait must still get to its sweep, and to the grouping that would relieve them.
         let is_waited_for = matches!(pressure, Pressure::ReadersWait | Pressure::TabletsQueue);
         self.giving_way_since.take_if(|_| !is_waited_for);
         let gives_way =
             is_waited_for && self.giving_way_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAVE;
         let pressure = if is_waited_for && !gives_way { Pressure::ReadersWait } else { pressure };
-        let is_bulk_load = version.timeline.catalog.is_none() || version.placement.is_moving_all();
-        let pressure = if pressure == Pressure::None && is_bulk_load { Pressure::BulkLoad } else { pressure };
-        if let Some(chosen) = next_merge(&figures, pressure) {
-            self.merge(parts, chosen, &policy, &mut Report::default())?;
+        let effort = Effort::automatic(is_paused);
+        if let Some(merging) = &self.merging {
+            if (merging.policy.effort == Effort::Copy) != is_paused {
+                self.give_up_merge(parts);
+            } else if parts.merge_small(is_paused, pressure)? {
+                return Ok(Work::Some);
+            } else if pressure == Pressure::TabletsQueue {
+                return Ok(Work::None);
+            } else {
+                return self.advance(parts, &mut Report::default()).map(|_| Work::FreedRoom);
+            }
+        }
+        let (mut claims, version) = (parts.claims.lock(), parts.tree.version());
+        let policy = Policy::new(&version, parts.options, effort);
+        let figures = std::array::from_fn(|at| {
+            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(parts, &version), &policy)
+        });
+        if let Some(chosen) = next_merge(&figures, pressure.on(&version)) {
+            let bytes: u64 = version.lanes[chosen.lane].runs[chosen.first_run..].iter().map(Run::bytes).sum();
+            let mut merging = Merging::new(parts, &version, chosen, policy);
+            if bytes <= parts.small_merge_bytes() {
+                // It keeps the lock, so that small merges never take two cores.
+                let stepped = merging.step(parts, &mut Report::default());
+                self.end(parts, &mut claims, merging, matches!(stepped, Ok(true)));
+                stepped?;
+            } else {
+                (claims[chosen.lane], self.merging) = (version.lanes[chosen.lane].runs.len(), Some(merging));
+                drop((claims, version));
+                self.advance(parts, &mut Report::default())?;
+            }
             return Ok(if chosen.first_run == 0 { Work::FreedRoom } else { Work::Some });
         }
+        drop(claims);
         if heads::index_next(parts, &version)? {
             return Ok(Work::Some);
         }
@@ -175,21 +219,41 @@ impl Compactor {
 
     /// Groups the buckets that sessions or new grants have shown to lie badly. What they show meanwhile has to wait.
     pub fn adopt_now(&mut self, parts: Parts) -> Result<()> {
+        self.give_up_merge(parts);
         self.regrouper.adopt_now(parts)
     }
 
-    /// Merges all of a lane's runs, until only readers and unpublished ops keep any garbage.
-    pub fn purge(&mut self, parts: Parts, lane: usize, fold_all: bool, report: &mut Report) -> Result<()> {
-        loop {
-            let version = parts.tree.version();
-            let policy = Policy::new(&version, parts.options, Effort::Purge { fold_all });
-            let is_erased = parts.erasure.is_some() && !version.lanes[lane].runs.is_empty();
-            if !(is_erased || policy.can_shrink(&version.lanes[lane]))
-                || self.merge(parts, Merge { lane, first_run: 0 }, &policy, report)?
-            {
-                return prune::read_lane(&parts.tree.version(), lane);
+    /// Merges all of a lane's runs, until only readers and unpublished ops keep any garbage. It calls `free_room` after each
+    /// step.
+    pub fn purge(
+        &mut self,
+        parts: Parts,
+        lane: usize,
+        fold_all: bool,
+        report: &mut Report,
+        free_room: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        self.give_up_merge(parts);
+        while self.merging.is_some() || self.begin_purge(parts, lane, fold_all) {
+            let is_purged = self.advance(parts, report)?;
+            free_room().inspect_err(|_| self.give_up_merge(parts))?;
+            if is_purged {
+                break;
             }
         }
+        Ok(())
+    }
+
+    /// Returns false if it could drop nothing.
+    fn begin_purge(&mut self, parts: Parts, lane: usize, fold_all: bool) -> bool {
+        let (mut claims, version) = (parts.claims.lock(), parts.tree.version());
+        let policy = Policy::new(&version, parts.options, Effort::Purge { fold_all });
+        let is_erased = parts.erasure.is_some() && !version.lanes[lane].runs.is_empty();
+        if is_erased || policy.can_shrink(&version.lanes[lane]) {
+            claims[lane] = version.lanes[lane].runs.len();
+            self.merging = Some(Merging::new(parts, &version, Merge { lane, first_run: 0 }, policy));
+        }
+        self.merging.is_some()
     }
 
     /// Follows a purge of every lane, which began at this time by the leader's clock.
@@ -199,16 +263,36 @@ impl Compactor {
         Ok(())
     }
 
-    /// Returns false if a bucket was too large to finish.
-    fn merge(&mut self, parts: Parts, chosen: Merge, policy: &Policy, report: &mut Report) -> Result<bool> {
-        let fallback = parts.fallbacks(&parts.tree.version()).next();
-        let merged = merge(parts, chosen, policy, report)?;
-        if chosen.first_run == 0 && policy.effort != Effort::Copy {
-            let garbage = if merged.is_finished { merged.garbage } else { 0 };
-            let reader = merged.last_reader.map(|(reader, target)| (Arc::downgrade(&reader), target));
-            self.left_behind[chosen.lane] = LeftBehind { garbage, fallback, reader, sealed: policy.horizon };
+    /// Takes a step of the merge that is under way. Returns whether that has ended it, with no bucket too large to finish.
+    fn advance(&mut self, parts: Parts, report: &mut Report) -> Result<bool> {
+        let mut merging = self.merging.take().expect("a merge is under way");
+        let stepped = merging.step(parts, report);
+        let is_clean = !merging.has_left_garbage;
+        match stepped {
+            Ok(false) => self.merging = Some(merging),
+            _ => self.end(parts, &mut parts.claims.lock(), merging, stepped.is_ok()),
         }
-        Ok(merged.is_finished)
+        Ok(stepped? && is_clean)
+    }
+
+    /// The steps that it has taken stay.
+    pub fn give_up_merge(&mut self, parts: Parts) {
+        if let Some(merging) = self.merging.take() {
+            self.end(parts, &mut parts.claims.lock(), merging, false);
+        }
+    }
+
+    fn end(&mut self, parts: Parts, claims: &mut Claims, merging: Merging, is_complete: bool) {
+        merging.end(parts, claims, is_complete);
+        if !is_complete || !merging.is_bottom() || merging.policy.effort == Effort::Copy {
+            return;
+        }
+        let Merging { lane, policy, fallback, last_reader: reader, has_left_garbage, .. } = merging;
+        let garbage = if has_left_garbage { 0 } else { merging.garbage };
+        self.left_behind[lane] = LeftBehind { garbage, fallback, reader, sealed: policy.horizon };
+        if let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.next_lane == lane) {
+            sweep.next_lane += usize::from(policy.effort != Effort::Upkeep && !has_left_garbage);
+        }
     }
 
     /// Returns whether a sweep is under way.
@@ -220,10 +304,11 @@ impl Compactor {
             self.sweep.get_or_insert(Sweep { began_ms: now_ms, next_lane: 0 });
         }
         let Some(Sweep { began_ms, next_lane }) = self.sweep else { return Ok(false) };
-        self.purge(parts, next_lane, false, &mut Report::default())?;
-        if next_lane + 1 < LANES {
+        if next_lane < LANES && self.begin_purge(parts, next_lane, false) {
+            self.advance(parts, &mut Report::default())?;
+        } else if next_lane < LANES {
             self.sweep = Some(Sweep { began_ms, next_lane: next_lane + 1 });
-        } else {
+        } else if !prune::read_next(version)? {
             self.finish_sweep(parts, began_ms)?;
             self.sweep = None;
             self.regrouper.regroup_soon();

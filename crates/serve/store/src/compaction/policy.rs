@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bucketsync_model::{Era, OpId};
 
 use crate::Options;
+use crate::disk::footer::Summary;
 use crate::disk::page::Weight;
+use crate::disk::run::Run;
 use crate::key::LANES;
 use crate::version::{Lane, Version};
 
@@ -42,6 +44,12 @@ pub(crate) enum Effort {
     Purge {
         fold_all: bool,
     },
+}
+
+impl Effort {
+    pub fn automatic(is_paused: bool) -> Self {
+        if is_paused { Self::Copy } else { Self::Upkeep }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +88,13 @@ impl Policy {
         lane.runs.len() > 1
             || lane.stale_bytes > 0
             || lane.garbage() > 0
-            || lane.weight().has_history_before(self.may_fold)
+            || lane.slices().any(|slice| !slice.is_whole() || self.folds_some_of(slice.segment.summary()))
+    }
+
+    /// Whether it [wants to fold](Policy::wants_fold) any of the buckets of a segment that has all of their records.
+    pub fn folds_some_of(&self, segment: &Summary) -> bool {
+        segment.weight.has_history_before(self.must_fold)
+            || segment.outgrown[usize::from(self.is_short_of_room)].has_history_before(self.may_fold)
     }
 
     pub fn wants_fold(&self, weight: Weight, live_bytes: u64) -> bool {
@@ -126,14 +140,23 @@ impl LaneFigures {
         let (weight, bytes) = (lane.weight(), lane.bytes());
         let packing = bytes.saturating_sub(weight.history_bytes) as f64 / weight.row_bytes.max(1) as f64;
         let garbage = (lane.garbage().saturating_sub(left_behind) as f64 * packing) as u64;
+        let merged = lane.slices().map(|slice| slice.merged.stored_bytes).fold(0, u64::saturating_add);
         Self {
-            run_bytes: lane.runs.iter().map(|run| run.file.len).collect(),
+            run_bytes: lane.runs.iter().map(Run::bytes).collect(),
             waste: if policy.effort == Effort::Copy {
                 0
             } else {
-                garbage.saturating_add(lane.stale_bytes).min(bytes)
+                garbage.saturating_add(lane.stale_bytes).saturating_add(merged).min(bytes)
             },
         }
+    }
+
+    fn of_sizes(runs: &[Run]) -> Self {
+        Self { run_bytes: runs.iter().map(Run::bytes).collect(), waste: 0 }
+    }
+
+    fn growth(&self, pressure: Pressure) -> u64 {
+        if pressure == Pressure::BulkLoad && self.run_bytes.len() <= MOST_BULK_RUNS { BULK_GROWTH } else { 1 }
     }
 
     fn bytes(&self) -> u64 {
@@ -155,7 +178,7 @@ impl LaneFigures {
 
 /// How many fewer runs the lane will have once compaction has caught up.
 pub(crate) fn excess_runs(lane: &Lane) -> u64 {
-    let figures = LaneFigures { run_bytes: lane.runs.iter().map(|run| run.file.len).collect(), waste: 0 };
+    let figures = LaneFigures::of_sizes(&lane.runs);
     figures.outgrown_run(1, u64::MAX).map_or(0, |first| (lane.runs.len() - first - 1) as u64)
 }
 
@@ -173,6 +196,14 @@ pub(crate) enum Pressure {
     ShortOfRoom,
 }
 
+impl Pressure {
+    /// The same, unless there is none and this is a bulk load.
+    pub fn on(self, version: &Version) -> Self {
+        let is_bulk_load = version.timeline.catalog.is_none() || version.placement.is_moving_all();
+        if self == Self::None && is_bulk_load { Self::BulkLoad } else { self }
+    }
+}
+
 pub(crate) fn next_merge(lanes: &[LaneFigures; LANES], pressure: Pressure) -> Option<Merge> {
     let is_disk_tight = pressure == Pressure::ShortOfRoom;
     let (bytes, waste) =
@@ -181,12 +212,8 @@ pub(crate) fn next_merge(lanes: &[LaneFigures; LANES], pressure: Pressure) -> Op
         || lanes.iter().any(|lane| lane.run_bytes.len() > OVERDUE_RUNS);
     let gives_way = pressure == Pressure::TabletsQueue && !is_overdue;
     let most_bytes = if gives_way { QUICK_MERGE_BYTES } else { u64::MAX };
-    let growth = |lane: &LaneFigures| match pressure {
-        Pressure::BulkLoad if lane.run_bytes.len() <= MOST_BULK_RUNS => BULK_GROWTH,
-        _ => 1,
-    };
     let by_size = lanes.iter().enumerate().filter_map(|(lane, figures)| {
-        Some(Merge { lane, first_run: figures.outgrown_run(growth(figures), most_bytes)? })
+        Some(Merge { lane, first_run: figures.outgrown_run(figures.growth(pressure), most_bytes)? })
     });
     let by_size = by_size.max_by_key(|merge| lanes[merge.lane].run_bytes.len());
     if gives_way
@@ -201,6 +228,29 @@ pub(crate) fn next_merge(lanes: &[LaneFigures; LANES], pressure: Pressure) -> Op
         |lane: &usize| (is_wasteful || is_disk_tight) && lanes[*lane].waste > lanes[*lane].bytes() / 8;
     let share = |lane: &usize| u128::from(lanes[*lane].waste) * 1024 / u128::from(lanes[*lane].bytes());
     (0..LANES).filter(repays).max_by_key(share).map(|lane| Merge { lane, first_run: 0 }).or(by_size)
+}
+
+/// A small merge to make while the compactor is busy. It takes no claimed run, and no lane's oldest.
+pub(crate) fn next_small_merge(
+    version: &Version,
+    claims: &[usize; LANES],
+    most_bytes: u64,
+    pressure: Pressure,
+) -> Option<Merge> {
+    let most_bytes =
+        if pressure == Pressure::TabletsQueue { most_bytes.min(QUICK_MERGE_BYTES) } else { most_bytes };
+    let due = (0..LANES).filter_map(|lane| {
+        let (runs, claimed) = (&version.lanes[lane].runs, claims[lane]);
+        let outgrown = |from: usize, most_bytes| {
+            let figures = LaneFigures::of_sizes(runs.get(from..)?);
+            Some(from + figures.outgrown_run(figures.growth(pressure), most_bytes)?)
+        };
+        let first_run = outgrown(claimed.max(1), most_bytes)?;
+        // Otherwise the compactor is about to merge the same runs with larger ones.
+        let is_worth_it = outgrown(claimed, u64::MAX) == Some(first_run) || runs.len() > MANY_RUNS;
+        is_worth_it.then_some(Merge { lane, first_run })
+    });
+    due.max_by_key(|merge| version.lanes[merge.lane].runs.len())
 }
 
 #[cfg(test)]

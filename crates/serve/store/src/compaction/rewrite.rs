@@ -18,7 +18,7 @@ use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Marker, Point, Weight};
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::record::{BucketRecord, Header, Horizons};
-use crate::disk::run_writer::RunWriter;
+use crate::disk::segment_writer::SegmentWriter;
 use crate::error::{At, Error, Result};
 use crate::follow::{Follower, Pins};
 use crate::key::{BucketKey, Key};
@@ -116,7 +116,7 @@ impl<'a> Rewriter<'a> {
         key: Key,
         records: &[BucketRecord],
         is_whole: bool,
-        writer: &mut RunWriter,
+        writer: &mut SegmentWriter,
     ) -> Result<(), Stop> {
         let (first, options) = (&records[0], self.parts.options);
         let (is_whole, heads) = (is_whole || first.header.is_whole, heads_of(records, self.version.sealed()));
@@ -261,7 +261,7 @@ fn choose_fold(
 /// The second pass.
 struct CopyPass<'a> {
     builder: &'a mut PageBuilder,
-    writer: &'a mut RunWriter,
+    writer: &'a mut SegmentWriter,
     proof: Option<&'a mut Proof>,
     tally: &'a mut Tally,
     bucket: &'a str,

@@ -11,8 +11,8 @@ use super::files::Urgency;
 use super::footer::{BlockRef, Index};
 use super::head_index::Indexed;
 use super::record::BucketRecord;
-use super::run::Run;
-use super::run_writer::MOST_BLOCK_BYTES;
+use super::segment::Segment;
+use super::segment_writer::MOST_BLOCK_BYTES;
 use crate::error::{At, Result};
 use crate::key::{Key, Seed};
 
@@ -133,7 +133,7 @@ impl<'i> Pieces<'i> {
     }
 }
 
-impl Run {
+impl Segment {
     /// As far as is known with no read.
     pub fn may_hold(&self, probe: &Probe) -> bool {
         self.matches_in_memory(probe.signature) != Some(false)

@@ -1,4 +1,4 @@
-//! The end of a run's file: its summary, filter and index, and the [outline](super::paged) of their pages.
+//! The end of a segment: its summary, filter and index, and the [outline](super::paged) of their pages.
 //!
 //! ```text
 //! frame(summary | filter | each block's first key and place) | frame(pieces) | outline | the length of those three
@@ -20,7 +20,7 @@ use crate::compaction::policy::HISTORY_SHARE;
 use crate::error::{At, Result};
 use crate::key::Key;
 
-/// How many of its largest buckets a run names.
+/// How many of its largest buckets a segment names.
 const LARGEST: usize = 16;
 /// Blocks and pieces in a page of the index, which then takes about 4 kB and covers 2 MB.
 const PAGE_ENTRIES: usize = 256;
@@ -51,7 +51,7 @@ fn decode_piece(reader: &mut Reader) -> Result<Piece, Malformed> {
     Ok(Piece { first_key, first_name, offset: reader.varint()?, crc: reader.u32()? })
 }
 
-/// Sums over a run's records.
+/// Sums over a segment's records.
 #[derive(Clone, Debug, Default)]
 pub struct Summary {
     pub records: u64,
@@ -82,11 +82,6 @@ impl Summary {
                 *outgrown += Weight { row_bytes: 0, ..*weight };
             }
         }
-    }
-
-    /// The bytes, before packing, of the stored rows that its ops have superseded, here or in older runs.
-    pub fn garbage(&self) -> u64 {
-        self.weight.row_bytes.wrapping_sub(self.live_bytes)
     }
 
     /// Leaves out what has outgrown.

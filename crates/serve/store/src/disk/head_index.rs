@@ -1,17 +1,17 @@
-//! The heads of all of a run's records, in memory, so that a bucket which has not changed costs its reader no read.
+//! The heads of all of a segment's records, in memory, so that a bucket which has not changed costs its reader no read.
 //!
-//! It is made by reading the run, and only on a node whose tablets' buckets cannot be grouped.
+//! It is made by reading the segment, and only on a node whose tablets' buckets cannot be grouped.
 
 use std::sync::Arc;
 
 use super::files::Urgency;
-use super::run::Run;
 use super::scan::Scan;
+use super::segment::Segment;
 use crate::error::Result;
 use crate::head::Head;
 use crate::key::{Key, Seed};
 
-/// What a run holds of a bucket.
+/// What a segment holds of a bucket.
 #[derive(Clone, Copy)]
 pub enum Indexed {
     Nothing,
@@ -26,14 +26,14 @@ pub enum Indexed {
 pub struct HeadIndex(Vec<((Key, u64), Indexed)>);
 
 impl HeadIndex {
-    pub fn bytes_for(run: &Run) -> u64 {
-        run.summary().records * size_of::<((Key, u64), Indexed)>() as u64
+    pub fn bytes_for(segment: &Segment) -> u64 {
+        segment.summary().records * size_of::<((Key, u64), Indexed)>() as u64
     }
 
-    pub fn read(run: &Arc<Run>, seed: Seed) -> Result<Self> {
-        let runs = std::slice::from_ref(run);
-        let (mut scan, mut records) = (Scan::new(runs, Key(0), Urgency::Background)?, Vec::new());
-        let mut entries = Vec::with_capacity(run.summary().records.min(run.file.len) as usize);
+    pub fn read(segment: &Arc<Segment>, seed: Seed) -> Result<Self> {
+        let (mut scan, mut records) =
+            (Scan::new(&[segment.clone().into()], Key(0), Urgency::Background)?, Vec::new());
+        let mut entries = Vec::with_capacity(segment.summary().records.min(segment.file.len) as usize);
         while let Some(key) = scan.next(&mut records)? {
             let (header, name) = (&records[0].header, records[0].name());
             let indexed = match header.heads.newest {
@@ -43,7 +43,6 @@ impl HeadIndex {
             };
             entries.push(((key, seed.hash(name)), indexed));
         }
-        scan.check_all_read(runs)?;
         entries.sort_unstable_by_key(|(place, _)| *place);
         entries.dedup_by(|(place, _), (kept, indexed)| {
             let is_same = place == kept;

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `run-N` | A sorted run: one [record](record) for each of some buckets of one lane |
+//! | `run-N` | A sorted [run](run), or a segment of one: a [record](record) for each of some buckets of one lane |
 //! | `dictionary-N` | What the rows' compression refers to |
 //! | `placement-N` | Which buckets are grouped together |
 //! | `root` | The log index that the rest is as of, and which files count |
@@ -21,8 +21,9 @@ pub mod paged;
 pub mod record;
 pub mod root;
 pub mod run;
-pub mod run_writer;
 pub mod scan;
+pub mod segment;
+pub mod segment_writer;
 pub mod throttle;
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ pub const PAGE_WORDS: usize = 512;
 pub const PAGE_BYTES: usize = 8 * PAGE_WORDS;
 
 const MAGIC: [u8; 8] = *b"\xffoutline";
-/// The first read of a file. It holds the outline of a run of the usual largest size, and all the pages of a small one.
+/// The first read of a file. It holds the outline of a segment of the usual largest size, and all the pages of a small one.
 const TAIL_BYTES: u64 = 16 << 10;
 const READ_AHEAD_BYTES: u64 = 512 << 10;
 

@@ -1,10 +1,13 @@
 //! The `root` file: a CRC, a format number, and then JSON.
 
+use std::collections::BTreeMap;
+
 use bucketsync_disk::Dir;
 use bucketsync_model::codec::{Malformed, Reader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::run::Merged;
 use crate::error::{At, Error, Result};
 use crate::key::{Key, LANES, Seed};
 use crate::prefixes::Prefixes;
@@ -14,7 +17,9 @@ use crate::version::Schedule;
 pub const NAME: &str = "root";
 
 /// Covers every file of the store.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+/// Format 4 adds only [`RootLane::cuts`]. A root with none is written in this format, so that release 0.3 can take a copy.
+pub const UNCUT_FORMAT: u32 = 3;
 
 /// A [`Version`](crate::version::Version), with its files by name.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -31,9 +36,21 @@ pub struct Root {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RootLane {
-    /// Each with its length.
-    pub runs: Vec<(String, u64)>,
+    /// The runs' segments, each with its length.
+    #[serde(rename = "runs")]
+    pub segments: Vec<(String, u64)>,
+    /// For each segment, by its place in that list, unless it begins a run and is whole.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cuts: BTreeMap<usize, Cut>,
     pub stale_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub continues_run: bool,
+    /// Its slice's first key, and what comes before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<(Key, Merged)>,
 }
 
 /// A root of any format.
@@ -64,7 +81,8 @@ impl RootFile {
 impl Root {
     /// Replaces the file atomically. All that it leads to must be synced already.
     pub fn commit(&self, dir: &Dir) -> Result<()> {
-        let mut body = FORMAT.to_le_bytes().to_vec();
+        let is_cut = self.lanes.iter().any(|lane| !lane.cuts.is_empty());
+        let mut body = if is_cut { FORMAT } else { UNCUT_FORMAT }.to_le_bytes().to_vec();
         serde_json::to_writer(&mut body, self).expect("the root is plain data");
         Ok(dir.replace(NAME, &[&crc32fast::hash(&body).to_le_bytes(), &body[..]].concat())?)
     }

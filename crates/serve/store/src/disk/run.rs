@@ -1,97 +1,119 @@
-//! A run: an immutable file with one record for each of some buckets, in key order.
-//!
-//! ```text
-//! (block | page of a large record)* | footer
-//! ```
-//!
-//! Opening it reads the outline of its [footer](super::footer). The index and the filter are read as they are needed.
+//! A run: one record for each of some buckets, in key order. A large one is cut by key into several [`Segment`]s, so that
+//! a merge can replace it a range of keys at a time.
 
-use std::borrow::Cow;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use bucketsync_model::filter::Signature;
-use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use super::files::DataFile;
-use super::footer::{BlockRef, Index, Outline, Summary};
-use super::head_index::HeadIndex;
-use super::paged::{PAGE_WORDS, PageReader, Priority, Resident, Words, read_tail};
-use crate::codec::Usage;
-use crate::error::Result;
+use super::page::Weight;
+use super::record::BucketRecord;
+use super::segment::Segment;
 use crate::key::Key;
 
-pub struct Run {
-    pub file: Arc<DataFile>,
-    outline: Outline,
-    index: Resident<Index>,
-    filter: Words,
-    /// What its rows use of the dictionary, once that has been read.
-    pub usage: OnceLock<Usage>,
-    pub heads: OnceLock<HeadIndex>,
+/// Its slices are in key order. Only a merge that is under way leaves one with none.
+#[derive(Clone, Default)]
+pub struct Run(Arc<[Slice]>);
+
+/// What a run has of a segment: all of it, or the end that a merge has not reached.
+#[derive(Clone)]
+pub struct Slice {
+    pub segment: Arc<Segment>,
+    pub first_key: Key,
+    pub merged: Merged,
+}
+
+/// Sums over the records of a segment that come before its slice. Another segment has taken them over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merged {
+    pub records: u64,
+    pub stored_bytes: u64,
+    row_bytes: u64,
+    history_bytes: u64,
+    live_bytes: u64,
+}
+
+impl Merged {
+    pub fn add(&mut self, record: &BucketRecord) {
+        let (weight, head) = (record.header.weight, record.header.heads.newest);
+        *self = Self {
+            records: self.records.wrapping_add(1),
+            stored_bytes: self.stored_bytes.wrapping_add(record.stored_bytes()),
+            row_bytes: self.row_bytes.wrapping_add(weight.row_bytes),
+            history_bytes: self.history_bytes.wrapping_add(weight.history_bytes),
+            live_bytes: self.live_bytes.wrapping_add(head.live_bytes),
+        };
+    }
+}
+
+impl From<Arc<Segment>> for Slice {
+    fn from(segment: Arc<Segment>) -> Self {
+        let first_key = segment.first_keys().first().copied().unwrap_or_default();
+        Self { segment, first_key, merged: Merged::default() }
+    }
+}
+
+impl Slice {
+    pub fn is_whole(&self) -> bool {
+        self.merged.records == 0
+    }
+
+    pub fn records(&self) -> u64 {
+        self.segment.summary().records.saturating_sub(self.merged.records)
+    }
+
+    pub fn weight(&self) -> Weight {
+        let all = self.segment.summary().weight;
+        Weight {
+            row_bytes: all.row_bytes.wrapping_sub(self.merged.row_bytes),
+            history_bytes: all.history_bytes.saturating_sub(self.merged.history_bytes),
+            ..all
+        }
+    }
+
+    /// The bytes, before packing, of the stored rows that its ops have superseded, here or in older runs.
+    pub fn garbage(&self) -> u64 {
+        let live_bytes = self.segment.summary().live_bytes.wrapping_sub(self.merged.live_bytes);
+        self.weight().row_bytes.wrapping_sub(live_bytes)
+    }
+}
+
+impl From<Arc<Segment>> for Run {
+    fn from(segment: Arc<Segment>) -> Self {
+        Self(Arc::new([segment.into()]))
+    }
+}
+
+impl FromIterator<Slice> for Run {
+    fn from_iter<I: IntoIterator<Item = Slice>>(slices: I) -> Self {
+        Self(slices.into_iter().collect())
+    }
 }
 
 impl Run {
-    /// The file ends with `tail`.
-    pub fn new(mut outline: Outline, file: DataFile, tail: &Bytes) -> Result<Self> {
-        let index = Resident::new(outline.first_keys.len(), &file.files, Priority::Other);
-        let filter = Words::new(std::mem::take(&mut outline.filter), &file.files, Priority::Filter);
-        let (usage, heads) = Default::default();
-        let run = Self { file: Arc::new(file), outline, index, filter, usage, heads };
-        if run.filter.outline.offset >= run.file.len - tail.len() as u64 {
-            run.load_pages(tail)?;
-        }
-        Ok(run)
+    pub fn slices(&self) -> &[Slice] {
+        &self.0
     }
 
-    pub fn open(file: DataFile) -> Result<Self> {
-        let tail = read_tail(&file)?;
-        Self::new(Outline::read(&mut PageReader::with_tail(&file, tail.clone()))?, file, &tail)
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.0.iter().map(|slice| &slice.segment)
     }
 
-    /// Reads the filter and the index, as far as there is memory for them. The file ends with `tail`.
-    pub fn load_pages(&self, tail: &Bytes) -> Result<()> {
-        let mut readers = [(); 2].map(|()| PageReader::with_tail(&self.file, tail.clone()));
-        self.filter.fill(&mut readers[0])?;
-        self.index.fill(|page| self.outline.read_page(page, &mut readers))
-    }
-
-    pub fn summary(&self) -> &Summary {
-        &self.outline.summary
-    }
-
-    /// Of each page of the index.
-    pub fn first_keys(&self) -> &[Key] {
-        &self.outline.first_keys
-    }
-
-    /// The page of the index that would lead to `key`.
-    pub fn page_of(&self, key: Key) -> Option<usize> {
-        self.first_keys().partition_point(|first| *first <= key).checked_sub(1)
-    }
-
-    pub fn index(&self, page: usize) -> Result<Cow<'_, Index>> {
-        let read = || self.outline.read_page(page, &mut [(); 2].map(|()| PageReader::single(&self.file)));
-        self.index.get_or_read(page, read)
-    }
-
-    /// For a scan, which needs no pieces.
-    pub fn blocks(&self, page: usize) -> Result<Vec<BlockRef>> {
-        match self.index.get(page) {
-            Some(index) => Ok(index.blocks.clone()),
-            None => self.outline.read_blocks(page, &mut PageReader::single(&self.file)),
-        }
-    }
-
-    /// What the filter says, if that takes no read.
+    /// The number of the slice that would hold `key`.
     #[inline]
-    pub fn matches_in_memory(&self, signature: Signature) -> Option<bool> {
-        let Some(word) = signature.word_among(self.filter.outline.len) else { return Some(true) };
-        self.filter.resident.get(word / PAGE_WORDS).map(|page| signature.is_in(page[word % PAGE_WORDS]))
+    pub fn slice_of(&self, key: Key) -> Option<usize> {
+        self.0.partition_point(|slice| slice.first_key <= key).checked_sub(1)
     }
 
-    #[inline]
-    pub fn matches(&self, signature: Signature) -> Result<bool> {
-        let Some(word) = signature.word_among(self.filter.outline.len) else { return Ok(true) };
-        self.filter.with_page(word / PAGE_WORDS, &self.file, |page| signature.is_in(page[word % PAGE_WORDS]))
+    /// Of its files.
+    pub fn bytes(&self) -> u64 {
+        self.segments().map(|segment| segment.file.len).sum()
+    }
+
+    pub fn records(&self) -> u64 {
+        self.0.iter().map(Slice::records).sum()
+    }
+
+    pub fn garbage(&self) -> u64 {
+        self.0.iter().map(Slice::garbage).fold(0, u64::wrapping_add)
     }
 }

@@ -8,7 +8,8 @@ use super::block::Block;
 use super::files::Urgency;
 use super::footer::BlockRef;
 use super::record::{BucketRecord, name_of};
-use super::run::Run;
+use super::run::{Merged, Run, Slice};
+use super::segment::Segment;
 use crate::error::{At, Error, Result};
 use crate::key::Key;
 
@@ -20,30 +21,21 @@ const LEAST_AHEAD_BYTES: u64 = 32 << 10;
 pub struct Scan {
     /// Oldest run first. Those that have ended are removed.
     cursors: Vec<RunCursor>,
-    records_read: u64,
+    runs: usize,
+    bytes_read: u64,
 }
 
 impl Scan {
     /// Begins at the first key at or after `from`.
-    pub fn new(runs: &[Arc<Run>], from: Key, urgency: Urgency) -> Result<Self> {
+    ///
+    /// Until it skips a record, it fails if a segment has fewer or more than its summary says.
+    pub fn new(runs: &[Run], from: Key, urgency: Urgency) -> Result<Self> {
         let mut cursors = Vec::with_capacity(runs.len());
-        for run in runs {
-            let (next_page, blocks, next_block, block, index, ahead) = Default::default();
-            let ahead_bytes = MOST_AHEAD_BYTES;
-            let mut cursor = RunCursor {
-                run: run.clone(),
-                urgency,
-                next_page,
-                blocks,
-                next_block,
-                block,
-                index,
-                ahead,
-                ahead_bytes,
-            };
+        for (number, run) in runs.iter().enumerate().filter(|(_, run)| !run.slices().is_empty()) {
+            let mut cursor = RunCursor::new(run, number, run.slice_of(from).unwrap_or(0), urgency);
             cursors.extend(cursor.seek(from)?.then_some(cursor));
         }
-        Ok(Self { cursors, records_read: 0 })
+        Ok(Self { cursors, runs: runs.len(), bytes_read: 0 })
     }
 
     /// Fills `records` with the next bucket's, oldest first, but for those that a whole one hides. Returns their key.
@@ -52,7 +44,7 @@ impl Scan {
         let Some(key) = self.least_key() else { return Ok(None) };
         let mut first: Option<(usize, &[u8])> = None;
         for (at, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| cursor.current().0 == key) {
-            let name = name_of(cursor.current().1).at(cursor.run.file.path())?;
+            let name = name_of(cursor.current().1).at(cursor.segment.file.path())?;
             first = first.filter(|(_, least)| *least <= name).or(Some((at, name)));
         }
         let mut at = first.expect("some cursor is at the least key").0;
@@ -62,12 +54,13 @@ impl Scan {
             if other != key || records.last().is_some_and(|last| name_of(encoded) != Ok(last.name())) {
                 continue;
             }
-            let record = BucketRecord::decode(cursor.block.share(encoded), &cursor.run.file)?;
+            let record = BucketRecord::decode(cursor.block.share(encoded), &cursor.segment.file)?;
             if record.header.is_whole {
                 records.clear();
             }
+            self.bytes_read += record.stored_bytes();
+            cursor.passed.iter_mut().for_each(|passed| passed.add(&record));
             records.push(record);
-            self.records_read += 1;
             cursor.index += 1;
             if !cursor.settle()? {
                 at -= 1;
@@ -95,22 +88,46 @@ impl Scan {
         Ok(None)
     }
 
-    fn least_key(&self) -> Option<Key> {
+    /// That of the next bucket.
+    pub fn least_key(&self) -> Option<Key> {
         self.cursors.iter().map(|cursor| cursor.current().0).min()
     }
 
-    /// For a scan of these runs from their first key that has ended.
-    pub fn check_all_read(&self, runs: &[Arc<Run>]) -> Result<()> {
-        if self.records_read == runs.iter().map(|run| run.summary().records).sum::<u64>() {
-            return Ok(());
+    /// Of the records that it has given, and those that they hid.
+    pub fn bytes_read(&self) -> u64 {
+        self.bytes_read
+    }
+
+    /// If the next bucket is the first in a slice of the oldest run: that slice and the later ones, and the other runs'
+    /// next key.
+    pub fn unread_slices(&self) -> Option<(&[Slice], Option<Key>)> {
+        let (oldest, newer) = self.cursors.split_first().filter(|(oldest, _)| oldest.number == 0)?;
+        let slices = &oldest.run.slices()[oldest.slice..];
+        let newer_key = || newer.iter().map(|cursor| cursor.current().0).min();
+        (oldest.passed.as_ref()?.records == 0).then(|| (slices, newer_key()))
+    }
+
+    /// What it has not given of each run. It must have skipped nothing, and have given all the buckets of its last key.
+    pub fn rest(&self) -> Vec<Run> {
+        let mut rest = vec![Run::default(); self.runs];
+        for cursor in &self.cursors {
+            let (first_key, merged) = (cursor.current().0, cursor.passed.expect("nothing was skipped"));
+            let first = Slice { segment: cursor.segment.clone(), first_key, merged };
+            let later = cursor.run.slices()[cursor.slice + 1..].iter().cloned();
+            rest[cursor.number] = [first].into_iter().chain(later).collect();
         }
-        let files: Vec<_> = runs.iter().map(|run| run.file.path()).collect();
-        Err(Error::Damaged(format!("records are missing from {files:?}")))
+        rest
     }
 }
 
 struct RunCursor {
-    run: Arc<Run>,
+    run: Run,
+    /// Among the scan's runs.
+    number: usize,
+    slice: usize,
+    segment: Arc<Segment>,
+    /// The segment's records before this one, unless some were skipped.
+    passed: Option<Merged>,
     urgency: Urgency,
     /// Of the index.
     next_page: usize,
@@ -125,6 +142,28 @@ struct RunCursor {
 }
 
 impl RunCursor {
+    /// It rests on a record once it has sought one.
+    fn new(run: &Run, number: usize, slice: usize, urgency: Urgency) -> Self {
+        let Slice { segment, merged, .. } = run.slices()[slice].clone();
+        let (next_page, blocks, next_block, block, index, ahead) = Default::default();
+        let (run, passed, ahead_bytes) = (run.clone(), Some(merged), MOST_AHEAD_BYTES);
+        Self {
+            run,
+            number,
+            slice,
+            segment,
+            passed,
+            urgency,
+            next_page,
+            blocks,
+            next_block,
+            block,
+            index,
+            ahead,
+            ahead_bytes,
+        }
+    }
+
     fn current(&self) -> (Key, &[u8]) {
         self.block.get(self.index).expect("a cursor rests on a record")
     }
@@ -134,7 +173,13 @@ impl RunCursor {
         if self.block.get(self.index).is_some_and(|(current, _)| current >= key) {
             return Ok(true);
         }
-        if let Some(page) = self.run.page_of(key).filter(|page| *page >= self.next_page) {
+        if let Some(slice) = self.run.slice_of(key).filter(|slice| *slice > self.slice) {
+            *self = Self::new(&self.run, self.number, slice, self.urgency);
+        }
+        let first_key = self.run.slices()[self.slice].first_key;
+        self.passed.take_if(|_| key > first_key);
+        let key = key.max(first_key);
+        if let Some(page) = self.segment.page_of(key).filter(|page| *page >= self.next_page) {
             self.open_page(page)?;
         }
         let number = self.blocks.partition_point(|block| block.first_key <= key).checked_sub(1);
@@ -146,19 +191,30 @@ impl RunCursor {
         self.settle()
     }
 
+    fn next_slice(&mut self) -> Result<bool> {
+        if self.passed.is_some_and(|passed| passed.records != self.segment.summary().records) {
+            return Err(Error::Damaged(format!("records are missing from {:?}", self.segment.file.path())));
+        }
+        if self.slice + 1 == self.run.slices().len() {
+            return Ok(false);
+        }
+        *self = Self::new(&self.run, self.number, self.slice + 1, self.urgency);
+        self.seek(Key(0))
+    }
+
     fn open_page(&mut self, page: usize) -> Result<()> {
-        (self.blocks, self.next_page, self.next_block) = (self.run.blocks(page)?, page + 1, 0);
+        (self.blocks, self.next_page, self.next_block) = (self.segment.blocks(page)?, page + 1, 0);
         Ok(())
     }
 
     /// Moves on to the next block if this one has ended. Returns false at the end of the run.
     fn settle(&mut self) -> Result<bool> {
         while self.block.get(self.index).is_none() {
-            if self.next_block == self.blocks.len() && self.next_page < self.run.first_keys().len() {
+            if self.next_block == self.blocks.len() && self.next_page < self.segment.first_keys().len() {
                 self.open_page(self.next_page)?;
             }
-            let (file, blocks, end_of) = (&self.run.file, &self.blocks[self.next_block..], BlockRef::end);
-            let Some(block) = blocks.first() else { return Ok(false) };
+            let (file, blocks, end_of) = (&self.segment.file, &self.blocks[self.next_block..], BlockRef::end);
+            let Some(block) = blocks.first() else { return self.next_slice() };
             let (start, ahead) = &mut self.ahead;
             let read_end = *start + ahead.len() as u64;
             if block.offset < *start || end_of(block) > read_end {

@@ -15,9 +15,9 @@ use super::find::{OpenBlock, Probe};
 use super::page::{Page, Part, Point};
 use super::record::{BucketRecord, Header, Horizons, Pages};
 use super::root::FORMAT;
-use super::run::Run;
-use super::run_writer::{Level, RunWriter};
 use super::scan::Scan;
+use super::segment::Segment;
+use super::segment_writer::{Level, SegmentWriter};
 use crate::error::{Error, Result};
 use crate::head::{Head, Heads};
 use crate::key::{Affinity, Group, Key, Seed};
@@ -171,7 +171,7 @@ fn a_damaged_record_is_refused_or_reads_within_its_bounds() {
 fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
     let home = TempDir::new().unwrap();
     let files = Files::new(Dir::existing(&home), 1 << 20);
-    let mut writer = RunWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
+    let mut writer = SegmentWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
     let keys = |group| (0..100).map(move |number| Key::new(Group(group), Affinity(2 * number)));
     let all: Vec<_> = [0, 16, 32].into_iter().flat_map(keys).collect();
     for key in &all {
@@ -180,7 +180,7 @@ fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
             .unwrap();
     }
     let written = writer.finish().unwrap().unwrap();
-    let run = std::sync::Arc::new(Run::open(files.open(&written.file.name).unwrap()).unwrap());
+    let run = std::sync::Arc::new(Segment::open(files.open(&written.file.name).unwrap()).unwrap());
     let blocks = |group| {
         keys(group)
             .map(|key| run.index(0).unwrap().block_of(key))
@@ -191,15 +191,15 @@ fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
     assert_eq!((blocks(16), blocks(32)), (1, 1));
 
     for from in all.iter().flat_map(|key| [*key, Key(key.0 + 1)]) {
-        let mut scan = Scan::new(std::slice::from_ref(&run), from, Urgency::Flush).unwrap();
+        let mut scan = Scan::new(&[run.clone().into()], from, Urgency::Flush).unwrap();
         assert_eq!(scan.next(&mut Vec::new()).unwrap().as_ref(), all.iter().find(|key| **key >= from));
     }
 }
 
 /// A run of these buckets, opened with no cache.
-fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Run {
+fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Segment {
     let files = Files::new(Dir::existing(home), 0);
-    let mut writer = RunWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
+    let mut writer = SegmentWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
     for (key, name) in buckets {
         writer
             .record(*key, name, sample_header(), &build(Point::default(), &sample_page()).finish())
@@ -207,11 +207,11 @@ fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Run {
     }
     let written = writer.finish().unwrap().unwrap();
     written.file.keep();
-    Run::open(files.open(&written.file.name).unwrap()).unwrap()
+    Segment::open(files.open(&written.file.name).unwrap()).unwrap()
 }
 
 /// Finds them together, and returns the reads and bytes that it took.
-fn cost_of_finding(run: &Run, buckets: &[(Key, [u8; 4])]) -> (u64, u64) {
+fn cost_of_finding(run: &Segment, buckets: &[(Key, [u8; 4])]) -> (u64, u64) {
     let (counters, mut open) = (&run.file.files.counters, OpenBlock::default());
     let before = (counters.reads.get(), counters.bytes_read.get());
     let probes: Vec<_> = buckets.iter().map(|(key, name)| Probe::new(*key, name, Seed(0), false)).collect();
@@ -244,7 +244,7 @@ fn a_bucket_costs_one_small_read_however_many_share_its_parameters_or_its_group(
 
     // As a release that knows no pieces reads it.
     let run = std::sync::Arc::new(run);
-    let mut scan = Scan::new(std::slice::from_ref(&run), Key(0), Urgency::Flush).unwrap();
+    let mut scan = Scan::new(&[run.clone().into()], Key(0), Urgency::Flush).unwrap();
     assert!(std::iter::from_fn(|| scan.next(&mut Vec::new()).unwrap()).eq(all.iter().map(|(key, _)| *key)));
 }
 
@@ -294,7 +294,7 @@ proptest! {
     #[test]
     fn a_damaged_root_is_refused_or_can_be_read(splices in splices(), at: Index, digits in "[0-9]{0,20}", format in 2..=FORMAT) {
         let (home, dir) = sample_store();
-        if format == FORMAT {
+        if format > 2 {
             Store::open(&home, Options::default()).unwrap();
         }
         let mut json = fs::read(dir.join("root")).unwrap().split_off(8);

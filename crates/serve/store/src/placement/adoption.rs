@@ -38,10 +38,8 @@ impl Adoption {
             stay_scattered(readings, &chosen, version)?.unwrap_or(version.schedule.is_scattered);
         let mut unchecked = chosen.into_iter().map(by_key).collect::<Result<Vec<_>>>()?;
         unchecked.sort_unstable();
-        let records: u64 =
-            version.lanes.iter().flat_map(|lane| &lane.runs).map(|run| run.summary().records).sum();
-        let room_for_absent =
-            (2 * records + SPARE_AFFINITIES).saturating_sub(table.map_or(0, Table::len) as u64);
+        let room_for_absent = (2 * version.record_count() + SPARE_AFFINITIES)
+            .saturating_sub(table.map_or(0, Table::len) as u64);
         Ok(Self { unchecked, accepted: Vec::new(), room_for_absent, is_scattered })
     }
 

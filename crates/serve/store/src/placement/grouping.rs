@@ -68,9 +68,14 @@ impl AffinityCounts {
         self.push(Node::new(affinity, is_certain.into(), 1));
     }
 
+    /// How many affinities it has counted, at least.
+    pub fn distinct(&self) -> usize {
+        self.tidy
+    }
+
     fn push(&mut self, node: Node) {
         self.nodes.push(node);
-        if self.nodes.len() > self.tidy + self.tidy / 2 + (1 << 20) {
+        if self.nodes.len() > self.tidy + self.tidy / 2 + (1 << 12) {
             self.tidy_up();
         }
     }

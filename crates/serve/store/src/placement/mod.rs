@@ -30,7 +30,7 @@ pub(crate) use self::table::Table;
 use crate::compaction::Parts;
 use crate::disk::files::DataFile;
 use crate::error::Result;
-use crate::key::{Affinity, Group, Key};
+use crate::key::{Affinity, Group, Key, LANES};
 use crate::version::Version;
 
 /// An adoption gathers readings for this long, and for a second more for each [`AFFINITIES_PER_SECOND`] in the table, which
@@ -114,16 +114,20 @@ impl Regrouper {
         }
         // A step that fails gives up its regrouping or adoption.
         match (self.regrouping.take(), self.adoption.take()) {
-            (Some(regrouping), _) => self.regrouping = regrouping.step(parts, &version)?,
-            (_, Some(adoption)) => self.adoption = adoption.step(parts, &version)?,
+            (regrouping, Some(adoption)) => {
+                (self.adoption, self.regrouping) = (adoption.step(parts, &version)?, regrouping);
+            }
+            (Some(regrouping), None) => {
+                (self.regrouping, self.adoption) = regrouping.step(parts, &version)?
+            }
             (None, None) => return Ok(false),
         }
         Ok(true)
     }
 
     fn begin(&mut self, parts: Parts, version: &Version, is_hurried: bool) -> Result<()> {
-        if self.is_regrouping_due(version) {
-            (self.regrouping, self.is_wanted) = (Some(Regrouping::begin(version)), false);
+        if self.is_regrouping_due(parts, version) {
+            (self.regrouping, self.is_wanted) = (Some(Regrouping::begin(parts, version)), false);
             return Ok(());
         }
         let placed = version.placement.current.as_ref().map_or(0, |table| table.len());
@@ -154,7 +158,7 @@ impl Regrouper {
 
     /// A regrouping reads the whole store twice or more. So it waits until a tenth of the lookup rows have changed, and until as
     /// many ops have passed as half of all rows.
-    fn is_regrouping_due(&self, version: &Version) -> bool {
+    fn is_regrouping_due(&self, parts: Parts, version: &Version) -> bool {
         let (schedule, timeline, prefixes) = (version.schedule, &version.timeline, &version.prefixes);
         let rows: u64 = prefixes.iter().map(|prefix| prefix.live_rows).sum();
         let lookup_rows: u64 =
@@ -164,6 +168,8 @@ impl Regrouper {
         let has_changes = schedule.lookup_ops > 0;
         // Only a regrouping takes the buckets that have been emptied out of the table.
         let is_wanted = self.is_wanted && (has_changes || version.placement.current.is_some());
-        (has_changes && has_drifted || is_wanted) && !is_copying
+        let is_repaid =
+            schedule.ops >= rows / 10 || version.bytes() <= LANES as u64 * parts.options.segment_bytes;
+        (has_changes && has_drifted || is_wanted && is_repaid) && !is_copying
     }
 }

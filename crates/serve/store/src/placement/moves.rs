@@ -15,8 +15,8 @@ use crate::compaction::rewrite::Rewriter;
 use crate::disk::files::Urgency;
 use crate::disk::record::BucketRecord;
 use crate::disk::run::Run;
-use crate::disk::run_writer::LaneWriter;
 use crate::disk::scan::Scan;
+use crate::disk::segment_writer::LaneWriter;
 use crate::error::Result;
 use crate::key::{Key, LANES};
 use crate::version::Version;
@@ -77,14 +77,19 @@ pub struct Mover {
 
 impl Mover {
     pub fn step(&mut self, parts: Parts) -> Result<()> {
-        let began = parts.tree.version();
-        let (next, from) = began.placement.next.clone().expect("a move is under way");
+        let Placement { current, next } = parts.tree.version().placement.clone();
+        let (next, from) = next.expect("a move is under way");
         let stage = self.stage.take();
-        let mut stage =
-            stage.map_or_else(|| Stage::at(from, began.placement.current.as_deref(), &next), Ok)?;
+        let mut stage = stage.map_or_else(|| Stage::at(from, current.as_deref(), &next), Ok)?;
         assert!(stage.keys.first().is_none_or(|first| *first >= from), "no bucket is moved twice");
-        let moved = move_some(parts, &began, next, &stage)?;
-        stage.keys.drain(..moved);
+        let (mut claims, began) = (parts.claims.lock(), parts.tree.version());
+        by_lane(&stage.keys)
+            .map(|keys| keys[0].lane())
+            .for_each(|lane| claims[lane] = began.lanes[lane].runs.len());
+        drop(claims);
+        let moved = move_some(parts, &began, next, &stage);
+        *parts.claims.lock() = Default::default();
+        stage.keys.drain(..moved?);
         self.stage = Some(stage).filter(|stage| !stage.keys.is_empty());
         Ok(())
     }
@@ -127,7 +132,7 @@ fn move_some(parts: Parts, began: &Version, next: Arc<Table>, stage: &Stage) -> 
         for last in by_lane(keys).map(|keys| keys[keys.len() - 1]) {
             let lane = &mut version.lanes[last.lane()];
             lane.stale_bytes += batch.stored_bytes[last.lane()];
-            lane.last_moved = lane.last_moved.max(Some(last));
+            lane.last_stale = lane.last_stale.max(Some(last));
         }
         match end {
             Some(end) => version.placement.next = Some((next, end)),
@@ -146,7 +151,7 @@ impl MovingBuckets {
     fn collect(
         &mut self,
         next: &Table,
-        runs: &[Arc<Run>],
+        runs: &[Run],
         mut keys: &[Key],
         urgency: Urgency,
         most_bytes: u64,

@@ -24,16 +24,19 @@ impl Lists {
         self.lists.iter().map(|list| &self.members[list.start as usize..list.end as usize])
     }
 
-    fn is_full(&self) -> bool {
-        self.members.len() >= MOST_AFFINITIES
+    /// Of all lists together.
+    pub fn len(&self) -> usize {
+        self.members.len()
     }
 
-    fn push(&mut self, list: impl Iterator<Item = Affinity>) {
-        if !self.is_full() {
-            let start = self.members.len() as u32;
-            self.members.extend(list);
-            self.lists.push(start..self.members.len() as u32);
-        }
+    fn is_full(&self) -> bool {
+        self.len() >= MOST_AFFINITIES
+    }
+
+    pub fn push(&mut self, list: impl Iterator<Item = Affinity>) {
+        let start = self.members.len() as u32;
+        self.members.extend(list);
+        self.lists.push(start..self.members.len() as u32);
     }
 }
 
@@ -62,7 +65,7 @@ impl Readings {
         if self.sessions.is_full() && !self.is_needed() {
             self.sessions = Lists::default();
         }
-        if reading.affinities.len() > 1 {
+        if reading.affinities.len() > 1 && !self.sessions.is_full() {
             self.sessions.push(reading.affinities.iter().copied());
         }
         if reading.is_scattered {
@@ -71,7 +74,9 @@ impl Readings {
     }
 
     pub fn add_grants(&mut self, reader: Affinity, granted: impl Iterator<Item = Affinity>) {
-        self.grants.push([reader].into_iter().chain(granted));
+        if !self.grants.is_full() {
+            self.grants.push([reader].into_iter().chain(granted));
+        }
         self.needed_since.get_or_insert_with(Instant::now);
     }
 }
@@ -95,7 +100,7 @@ impl SessionReading {
 
 /// About how many reads of one run the keys take. They are in order.
 pub fn count_places(keys: &[Key]) -> usize {
-    keys.chunk_by(|a, b| a.group() == b.group() && !a.group().is_default()).count()
+    keys.chunk_by(|a, b| a.is_read_with(*b)).count()
 }
 
 /// Visits what a lookup's row may grant, and whether that is the only reading of the row. `tuple` is its data.

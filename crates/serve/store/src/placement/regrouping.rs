@@ -1,18 +1,22 @@
-//! Reads the whole store a lane at a step: first to count buckets and readers, and then to group them. Lookups that
-//! other lookups lead to take up to two more passes.
+//! Reads the whole store, a segment's worth at a step: first to count buckets and readers, and then to group them. Lookups
+//! that other lookups lead to take up to two more passes.
+//!
+//! That takes memory for every bucket. Where there is too little, it makes one pass instead, and has what it reads
+//! [adopted](super::adoption) in batches. That gives a group to the buckets that have none, and moves no others.
 
 use bucketsync_model::{OpId, Row};
 
 use super::Table;
+use super::adoption::Adoption;
 use super::grouping::{AffinityCounts, Grouping};
-use super::readings::visit_granted;
+use super::readings::{Readings, visit_granted};
 use crate::codec::BucketContext;
 use crate::compaction::Parts;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Part, Point};
 use crate::disk::record::BucketRecord;
 use crate::error::{At, Result};
-use crate::key::{Affinity, Key, LANES};
+use crate::key::{Affinity, Key};
 use crate::version::{Schedule, Version, heads_of};
 
 /// A larger bucket is never moved, because flushes wait for a move.
@@ -20,58 +24,105 @@ pub(super) const MOST_MOVED_BYTES: u64 = 1 << 20;
 /// Whoever is granted more reads across many groups anyway, and would only break them up.
 const MOST_GRANTS: u32 = 2048;
 
+/// The memory that grouping takes for each affinity, and that an adoption takes for each in its readings.
+const GROUPING_BYTES: u64 = 24;
+const ADOPTION_BYTES: u64 = 96;
+
 pub struct Regrouping {
     /// The ops that it accounts for.
     schedule: Schedule,
     phase: Phase,
-    next_lane: usize,
+    next_key: Key,
 }
 
 enum Phase {
     Counting(AffinityCounts),
     Grouping(Grouping),
+    Adopting(Readings),
 }
 
 impl Regrouping {
-    pub fn begin(version: &Version) -> Self {
-        Self { schedule: version.schedule, phase: Phase::Counting(AffinityCounts::default()), next_lane: 0 }
+    pub fn begin(parts: Parts, version: &Version) -> Self {
+        // Several buckets may share an affinity, so a store that is near the limit has to be counted.
+        let phase = match fits(parts, version.buckets() as usize / 4) {
+            true => Phase::Counting(AffinityCounts::default()),
+            false => Phase::Adopting(Readings::default()),
+        };
+        Self { schedule: version.schedule, phase, next_key: Key(0) }
     }
 
-    /// Returns what is left to do.
-    pub fn step(mut self, parts: Parts, version: &Version) -> Result<Option<Self>> {
-        match &mut self.phase {
-            Phase::Counting(census) => count(version, self.next_lane, census)?,
-            Phase::Grouping(grouping) => group(version, self.next_lane, grouping)?,
-        }
-        self.next_lane += 1;
-        let current = version.placement.current.as_deref();
-        let grouping = match self.phase {
-            _ if self.next_lane < LANES => return Ok(Some(self)),
-            Phase::Counting(census) => {
-                let phase =
-                    Phase::Grouping(Table::read(current, |previous| Grouping::new(census, previous))?);
-                return Ok(Some(Self { phase, next_lane: 0, ..self }));
-            }
-            Phase::Grouping(mut grouping) => {
-                if grouping.begin_next_pass() {
-                    return Ok(Some(Self { phase: Phase::Grouping(grouping), next_lane: 0, ..self }));
+    /// Returns what is left to do, and an adoption that must come before that.
+    pub fn step(mut self, parts: Parts, version: &Version) -> Result<(Option<Self>, Option<Adoption>)> {
+        let (from, bytes) = (self.next_key, parts.options.segment_bytes);
+        let mut adoption = None;
+        let next_key = match &mut self.phase {
+            Phase::Counting(census) => count(parts, version, from, census)?,
+            Phase::Grouping(grouping) => visit_readers(version, from, bytes, |reader, granted| {
+                grouping.reader(reader, granted);
+                true
+            })?,
+            Phase::Adopting(readings) => {
+                let most = (parts.options.index_bytes / ADOPTION_BYTES).max(MOST_GRANTS.into()) as usize;
+                let next_key = visit_readers(version, from, bytes, |reader, granted| {
+                    readings.grants.push([reader].iter().chain(granted).copied());
+                    readings.grants.len() < most
+                })?;
+                if next_key.is_none() || readings.grants.len() >= most {
+                    adoption = Some(Adoption::begin(&std::mem::take(readings), version)?);
                 }
-                grouping
+                next_key
             }
         };
-        let is_same = current.is_some() && Table::read(current, |previous| previous.eq(grouping.finish()))?;
-        let table = (!is_same).then(|| Table::write(parts.files, grouping.finish())).transpose()?;
-        parts.tree.install(|version| {
-            version.placement.next = table.map(|table| (table, Key(0)));
-            version.schedule.ops -= self.schedule.ops;
-            version.schedule.lookup_ops -= self.schedule.lookup_ops;
-        });
-        Ok(None)
+        let current = version.placement.current.as_deref();
+        self.phase = match self.phase {
+            Phase::Counting(census) if !fits(parts, census.distinct()) => {
+                return Ok((
+                    Some(Self { phase: Phase::Adopting(Readings::default()), next_key: Key(0), ..self }),
+                    None,
+                ));
+            }
+            phase if next_key.is_some() => phase,
+            Phase::Counting(census) => {
+                Phase::Grouping(Table::read(current, |table| Grouping::new(census, table))?)
+            }
+            Phase::Grouping(mut grouping) => match grouping.begin_next_pass() {
+                true => Phase::Grouping(grouping),
+                false => return finish(parts, self.schedule, current, Some(grouping)).map(|()| (None, None)),
+            },
+            Phase::Adopting(_) => {
+                return finish(parts, self.schedule, current, None).map(|()| (None, adoption));
+            }
+        };
+        Ok((Some(Self { next_key: next_key.unwrap_or_default(), ..self }), adoption))
     }
 }
 
-fn count(version: &Version, lane: usize, census: &mut AffinityCounts) -> Result<()> {
-    version.scan(lane, |key, records| {
+fn fits(parts: Parts, affinities: usize) -> bool {
+    affinities as u64 * GROUPING_BYTES <= parts.options.index_bytes
+}
+
+fn finish(
+    parts: Parts,
+    accounted: Schedule,
+    current: Option<&Table>,
+    grouping: Option<Grouping>,
+) -> Result<()> {
+    let mut table = None;
+    if let Some(grouping) = grouping
+        && (current.is_none() || !Table::read(current, |entries| entries.eq(grouping.finish()))?)
+    {
+        table = Some(Table::write(parts.files, grouping.finish())?);
+    }
+    parts.tree.install(|version| {
+        version.placement.next = table.map(|table| (table, Key(0)));
+        version.schedule.ops -= accounted.ops;
+        version.schedule.lookup_ops -= accounted.lookup_ops;
+    });
+    Ok(())
+}
+
+fn count(parts: Parts, version: &Version, from: Key, census: &mut AffinityCounts) -> Result<Option<Key>> {
+    version.scan_from(from, parts.options.segment_bytes, |key, records| {
         let head = heads_of(records, OpId::MAX).newest;
         let is_large = records.iter().map(BucketRecord::stored_bytes).sum::<u64>() > MOST_MOVED_BYTES;
         if head.live_rows > 0 || is_large {
@@ -79,23 +130,33 @@ fn count(version: &Version, lane: usize, census: &mut AffinityCounts) -> Result<
             let largest = records.iter().map(|record| record.encoded.len() as u64).max();
             census.bucket(key.affinity(), largest.filter(|_| !is_large));
         }
-        visit_grants(version, records, |granted, is_certain| census.reader_of(granted, is_certain))
+        visit_grants(version, records, |granted, is_certain| census.reader_of(granted, is_certain))?;
+        Ok(fits(parts, census.distinct()))
     })
 }
 
-fn group(version: &Version, lane: usize, grouping: &mut Grouping) -> Result<()> {
+/// As [`Version::scan_from`], for each reader with all that its lookups may grant.
+fn visit_readers(
+    version: &Version,
+    from: Key,
+    most_bytes: u64,
+    mut visit: impl FnMut(Affinity, &[Affinity]) -> bool,
+) -> Result<Option<Key>> {
     // All of one user's lookups have the same key, so they come one after another.
     let (mut reader, mut granted) = (Key(0), Vec::new());
-    version.scan(lane, |key, records| {
+    let next_key = version.scan_from(from, most_bytes, |key, records| {
+        let mut wants_more = true;
         if key != reader && !granted.is_empty() {
-            grouping.reader(reader.affinity(), &granted);
+            wants_more = visit(reader.affinity(), &granted);
             granted.clear();
         }
         reader = key;
-        visit_grants(version, records, |each, _| granted.push(each))
+        visit_grants(version, records, |each, _| granted.push(each)).map(|()| wants_more)
     })?;
-    grouping.reader(reader.affinity(), &granted);
-    Ok(())
+    if !granted.is_empty() {
+        visit(reader.affinity(), &granted);
+    }
+    Ok(next_key)
 }
 
 /// If the bucket is a lookup, visits what its live rows may grant, and whether that is the only reading of the row.

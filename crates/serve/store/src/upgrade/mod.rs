@@ -19,7 +19,7 @@ use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
 use crate::disk::record::Header;
 use crate::disk::root::RootFile;
-use crate::disk::run_writer::LaneWriter;
+use crate::disk::segment_writer::LaneWriter;
 use crate::error::{Error, Result};
 use crate::prefixes::Prefixes;
 use crate::timeline::Timeline;

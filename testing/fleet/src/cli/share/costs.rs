@@ -6,7 +6,7 @@ use crate::Latencies;
 use crate::bench::{Figure, Phase, Report};
 
 /// Their work comes in lumps, and does not depend on tablets, so it is left out wherever one part is taken from another.
-const UPKEEP: [&str; 2] = ["flush", "compact"];
+const UPKEEP: [&str; 3] = ["flush", "compact", "merge"];
 const CATCH_UP: &str = "catch-up";
 /// Threads that take fewer cores than this get no figure of their own.
 const NOTABLE_CORES: f64 = 0.005;

@@ -1,4 +1,4 @@
-//! Writes a run, from records in key order.
+//! Writes a segment, from records in key order.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use super::footer::{BlockRef, Index, Outline, Summary};
 use super::page::Weight;
 use super::page_builder::{Built, PageBuilder};
 use super::record::{BucketRecord, Header, Pages, put_table_row};
-use super::run::Run;
+use super::segment::Segment;
 use crate::error::Result;
 use crate::key::{Key, Seed};
 
@@ -31,7 +31,7 @@ pub enum Level {
 }
 
 /// Dropping it deletes what it wrote.
-pub struct RunWriter {
+pub struct SegmentWriter {
     draft: Draft,
     urgency: Urgency,
     level: Level,
@@ -50,7 +50,7 @@ pub struct RunWriter {
     record: Vec<u8>,
 }
 
-impl RunWriter {
+impl SegmentWriter {
     pub fn new(files: &Arc<Files>, level: Level, urgency: Urgency) -> Result<Self> {
         Ok(Self {
             draft: files.create("run")?,
@@ -124,7 +124,7 @@ impl RunWriter {
         let is_in_order = (key, name) > (last_key, &self.last_name[..]);
         assert!(is_in_order, "records come in order of key and name, and each bucket once");
         name.clone_into(&mut self.last_name);
-        let continues_group = key.group() == last_key.group() && !key.group().is_default();
+        let continues_group = key.is_read_with(last_key);
         if key != last_key && len >= if continues_group { MOST_BLOCK_BYTES } else { LEAST_BLOCK_BYTES } {
             self.end_block();
         }
@@ -146,6 +146,10 @@ impl RunWriter {
         }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.offset() + self.block.len() as u64
+    }
+
     fn offset(&self) -> u64 {
         self.draft.len() + self.unwritten.len() as u64
     }
@@ -160,7 +164,7 @@ impl RunWriter {
     }
 
     /// `None` if it got no record.
-    pub fn finish(mut self) -> Result<Option<Arc<Run>>> {
+    pub fn finish(mut self) -> Result<Option<Arc<Segment>>> {
         if self.summary.records == 0 {
             return Ok(None);
         }
@@ -171,7 +175,7 @@ impl RunWriter {
         let (footer, outline) = Outline::encode(self.summary, &filter, &self.index, offset);
         self.unwritten.extend_from_slice(&footer);
         self.draft.append(&self.unwritten, self.urgency)?;
-        Ok(Some(Arc::new(Run::new(outline, self.draft.finish()?, &footer.into())?)))
+        Ok(Some(Arc::new(Segment::new(outline, self.draft.finish()?, &footer.into())?)))
     }
 }
 
@@ -179,8 +183,8 @@ impl RunWriter {
 pub struct LaneWriter {
     files: Arc<Files>,
     seed: Seed,
-    open: Option<(usize, RunWriter)>,
-    runs: Vec<(usize, Arc<Run>)>,
+    open: Option<(usize, SegmentWriter)>,
+    runs: Vec<(usize, Arc<Segment>)>,
 }
 
 impl LaneWriter {
@@ -188,11 +192,11 @@ impl LaneWriter {
         Self { files: files.clone(), seed, open: None, runs: Vec::new() }
     }
 
-    pub fn writer_for(&mut self, key: Key) -> Result<&mut RunWriter> {
+    pub fn writer_for(&mut self, key: Key) -> Result<&mut SegmentWriter> {
         if self.open.as_ref().is_none_or(|(lane, _)| *lane != key.lane()) {
             self.close()?;
             self.open =
-                Some((key.lane(), RunWriter::new(&self.files, Level::Upper(self.seed), Urgency::Flush)?));
+                Some((key.lane(), SegmentWriter::new(&self.files, Level::Upper(self.seed), Urgency::Flush)?));
         }
         Ok(&mut self.open.as_mut().expect("it was just opened").1)
     }
@@ -205,7 +209,7 @@ impl LaneWriter {
     }
 
     /// Each run with its lane.
-    pub fn finish(mut self) -> Result<Vec<(usize, Arc<Run>)>> {
+    pub fn finish(mut self) -> Result<Vec<(usize, Arc<Segment>)>> {
         self.close()?;
         Ok(self.runs)
     }
