@@ -93,6 +93,8 @@ impl Record {
             migrates: false,
         };
         let recorder = Recorder::start(target, workload, &self.record).await?;
+        // Nothing says which faults will be inflicted.
+        recorder.allow_holds();
         let fold_later = async {
             sleep(Duration::from_secs(self.fold_after?)).await;
             recorder.note("folding");

@@ -81,6 +81,8 @@ pub enum Event {
     },
     /// History may be folded from now on, so a tablet may be told to download a bucket again.
     ResetsAllowed,
+    /// From now on a fault may cost the slot, and so hold definitions for a copy.
+    HoldsAllowed,
     /// Before the next transaction, a definition is held until an operator acts.
     HoldAwaitsOperator,
     /// Opens a period, for which the verdict has figures of its own.

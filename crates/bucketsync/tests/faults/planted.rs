@@ -79,6 +79,13 @@ const BUGS: &[(&str, Promise, Plant)] = &[
     ("a revoked bucket stays", Promise::Access, |record| {
         edit_checkpoints(record, |checkpoint| checkpoint["removed_buckets"] = json!([]))
     }),
+    ("a new connection lacks the write checkpoint, and the source is slow", Promise::WriteCheckpoints, |record| {
+        let tablet = 999;
+        let events = [Event::WriteAsked { tablet, tick: 0 }, Event::WriteGranted { tablet, number: Id(1) }];
+        record.splice(1..1, events.map(|event| Entry { seconds: 0.0, event }));
+        shadow_first_tablet(record, tablet);
+        record.iter_mut().zip(0..).for_each(|(entry, nth)| entry.seconds = 20.0 * f64::from(nth));
+    }),
     ("ops are sent twice, with no checksum the second time", Promise::NoRepeats, |record| {
         edit_lines(record, |line| {
             let again: Vec<_> = ops(line).filter(|op| op["op"] == "PUT").map(|op| op.clone()).collect();
@@ -152,6 +159,28 @@ fn edit_listings(record: &mut Record, mut edit: impl FnMut(&mut Value)) {
     edit_checkpoints(record, |checkpoint| {
         checkpoint.get_mut("buckets").and_then(Value::as_array_mut).into_iter().flatten().for_each(&mut edit);
     });
+}
+
+/// `shadow` is sent all that tablet 0 is, but its first checkpoint carries no write checkpoint and each later one carries 1.
+fn shadow_first_tablet(record: &mut Record, shadow: usize) {
+    let mut number = Value::Null;
+    for entry in std::mem::take(record) {
+        let mut copy = entry.clone();
+        record.push(entry);
+        match &mut copy.event {
+            Event::Connecting { tablet: tablet @ 0, .. } => *tablet = shadow,
+            Event::Received { tablet: tablet @ 0, line } => {
+                *tablet = shadow;
+                if line.starts_with(r#"{"checkpoint_complete""#) {
+                    number = "1".into();
+                }
+            }
+            _ => continue,
+        }
+        let mut copy = vec![copy];
+        edit_checkpoints(&mut copy, |checkpoint| checkpoint["write_checkpoint"] = number.clone());
+        record.extend(copy);
+    }
 }
 
 /// At the end, `tablet` connects and is made to download what tablet 0 first did. That state was right in its day.

@@ -12,6 +12,8 @@ const PATIENCE_SECONDS: f64 = 10.0;
 
 #[derive(Default)]
 pub struct Holds {
+    /// Whether anything has happened that can hold a definition.
+    pub are_possible: bool,
     /// When each tick was sent to the source. No hold that follows it began earlier.
     begun: BTreeMap<Tick, f64>,
     /// The last tick before a hold that awaits an operator.
@@ -29,14 +31,14 @@ impl Holds {
         self.before_operator = Some(self.last_begun());
     }
 
-    fn last_begun(&self) -> Tick {
+    pub fn last_begun(&self) -> Tick {
         self.begun.keys().next_back().copied().unwrap_or(0)
     }
 
     /// Whether a hold that follows this tick can be overdue by now.
     pub fn may_be_overdue(&self, tick: Tick, seconds: f64) -> bool {
         Some(tick) <= self.before_operator
-            || seconds - self.begun.get(&tick).unwrap_or(&0.0) >= PATIENCE_SECONDS
+            || self.are_possible && seconds - self.begun.get(&tick).unwrap_or(&0.0) >= PATIENCE_SECONDS
     }
 
     /// Whether an overdue checkpoint at `tick` may list just these teams, to a tablet that `had` some.

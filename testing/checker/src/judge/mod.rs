@@ -38,6 +38,7 @@ type Breaches = Vec<(Promise, String)>;
 /// Reads the record twice. An error means that the record proves nothing, not that a promise was broken.
 pub fn judge<I: Iterator<Item = Result<Entry>>>(read: impl Fn() -> Result<I>) -> Result<Verdict> {
     let mut judge = Judge { oracle: Oracle::build(read()?)?, ..Judge::default() };
+    judge.holds.are_possible = judge.oracle.migrates;
     let mut tablets = BTreeMap::new();
     for entry in read()? {
         judge.hear(entry?, &mut tablets);
@@ -59,6 +60,8 @@ struct Judge {
     verdict: Verdict,
     seconds: f64,
     allows_resets: bool,
+    /// In the order in which they were first listed: each bookmark, its history, and the last tick begun by then.
+    bookmarks: Vec<(Arc<str>, Arc<str>, Tick)>,
     /// What the names of the teams' buckets have begun with.
     team_prefixes: HashSet<String>,
 }
@@ -138,7 +141,9 @@ impl Judge {
                 let breach = tablet.writes.grant(number).err().map(|what| (Promise::WriteCheckpoints, what));
                 self.blame(id, tablet, breach);
             }
-            Event::ResetsAllowed => self.allows_resets = true,
+            Event::HoldsAllowed => self.holds.are_possible = true,
+            // So are restores, which can cost the slot.
+            Event::ResetsAllowed => (self.allows_resets, self.holds.are_possible) = (true, true),
             Event::Note(note) => self.verdict.periods.push(self.pace.turn(note, seconds)),
             Event::Ended { source } => {
                 self.verdict.periods.push(self.pace.turn(String::new(), seconds));
@@ -193,10 +198,21 @@ impl Judge {
         breaches
     }
 
-    /// Ids can be used again only once Postgres has gone back, and then under another bookmark. `None` while two are listed.
-    fn history_of(&self, checkpoint: &Checkpoint) -> Option<Arc<str>> {
-        let mut bookmarks = checkpoint.bookmarks().filter(|_| self.oracle.has_rewinds());
-        Some(bookmarks.next().cloned().unwrap_or_default()).filter(|_| bookmarks.next().is_none())
+    /// Ids can be used again only under a new bookmark, and if both the nodes and Postgres may have gone back since the last.
+    /// `None` while two are listed.
+    fn history_of(&mut self, checkpoint: &Checkpoint) -> Option<Arc<str>> {
+        let mut listed = checkpoint.bookmarks();
+        let bookmark =
+            Some(listed.next().cloned().unwrap_or_default()).filter(|_| listed.next().is_none())?;
+        if let Some((_, history, _)) = self.bookmarks.iter().rfind(|(known, ..)| *known == bookmark) {
+            return Some(history.clone());
+        }
+        let now = self.holds.last_begun();
+        let may_be_lost = |since| self.allows_resets && self.oracle.may_have_rewound(since, now);
+        let last = self.bookmarks.last().filter(|(.., since)| !may_be_lost(*since));
+        let history = last.map_or(&bookmark, |(_, history, _)| history).clone();
+        self.bookmarks.push((bookmark, history.clone(), now));
+        Some(history)
     }
 
     fn complete(&mut self, tablet: &mut Tablet, touched: HashSet<RowId>, breaches: &mut Breaches) {

@@ -46,9 +46,9 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    /// Whether Postgres ever lost a commit.
-    pub fn has_rewinds(&self) -> bool {
-        !self.rewinds.is_empty()
+    /// Whether Postgres can have lost a commit while these ticks were begun. The writer may find that out later.
+    pub fn may_have_rewound(&self, since: Tick, until: Tick) -> bool {
+        self.rewinds.iter().any(|&(found_at, to)| since <= found_at && to < until)
     }
 
     /// Fails if the record is not whole, or if its transactions do not lead to what Postgres held at the end.

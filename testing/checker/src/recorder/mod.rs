@@ -162,6 +162,11 @@ impl Recorder {
         self.run.progress.send_modify(|progress| progress.is_folding = true);
     }
 
+    /// From now on the judge grants what a hold allows.
+    pub fn allow_holds(&self) {
+        self.run.record.enter(Event::HoldsAllowed);
+    }
+
     /// Stops or resumes the random transactions. Returns once none is in flight.
     pub async fn set_writing(&self, is_writing: bool) {
         self.run.progress.send_modify(|progress| progress.is_writing = is_writing);

@@ -45,6 +45,9 @@ impl Rig {
     pub async fn inflict_together(&mut self, faults: &[Fault]) -> Result<()> {
         let name = faults.iter().map(|fault| format!("{fault:?}")).collect::<Vec<_>>().join(" + ");
         self.recorder.note(&name);
+        if faults.iter().any(|fault| fault.victims().is_none()) || Fault::may_reset_tablets(faults) {
+            self.recorder.allow_holds();
+        }
         let outcome = self.run_round(faults).await;
         outcome.with_context(|| format!("during {name}{}", self.evidence()))?;
         self.recorder.release_tablets();
@@ -65,6 +68,7 @@ impl Rig {
     }
 
     pub async fn drop_slot(&self) -> Result<()> {
+        self.recorder.allow_holds();
         wait_for("the slot to be free", async || self.postgres.sql(DROP_SLOT).ok().map(drop)).await
     }
 

@@ -216,13 +216,20 @@ async fn the_era_mark_of_the_first_release_is_passed_and_dropped() {
 async fn a_restore_beside_a_failover_that_lost_the_ceiling_is_in_doubt_each_time() {
     let mut rig = start().await;
     let (backup, before, standby) = (back_up(&rig), names(&rig), promoted_copy(&rig));
+    let mut used = vec![ancestry(&rig).current()];
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
     replace_source(&mut rig, standby);
     for _ in 0..2 {
         start_on(&mut rig, &backup);
+        let old = used.clone();
+        rig.at_every_checkpoint(move |it| {
+            let ancestry = it.ancestry();
+            assert!(!old.contains(&ancestry.current()) && ancestry.unmarked_through() < it.checkpoint);
+        });
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
         assert!(needs_bookmarks(&rig) && names(&rig) == before);
+        used.push(ancestry(&rig).current());
         rig.stop().await;
     }
 }
