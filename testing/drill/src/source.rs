@@ -242,6 +242,11 @@ impl Source {
         self.next_era();
     }
 
+    /// From the next cold start on, a position past this point counts only with a bookmark.
+    pub fn doubt(&mut self) {
+        AncestryEntry::Doubt { after: self.batch.last_id() }.append_to(&mut self.batch);
+    }
+
     /// A cold start that loses nothing.
     pub fn fork(&mut self, branch: Branch) {
         AncestryEntry::Fork { branch, after: self.batch.last_id() }.append_to(&mut self.batch);

@@ -3,7 +3,8 @@
 use bucketsync_client::Mode;
 use bucketsync_disk::FileSet;
 use bucketsync_drill::{ColdStart, Key, Reader, Replica, Source, import};
-use bucketsync_model::Branch;
+use bucketsync_model::{Branch, WireId};
+use bucketsync_wire::StreamRequest;
 
 const ROWS: u32 = 30;
 
@@ -109,4 +110,47 @@ fn a_copy_from_another_branch_ends_streams_although_it_has_their_ids() {
     let ended = reader.read(usize::MAX, &source).unwrap_err();
     assert_eq!(ended.to_string(), bucketsync_stream::Error::Rewound.to_string());
     assert_eq!(reader.sync(&replica.hub, &source).unwrap().resets, 1);
+}
+
+fn bookmark_position(reader: &Reader) -> Option<WireId> {
+    let request: StreamRequest = serde_json::from_slice(&reader.tablet.clone().connect()).unwrap();
+    request.buckets.iter().find(|it| Branch::of_bookmark(&it.name).is_some()).map(|it| it.after)
+}
+
+#[test]
+fn a_bookmark_is_withheld_only_while_positions_count_without_one() {
+    let (mut source, replica, mut reader) = world();
+    cut_after(3, &mut reader, &replica, &source);
+    assert!(bookmark_position(&reader).is_some());
+    replica.hub.withhold_bookmarks(true);
+    cut_after(3, &mut reader, &replica, &source);
+    let puts = reader.counters().puts + reader.sync(&replica.hub, &source).unwrap().puts;
+    assert_eq!((bookmark_position(&reader), puts), (None, ROWS.into()));
+
+    source.doubt();
+    source.fork(Branch(2));
+    source.put(Key::Item(0), 0);
+    source.publish();
+    replica.catch_up(&source);
+    assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(source.published()));
+    for _ in 0..2 {
+        assert_eq!(reader.sync(&replica.hub, &source).unwrap().puts, 0);
+    }
+}
+
+/// A partial completion must not cover the bookmark while a less urgent bucket may still need a MOVE of it.
+#[test]
+fn the_bookmark_never_goes_back_for_a_tablet_that_gains_a_less_urgent_bucket() {
+    let ((mut source, replica, _), mut reader) = (world(), Reader::new(2, Mode::Full));
+    reader.sync(&replica.hub, &source).unwrap();
+    source.put(Key::Alert(0), 0);
+    source.enrol(2, [0]);
+    source.publish();
+    replica.catch_up(&source);
+    let mut positions = Vec::new();
+    while reader.read(1, &source).unwrap().is_none() {
+        positions.push(bookmark_position(&reader).unwrap());
+    }
+    positions.dedup();
+    assert!(positions.len() > 1 && positions.is_sorted(), "{positions:?}");
 }

@@ -1,8 +1,9 @@
 //! Held definitions: who waits, and what they get afterwards.
 
 use bucketsync_client::Mode;
-use bucketsync_drill::{Key, Reader, Replica, Source};
-use bucketsync_model::{Event, HoldKind, Holds, bucket_prefix};
+use bucketsync_disk::FileSet;
+use bucketsync_drill::{ColdStart, Key, Reader, Replica, Source, import};
+use bucketsync_model::{Branch, Event, HoldKind, Holds, bucket_prefix};
 use futures::FutureExt;
 
 const MEMBER: u32 = 0;
@@ -181,5 +182,82 @@ fn a_revocation_waits_for_the_rest_of_its_commit_until_this_very_hold_is_overdue
     }
     assert!(member.session.as_mut().unwrap().schedule_review());
     assert_eq!(member.read_unjudged(usize::MAX).unwrap(), Some(before));
+    assert_eq!(Vec::from_iter(member.tablet.rows().map(|(row, _)| &*row.table)), ["alerts"]);
+}
+
+/// Its position in the held bucket is from the lost history and does not count, but it still shows that bucket's rows.
+#[test]
+fn a_revocation_after_a_restore_empties_no_granted_table() {
+    let (mut source, replica, [mut member, _]) = world();
+    raise_alert(&mut source, &replica);
+    assert_goes_on(&mut member, &source);
+    let alerts = [source.alerts_prefix().to_owned()];
+    hold(&mut source, &alerts);
+    source.publish();
+    let backup = source.back_up();
+    hold(&mut source, &[]);
+    raise_alert(&mut source, &replica);
+    member.tablet.take_counters();
+    assert_eq!((member.read(2, &source).unwrap(), member.counters().puts), (None, 1));
+
+    source.restore(backup, ColdStart::Forks(Branch(1)));
+    source.delete(Key::Member { user: MEMBER, id: 0 });
+    source.next_era();
+    let replica = Replica::new(Replica::tiny_pages());
+    raise_alert(&mut source, &replica);
+    report(&source, &replica, HoldKind::AwaitsOperator);
+    member.connect(&replica.hub).unwrap();
+    member.read_unjudged(usize::MAX).unwrap();
+    assert!(member.tablet.rows().any(|(row, _)| &*row.table == "alerts"));
+}
+
+/// The lost history's hold awaited an operator, at a checkpoint that the new history has yet to reach.
+#[test]
+fn a_replica_forgets_what_the_leader_of_a_lost_history_said_of_a_hold() {
+    let (mut source, replica, [mut member, _]) = world();
+    let (before, backup) = (source.published(), source.back_up());
+    hold_lists(&mut source);
+    source.next_era();
+    raise_alert(&mut source, &replica);
+    report(&source, &replica, HoldKind::AwaitsOperator);
+
+    source.restore(backup, ColdStart::Forks(Branch(1)));
+    let voter = Replica::new(Replica::tiny_pages());
+    voter.catch_up(&source);
+    import(&replica.store, &voter.store.export().unwrap().1).unwrap();
+    member.sync(&replica.hub, &source).unwrap();
+    hold_lists(&mut source);
+    source.enrol(MEMBER, [1]);
+    raise_alert(&mut source, &replica);
+    assert_waits(&mut member);
+    member.session.as_mut().unwrap().schedule_review();
+    assert_waits(&mut member);
+
+    report(&source, &replica, HoldKind::Overdue);
+    assert!(member.session.as_mut().unwrap().schedule_review());
+    assert!(member.read_unjudged(usize::MAX).unwrap() > Some(before));
+    assert_eq!(member.tablet.rows().count(), 0);
+}
+
+#[test]
+fn a_fallback_from_before_a_loss_serves_only_to_revoke() {
+    let (mut source, replica, [mut member, _]) = world();
+    raise_alert(&mut source, &replica);
+    assert_goes_on(&mut member, &source);
+    let backup = source.back_up();
+    source.restore(backup, ColdStart::Silent);
+    hold_lists(&mut source);
+    source.event(Event::ConfirmIncarnation { incarnation: 1, lost_before: Some(source.published()) });
+    raise_alert(&mut source, &replica);
+    report(&source, &replica, HoldKind::Overdue);
+    for mut reader in [Reader::new(MEMBER, Mode::Full), member.twin()] {
+        reader.connect(&replica.hub).unwrap();
+        assert_waits(&mut reader);
+    }
+
+    source.enrol(MEMBER, [1]);
+    raise_alert(&mut source, &replica);
+    member.connect(&replica.hub).unwrap();
+    assert!(member.read_unjudged(usize::MAX).unwrap().is_some());
     assert_eq!(Vec::from_iter(member.tablet.rows().map(|(row, _)| &*row.table)), ["alerts"]);
 }

@@ -1,4 +1,4 @@
-//! Tells the leader's ingest if its term began with no node of release 0.3, which serves tablets without bookmarks.
+//! Looks out for nodes of release 0.3, which know no bookmarks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +10,31 @@ use super::Node;
 
 /// Between looks for the term's ingest, which starts at the same moment.
 const PAUSE: Duration = Duration::from_millis(5);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Asks once a term. A later answer could miss a node that had served, and has been upgraded since. Never returns.
+/// Never returns.
 pub async fn track(node: &Arc<Node>) {
+    tokio::join!(tell_ingest(node), withhold_bookmarks(node));
+}
+
+/// Once a cluster has lost checkpoints, an old node takes each bookmark for a lost position, and has an era opened for it.
+async fn withhold_bookmarks(node: &Node) {
+    _ = node.cluster.in_sync().wait_for(|is_in_sync| *is_in_sync).await;
+    loop {
+        if node.hub.store().lost_before().is_some() {
+            let has_old_node = node.cluster.revisions().await.values().any(|revision| *revision == Some(0));
+            node.hub.withhold_bookmarks(has_old_node);
+            if !has_old_node {
+                return;
+            }
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+/// Tells the leader's ingest if its term began with no old node. A later answer could miss one that had served, and has
+/// been upgraded since.
+async fn tell_ingest(node: &Node) {
     let mut leadership = node.cluster.leadership();
     loop {
         let next = leadership.wait_for(|leader| leader.as_ref().is_some_and(|leader| !leader.is_ended()));

@@ -16,6 +16,9 @@ pub struct Checkpoint {
     pub catalog: Arc<Catalog>,
     pub holds: Arc<Holds>,
     pub write_floor: WriteFloor,
+    /// Whether later ones without its hold may have been published, and lost.
+    #[serde(default)]
+    pub precedes_loss: bool,
 }
 
 /// The last checkpoint before each hold, oldest first. One of them may have holds itself, and then the last checkpoints
@@ -38,6 +41,11 @@ impl Fallbacks {
 
     pub fn read(&self, prefix: &str) -> bool {
         self.0.iter().any(|fallback| fallback.catalog.prefixes.values().any(|it| it == prefix))
+    }
+
+    /// A cold start has caught up with checkpoints that it may have lost.
+    pub fn note_loss(&mut self) {
+        self.0.iter_mut().for_each(|fallback| fallback.precedes_loss = true);
     }
 
     /// The checkpoint after `previous` has these `holds`.
@@ -67,9 +75,14 @@ mod tests {
         let holds = |at: usize| Holds(history[at].chars().map(String::from).collect());
         let mut fallbacks = Fallbacks::default();
         for at in 1..history.len() {
-            let (catalog, write_floor) = Default::default();
-            let previous =
-                Checkpoint { id: OpId(at as u64 - 1), catalog, holds: holds(at - 1).into(), write_floor };
+            let (catalog, write_floor, precedes_loss) = Default::default();
+            let previous = Checkpoint {
+                id: OpId(at as u64 - 1),
+                catalog,
+                holds: holds(at - 1).into(),
+                write_floor,
+                precedes_loss,
+            };
             fallbacks.update(Some(previous), &holds(at));
         }
         fallbacks.ids().map(|id| id.0).collect()

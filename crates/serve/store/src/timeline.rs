@@ -113,7 +113,10 @@ impl Timeline {
                 Event::DropBuckets { prefix } => self.dropped.push(prefix),
                 Event::ConfirmIncarnation { incarnation, lost_before } => {
                     (self.confirmed_incarnation, self.confirmed_at) = (Some(incarnation), self.published);
-                    self.lost_before = self.lost_before.max(lost_before);
+                    if lost_before > self.lost_before {
+                        self.lost_before = lost_before;
+                        self.fallbacks.note_loss();
+                    }
                 }
                 Event::RaiseWriteFloor(floor) => self.write_floor = floor,
             }
@@ -124,7 +127,13 @@ impl Timeline {
     /// `None` before the first catalog.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let (catalog, holds) = (self.catalog.clone()?, self.holds.clone().unwrap_or_default());
-        Some(Checkpoint { id: self.published, catalog, holds, write_floor: self.write_floor })
+        Some(Checkpoint {
+            id: self.published,
+            catalog,
+            holds,
+            write_floor: self.write_floor,
+            precedes_loss: false,
+        })
     }
 
     /// Just before the unpublished events take effect.

@@ -46,7 +46,9 @@ impl Announcement<'_> {
         };
         let (moved_from, has_new_count) = (bookmark.move_early(checkpoint), bookmark.mark_told());
         if news != News::Everything {
-            entries.extend(has_new_count.then(|| bookmark.entry()));
+            if bookmark.rank_after(&entries) || has_new_count {
+                entries.extend(bookmark.entry());
+            }
             write_diff(body, &entries, lost);
             moved_from.inspect(|from| bookmark.send_move(*from, body));
             return true;
@@ -55,8 +57,10 @@ impl Announcement<'_> {
         bookmark.rank_among(&entries);
         let Handover { old_bookmark, doubted } = bookmark.take_handover();
         let withheld: Vec<_> = entries.extract_if(.., |it| doubted.contains_key(it.bucket)).collect();
-        entries.push(bookmark.entry());
-        entries.extend(old_bookmark.as_deref().map(|bucket| BucketEntry { bucket, ..bookmark.entry() }));
+        entries.extend(bookmark.entry());
+        entries.extend(
+            old_bookmark.as_deref().zip(bookmark.entry()).map(|(bucket, new)| BucketEntry { bucket, ..new }),
+        );
         write_whole(body, last_op_id, write_checkpoint, &entries, grants);
         moved_from.inspect(|from| bookmark.send_move(*from, body));
         if old_bookmark.is_some() || !withheld.is_empty() {

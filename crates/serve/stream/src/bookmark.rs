@@ -56,6 +56,8 @@ pub(crate) struct Bookmark {
     told_count: u32,
     priority: u8,
     is_terse: bool,
+    /// Whether checkpoints leave it out, until the next cold start.
+    is_withheld: bool,
     aimed_at: Option<OpId>,
     handover: Option<Box<Handover>>,
 }
@@ -91,6 +93,7 @@ impl Bookmark {
             told_count: 0,
             priority: DEFAULT_PRIORITY,
             is_terse,
+            is_withheld: false,
             aimed_at: is_aim_known.then_some(newest),
             handover: is_needed.then(|| Box::new(handover)),
             history,
@@ -103,6 +106,19 @@ impl Bookmark {
         self.aimed_at
     }
 
+    /// The buckets whose rows the tablet shows, although its positions in them do not count.
+    pub fn doubted(&self) -> impl Iterator<Item = &String> {
+        self.handover.iter().flat_map(|it| it.doubted.keys())
+    }
+
+    /// Serves the tablet with no bookmark, as release 0.3 does, unless its positions would then not count.
+    pub fn withhold(&mut self) {
+        if self.history.ancestry.unmarked_through() == OpId::MAX {
+            (self.is_withheld, self.place, self.count) = (true, Place::default(), 0);
+            self.handover.iter_mut().for_each(|it| it.old_bookmark = None);
+        }
+    }
+
     pub fn history(&self) -> &History {
         &self.history
     }
@@ -111,6 +127,7 @@ impl Bookmark {
     pub fn follow(&mut self, history: Arc<History>) -> bool {
         let earlier = std::mem::replace(&mut self.history, history);
         let is_new = earlier.bookmark != self.history.bookmark;
+        self.is_withheld &= !is_new;
         if is_new && std::mem::take(&mut self.place) != Place::default() {
             self.handover.get_or_insert_default().old_bookmark = Some(earlier.bookmark.clone());
             self.count = 0;
@@ -125,6 +142,15 @@ impl Bookmark {
     /// Shares the priority of the least urgent of these, so that an app sees no priority that its config lacks.
     pub fn rank_among(&mut self, entries: &[BucketEntry]) {
         self.priority = entries.iter().map(|it| it.priority.unwrap_or(DEFAULT_PRIORITY)).max().unwrap_or(0);
+    }
+
+    /// The same for a diff's entries. A partial completion must not move the bookmark while a MOVE may still follow. Returns
+    /// whether its priority has changed.
+    pub fn rank_after(&mut self, entries: &[BucketEntry]) -> bool {
+        let before = self.priority;
+        self.rank_among(entries);
+        self.priority = self.priority.max(before);
+        self.priority != before
     }
 
     /// Moves a bookmark that is new, or whose tablet is in the middle of a download, so that the announcement counts that op.
@@ -143,7 +169,7 @@ impl Bookmark {
 
     /// Returns where it was, if it has moved.
     fn move_to(&mut self, aim: OpId) -> Option<Place> {
-        (aim > self.place.aim).then(|| {
+        (aim > self.place.aim && !self.is_withheld).then(|| {
             self.count = (self.count + 1).min(Era::LAST.0);
             std::mem::replace(&mut self.place, Place { aim, unfinished_count: self.count })
         })
@@ -164,15 +190,16 @@ impl Bookmark {
         std::mem::replace(&mut self.told_count, self.count) != self.count
     }
 
-    pub fn entry(&self) -> BucketEntry<'_> {
-        BucketEntry {
+    /// `None` while it is withheld.
+    pub fn entry(&self) -> Option<BucketEntry<'_>> {
+        (!self.is_withheld).then(|| BucketEntry {
             bucket: &self.history.bookmark,
             checksum: Checksum(0),
             count: self.count.into(),
             priority: Some(self.priority).filter(|&priority| !self.is_terse || priority != DEFAULT_PRIORITY),
             subscriptions: &[],
             live: None,
-        }
+        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! What all of a node's sessions share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_rules::JsonObject;
 use bucketsync_store::Store;
@@ -55,6 +57,7 @@ pub struct Hub {
     pub(crate) rules: RuleCache,
     pub(crate) holds: RwLock<HoldReport>,
     pub(crate) histories: HistoryCache,
+    pub(crate) withholds_bookmarks: AtomicBool,
     pub(crate) lookups: Arc<SharedLookups>,
 }
 
@@ -69,6 +72,7 @@ impl Hub {
             rules: RuleCache::default(),
             holds: RwLock::default(),
             histories: HistoryCache::default(),
+            withholds_bookmarks: false.into(),
         })
     }
 
@@ -94,6 +98,11 @@ impl Hub {
     pub fn cached_history(&self) -> Option<Arc<History>> {
         let (rewinds, confirmed_at) = (self.store.rewinds(), self.store.snapshot().confirmed_at());
         self.histories.get(rewinds, confirmed_at)
+    }
+
+    /// While this is set, new streams get no bookmark if their positions count without one.
+    pub fn withhold_bookmarks(&self, withholds: bool) {
+        self.withholds_bookmarks.store(withholds, Relaxed);
     }
 
     pub fn store(&self) -> &Arc<Store> {

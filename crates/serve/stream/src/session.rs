@@ -92,6 +92,9 @@ impl Session {
             completed: None,
             completed_config: 0,
         };
+        if session.following.hub.withholds_bookmarks.load(Relaxed) {
+            session.bookmark.withhold();
+        }
         session.aim(true)?;
         Ok(session)
     }
@@ -388,7 +391,8 @@ impl Session {
     fn fall_back(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
         let Self { following, grants, buckets, .. } = self;
         let Some(hold) = self.hold.as_mut().filter(|hold| hold.is_due) else { return Ok(None) };
-        let Some(review) = hold.review(&following.hub, grants, buckets) else { return Ok(None) };
+        let Some(mut review) = hold.review(&following.hub, grants, buckets) else { return Ok(None) };
+        review.doubted.extend(self.bookmark.doubted().cloned());
         let (announced, carried) = self.announced.unzip();
         let claimed = || Aim::Claimed(self.bookmark.aimed_at().unwrap_or(OpId::MAX));
         let offer = review.offer(announced.map_or_else(claimed, Aim::Announced))?;

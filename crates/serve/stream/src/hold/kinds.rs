@@ -10,6 +10,8 @@ use crate::Hub;
 
 #[derive(Default)]
 pub(crate) struct HoldReport {
+    /// The store's, since a report says nothing of another history.
+    rewinds: u64,
     checkpoint: OpId,
     kinds: BTreeMap<String, HoldKind>,
 }
@@ -17,9 +19,9 @@ pub(crate) struct HoldReport {
 impl Hub {
     /// Takes the kind of each held prefix from a leader whose last checkpoint is this one.
     pub fn report_holds(&self, checkpoint: OpId, kinds: BTreeMap<String, HoldKind>) {
-        let mut report = self.holds.write();
-        if checkpoint >= report.checkpoint {
-            *report = HoldReport { checkpoint, kinds };
+        let (mut report, rewinds) = (self.holds.write(), self.store().rewinds());
+        if (rewinds, checkpoint) >= (report.rewinds, report.checkpoint) {
+            *report = HoldReport { rewinds, checkpoint, kinds };
         }
     }
 
@@ -27,7 +29,11 @@ impl Hub {
         let (report, snapshot) = (self.holds.read(), self.store().snapshot());
         let mut later = snapshot.fallbacks().iter().filter(|it| it.id >= report.checkpoint);
         let has_begun_since = later.any(|it| !it.holds.covers(prefix));
-        report.kinds.get(prefix).copied().filter(|_| !has_begun_since)
+        report
+            .kinds
+            .get(prefix)
+            .copied()
+            .filter(|_| !has_begun_since && report.rewinds == self.store().rewinds())
     }
 }
 

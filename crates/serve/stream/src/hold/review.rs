@@ -29,6 +29,8 @@ pub(crate) struct Review<'a> {
     pub(super) kinds: Kinds,
     /// In each bucket that the tablet has.
     positions: BTreeMap<String, TabletPosition>,
+    /// The buckets that it has from a lost history. It shows their rows, and must download them again.
+    pub doubted: BTreeSet<String>,
 }
 
 /// The latest checkpoint that a tablet has aimed at.
@@ -68,7 +70,8 @@ impl<'a> Review<'a> {
         let (view, fallbacks) = (snapshot.view(), snapshot.fallbacks().to_vec());
         drop(snapshot);
         let kinds = Kinds::new(hub, &newest.holds, |it| buckets.any_has(it) || grants.may_look_up(it));
-        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions: buckets.positions() })
+        let (positions, doubted) = (buckets.positions(), BTreeSet::new());
+        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions, doubted })
     }
 
     /// `None` if the tablet has to wait.
@@ -102,8 +105,10 @@ impl<'a> Review<'a> {
 
         let (mut buckets, mut heads) = (Vec::new(), BTreeMap::new());
         let (mut loses, mut withholds) = (false, !unread.is_empty());
+        // A lost checkpoint may have taken away rows and grants that this one has. So it serves only to revoke.
+        let most = if at.precedes_loss { Access::Keep } else { Access::Granted };
         for bucket in granted {
-            let access = judge.access(bucket.definition, &bucket.parameters);
+            let access = judge.access(bucket.definition, &bucket.parameters).min(most);
             if access == Access::Lost {
                 loses = true;
                 continue;
@@ -114,7 +119,7 @@ impl<'a> Review<'a> {
                     heads.insert(name, head);
                     buckets.push(bucket);
                 }
-                None if self.has_ops_of(&name) => return Ok(None),
+                None if self.shows(&name) => return Ok(None),
                 None => withholds = true,
             }
         }
@@ -122,8 +127,9 @@ impl<'a> Review<'a> {
         // The tablet deletes these. Any that this checkpoint may grant, or knows by another name, must be lost.
         let undecided = grants.querier().granted_through(&rules.plan, |it| unread.contains(&it));
         // One that was cut off just after it deleted a lost bucket still shows the rows.
-        let mut revokes = loses && !self.positions.is_empty();
-        for name in self.positions.keys().filter(|name| !heads.contains_key(*name) && self.has_ops_of(name)) {
+        let mut revokes = loses && !(self.positions.is_empty() && self.doubted.is_empty());
+        let names = self.positions.keys().chain(&self.doubted);
+        for name in names.filter(|name| !heads.contains_key(*name) && self.shows(name)) {
             let definition = rules.definition_of(bucket_prefix(name));
             let is_lost = match definition {
                 Some(it) => judge.access(it, rules.parameters(it, name)) == Access::Lost,
@@ -134,7 +140,8 @@ impl<'a> Review<'a> {
             }
             revokes |= is_lost;
         }
-        if withholds && !revokes || (loses || withholds) && !self.is_overdue() {
+        let only_revokes = withholds || at.precedes_loss;
+        if only_revokes && !revokes || (loses || only_revokes) && !self.is_overdue() {
             return Ok(None);
         }
         if matches!(aim, Aim::Claimed(_))
@@ -170,6 +177,10 @@ impl<'a> Review<'a> {
         let position = self.positions.get(name).unwrap_or(&TabletPosition::EMPTY);
         let may_send = access == Access::Granted || access == Access::Finish && self.has_ops_of(name);
         Ok(head.filter(|head| may_send || head.live_rows == 0 || position.has(head)))
+    }
+
+    fn shows(&self, name: &str) -> bool {
+        self.has_ops_of(name) || self.doubted.contains(name)
     }
 
     fn has_ops_of(&self, name: &str) -> bool {
