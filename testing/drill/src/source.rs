@@ -116,6 +116,7 @@ impl Source {
             definitions.map(|(at, definition)| format!("{}#{at}", definition.name)).collect();
         let fingerprints = plan.definitions().iter().map(|definition| definition.fingerprint);
         let catalog = Catalog {
+            joins: plan.joins(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

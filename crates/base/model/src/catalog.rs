@@ -24,6 +24,35 @@ pub struct Catalog {
     pub language_revision: u32,
     /// The name prefix of each of its definitions, lookups included.
     pub prefixes: BTreeMap<Fingerprint, String>,
+    #[serde(default, skip_serializing_if = "Joins::is_empty")]
+    pub joins: Joins,
+}
+
+/// The joins of a config that ingest keeps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joins {
+    /// The names of the streams that have any.
+    pub streams: BTreeSet<String>,
+    /// For each definition whose contents depend on others, those others.
+    pub links: BTreeMap<Fingerprint, BTreeSet<Fingerprint>>,
+}
+
+impl Joins {
+    pub fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
+    /// Adds to `definitions` all that depend on them.
+    pub fn add_dependents(&self, definitions: &mut BTreeSet<Fingerprint>) {
+        let mut known = 0;
+        while std::mem::replace(&mut known, definitions.len()) < definitions.len() {
+            for (dependent, links) in &self.links {
+                if !links.is_disjoint(definitions) {
+                    definitions.insert(*dependent);
+                }
+            }
+        }
+    }
 }
 
 /// The prefixes of the held definitions: those whose buckets, at this checkpoint, may not be a state that the source

@@ -7,15 +7,17 @@ pub mod codec;
 pub mod filter;
 mod id;
 mod op;
+mod period;
 mod sum;
 mod value;
 mod write_checkpoint;
 
 pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, fenced_incarnation};
 pub use batch::{Batch, BatchBuilder, Event};
-pub use catalog::{Catalog, Fingerprint, HoldKind, Holds, bucket_prefix};
+pub use catalog::{Catalog, Fingerprint, HoldKind, Holds, Joins, bucket_prefix};
 pub use id::{Era, OpId, WireId};
 pub use op::{Change, Op, Replaced, Row, WireOp};
+pub use period::Period;
 pub use sum::{Checksum, Digest};
 pub use value::Value;
 pub use write_checkpoint::{

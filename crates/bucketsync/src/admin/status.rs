@@ -44,6 +44,9 @@ pub struct Report {
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
+    /// Which streams would cost tablets much less if ingest joined them.
+    #[serde(default)]
+    pub joins_that_would_pay: Vec<String>,
 }
 
 impl Report {
@@ -64,6 +67,7 @@ impl Report {
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
             lockouts: node.server.lockouts(),
+            joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
     }
 }
@@ -127,7 +131,8 @@ pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<Statu
     let history = if detail { node.history.samples() } else { Vec::new() };
     let buckets = if detail { Some(rankings(&node).await) } else { None };
     let problems = problems(&own, source.as_ref(), &nodes);
-    let warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
+    let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
+    warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
     Json(Status { problems, warnings, own, source, nodes, history, buckets })
 }
 

@@ -51,7 +51,7 @@ impl Ingest {
     pub async fn request_here(&self, request: Request) -> Result<Reply, Refusal> {
         let handle = self.local().ok_or(Refusal::NotLeader)?;
         if let Some(config) = language::proposed_config(&request) {
-            language::check(&self.cluster, config.to_owned()).boxed().await?;
+            language::check(&self.cluster, &handle, config.to_owned()).boxed().await?;
         }
         handle.request(request).await
     }

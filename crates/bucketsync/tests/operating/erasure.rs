@@ -240,3 +240,22 @@ async fn a_purge_of_the_row_index_that_fell_due_while_the_node_was_down_is_made_
     node.start().unwrap();
     wait_for("a purge", async || (!places(node, &secret).contains("index")).then_some(())).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_drafts_and_links_of_a_join_leave_every_file() {
+    let (postgres, [parent, child]) = (postgres(), [(); 2].map(|()| secret()));
+    let query = "SELECT * FROM jobs WHERE id IN (SELECT id FROM notices WHERE title = auth.user_id())";
+    let config = format!("config: {{edition: 3}}\nstreams: {{s: {{query: '{query}'}}}}");
+    postgres.sql(&format!("UPDATE notices SET title = '{parent}' WHERE id = 1")).unwrap();
+    postgres.sql(&format!("UPDATE jobs SET title = '{child}' WHERE id IN (2, 9)")).unwrap();
+    let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+    let node = cluster.node(0);
+    node.admin(&["erase"]).await.unwrap();
+    assert!([&parent, &child].iter().all(|it| places(node, it).contains("index")));
+
+    postgres.sql("DELETE FROM notices WHERE id = 1; DELETE FROM jobs WHERE id IN (2, 9)").unwrap();
+    node.admin(&["erase"]).await.unwrap();
+    // The store keeps the name of an emptied bucket.
+    assert!(!places(node, &parent).contains("index"));
+    assert_eq!(places(node, &child), BTreeSet::new());
+}

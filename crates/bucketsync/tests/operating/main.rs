@@ -8,6 +8,7 @@ mod damage;
 mod deploys;
 mod erasure;
 mod explain;
+mod joins;
 mod lifecycle;
 mod manual;
 mod moves;

@@ -31,10 +31,10 @@ const UNBLOCKED: &str =
     "NOT EXISTS (SELECT 1 FROM blocks WHERE blocks.unit = jobs.unit AND blocks.who = auth.user_id())";
 
 /// Each as its table, id and title.
-type Rows = BTreeSet<[String; 3]>;
+pub type Rows = BTreeSet<[String; 3]>;
 
 /// Each fills a table of its own on the tablet.
-fn queries(conditions: &[&str]) -> Vec<(String, String)> {
+pub fn queries(conditions: &[&str]) -> Vec<(String, String)> {
     let queries = conditions.iter().enumerate().map(|(nth, condition)| {
         let query =
             format!("SELECT * FROM jobs AS q{nth} WHERE {}", condition.replace("jobs.", &format!("q{nth}.")));
@@ -43,22 +43,25 @@ fn queries(conditions: &[&str]) -> Vec<(String, String)> {
     queries.chain([("commits".into(), "SELECT * FROM commits".into())]).collect()
 }
 
-fn config(conditions: &[&str]) -> String {
+pub fn config(conditions: &[&str]) -> String {
     let queries = Vec::from_iter(queries(conditions).into_iter().map(|(_, query)| query));
     json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "queries": queries}}})
         .to_string()
 }
 
-async fn expected(postgres: &Postgres, conditions: &[&str]) -> Rows {
+pub fn rows_query(conditions: &[&str]) -> String {
     let parts = queries(conditions)
         .into_iter()
         .map(|(table, query)| format!("SELECT '{table}', id::text, title FROM ({query}) q"));
-    let query = Vec::from_iter(parts).join(" UNION ALL ").replace("auth.user_id()", "'ada'");
+    Vec::from_iter(parts).join(" UNION ALL ").replace("auth.user_id()", "'ada'")
+}
+
+pub async fn expected(postgres: &Postgres, conditions: &[&str]) -> Rows {
     postgres
         .client()
         .await
         .unwrap()
-        .query(&query, &[])
+        .query(&rows_query(conditions), &[])
         .await
         .unwrap()
         .iter()
@@ -67,22 +70,31 @@ async fn expected(postgres: &Postgres, conditions: &[&str]) -> Rows {
 }
 
 /// Ada's tablet, which goes to the next node whenever its stream ends.
-struct Follower {
-    device: Device,
-    connection: Option<Connection>,
+pub struct Follower {
+    pub device: Device,
+    pub connection: Option<Connection>,
     /// The commit and the rows of each checkpoint.
-    seen: Vec<(u32, Rows)>,
+    pub seen: Vec<(u32, Rows)>,
 }
 
 impl Follower {
-    fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster) -> Self {
         Self { device: Device::new(cluster), connection: None, seen: Vec::new() }
     }
 
-    async fn reach(&mut self, cluster: &Cluster, commit: u32) -> &Rows {
-        let mut urls = cluster.urls().into_iter().cycle().skip(commit as usize);
+    pub async fn reach(&mut self, cluster: &Cluster, commit: u32) -> &Rows {
+        self.follow_until(cluster, commit as usize, |last, _| last >= commit).await
+    }
+
+    pub async fn follow_until(
+        &mut self,
+        cluster: &Cluster,
+        first_node: usize,
+        is_done: impl Fn(u32, &Rows) -> bool,
+    ) -> &Rows {
+        let mut urls = cluster.urls().into_iter().cycle().skip(first_node);
         let follow = async {
-            while self.seen.last().is_none_or(|(last, _)| *last < commit) {
+            while self.seen.last().is_none_or(|(last, rows)| !is_done(*last, rows)) {
                 if let Some(connection) = &mut self.connection
                     && self.device.complete(connection).await.is_some()
                 {

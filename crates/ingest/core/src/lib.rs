@@ -24,6 +24,7 @@
 //! | Entries of the log | `writer` |
 //! | Questions that only read | `inspect`, `validate` |
 //! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity` |
+//! | Outputs that depend on other rows, or on the time | `placement` |
 //! | From tuples to outputs | `rows` |
 //! | Stored forms | `table`, `config`, `index` |
 //! | Plain data for the rest of the node | `api` |
@@ -38,6 +39,7 @@ mod identity;
 mod index;
 mod inspect;
 mod pipeline;
+mod placement;
 mod reconcile;
 mod recorder;
 mod rows;
@@ -69,6 +71,7 @@ pub use index::known_puts::KnownPuts;
 pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
     PassedOver, Preview, PreviewRequest, RowInBucket, RowReport, SAMPLED_TABLETS, SourceRow, TableGain,
+    Unplaced,
 };
 pub use recorder::OWNER_FIELD;
 pub use state::is_torn_down;

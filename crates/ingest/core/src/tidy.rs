@@ -10,6 +10,7 @@ use bucketsync_row_index::{Key, TableId, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::RowIndex;
+use crate::index::marks::Marks;
 use crate::index::record::{Kept, RowRecord};
 use crate::rows::layout::Layout;
 use crate::rows::rules::Rules;
@@ -38,7 +39,12 @@ impl Scan {
 
     pub fn finds(&self, key: Key, record: &RowRecord, index: &RowIndex) -> Result<bool> {
         Ok(tidied(record, &self.rules, self.is_tracked) != *record
+            || self.has_retired_drafts(record)?
             || self.fewer_values(record, || Ok(index.get(key.kept())?))?.is_some())
+    }
+
+    fn has_retired_drafts(&self, record: &RowRecord) -> Result<bool> {
+        Ok(Marks::decode(record.marks)?.drafted.iter().any(|(id, _)| self.rules.target(*id).is_none()))
     }
 
     /// The row's kept values that are still wanted, unless that is all of them.
@@ -86,6 +92,7 @@ impl Tidy {
         // The table may have been described again since the scan began.
         let now = Scan::of(self.scanning.expect("only a scan finds keys"), writer, rules);
         for key in keys {
+            writer.place_again(rules, key)?;
             let bytes = writer.get(key)?;
             let stored = RowRecord::decode(&bytes)?;
             let mut record = tidied(&stored, rules, now.is_tracked);
@@ -107,6 +114,7 @@ fn tidied<'a>(record: &RowRecord<'a>, rules: &Rules, is_tracked: bool) -> RowRec
         marks_key: record.marks_key && is_tracked,
         kept: record.kept.filter(|_| is_tracked),
         inputs: if is_tracked { record.inputs } else { &[] },
+        marks: record.marks,
         is_left_out: record.is_left_out && is_tracked,
         outputs: outputs.copied().collect(),
     }

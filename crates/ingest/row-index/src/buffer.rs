@@ -3,6 +3,7 @@
 //! Keys lie beside their values, and the table holds only a hash and a place for each. It is then small enough to stay in
 //! the processor's cache, and most probes, which are for absent keys, touch nothing else.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
@@ -17,6 +18,7 @@ const HEADER_BYTES: usize = 24;
 const MOVED: u32 = u32::MAX;
 /// What a key takes in the table, at its emptiest.
 const SLOT_BYTES_PER_KEY: usize = 16;
+const BYTES_PER_ORDERED_KEY: usize = 32;
 const LEAST_SLOTS: usize = 16;
 
 #[derive(Clone, Copy, Default)]
@@ -33,6 +35,8 @@ pub struct Buffer {
     items: Vec<u8>,
     len: usize,
     hasher: RandomState,
+    /// Its keys of the ordered index, whose ranges are read too often to search every item.
+    ordered: BTreeSet<Key>,
 }
 
 impl Buffer {
@@ -101,7 +105,12 @@ impl Buffer {
         let hash = self.hash(key);
         let (place, len) = (self.find(key, hash), value.len() as u32);
         match self.slots[place] {
-            Slot { hash: 0, .. } => self.len += 1,
+            Slot { hash: 0, .. } => {
+                self.len += 1;
+                if key.is_ordered() {
+                    self.ordered.insert(key);
+                }
+            }
             Slot { item, .. } if len <= self.header(item as usize).1 => {
                 self.set_len(item as usize, len);
                 return self.items[item as usize + HEADER_BYTES..][..value.len()].copy_from_slice(value);
@@ -137,11 +146,24 @@ impl Buffer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.len * SLOT_BYTES_PER_KEY + self.items.len()
+        self.len * SLOT_BYTES_PER_KEY + self.ordered.len() * BYTES_PER_ORDERED_KEY + self.items.len()
+    }
+
+    /// Its keys in a range of the ordered index, with their values.
+    pub fn ordered(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &[u8])> {
+        self.ordered.range(keys).filter_map(|&key| Some((key, self.get(key)?)))
+    }
+
+    /// The start of a range of the ordered index, in which it has no more than `most` keys.
+    pub fn narrow(&self, keys: RangeInclusive<Key>, most: usize) -> RangeInclusive<Key> {
+        *keys.start()..=*self.ordered.range(keys.clone()).nth(most - 1).unwrap_or(keys.end())
     }
 
     /// Each key and its value, in order.
     pub fn sorted(&self, keys: &RangeInclusive<Key>) -> Vec<(Key, &[u8])> {
+        if keys.start().is_ordered() && keys.end().is_ordered() {
+            return self.ordered(keys.clone()).collect();
+        }
         let (mut entries, mut item) = (Vec::with_capacity(if *keys == Key::ALL { self.len } else { 0 }), 0);
         while item < self.items.len() {
             let (key, room, len) = self.header(item);

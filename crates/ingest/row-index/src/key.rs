@@ -2,15 +2,18 @@
 //!
 //! A key is `kind (8 bits) | table (24) | row (96)`. A row whose identity is one integer is keyed by that
 //! integer, so that neighbours share blocks and subkeys are short. Any other is keyed by a seeded hash.
+//!
+//! The *ordered index* finds rows by a link that they read, or by the time at which they are due. Its keys are
+//! `kind (8) | link or time (56) | a hash of the row's key (64)`, and each has that row's key for a value.
 
 use std::ops::RangeInclusive;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use bucketsync_model::codec::{put_bytes, put_varint};
+use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_model::filter::Signature;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 const ROW_BITS: u32 = 96;
 const ROW_MASK: u128 = (1 << ROW_BITS) - 1;
@@ -19,6 +22,12 @@ const TABLE: u128 = 1 << 32;
 const CONFIG: u128 = 1 << 64;
 const RECORD: u128 = 1 << 120;
 const KEPT: u128 = 2 << 120;
+const DRAFTS: u128 = 3 << 120;
+const LINK: u128 = 4 << 120;
+const READER: u128 = 5 << 120;
+const DUE: u128 = 6 << 120;
+const WITHIN_KIND: u128 = (1 << 120) - 1;
+const ROW_HASH: u128 = u64::MAX as u128;
 /// A subkey only has to tell apart rows with the same bucket, type and id.
 const SUBKEY_HASH_BYTES: usize = 7;
 
@@ -51,6 +60,8 @@ pub struct Key(u128);
 impl Key {
     pub const PROGRESS: Self = Self(0);
     pub const STATE: Self = Self(1);
+    /// The links whose readers have yet to be placed again.
+    pub const CHANGED_LINKS: Self = Self(16);
     /// Where ingest describes each source table.
     pub const TABLES: RangeInclusive<Self> = Self(TABLE)..=Self(TABLE | u32::MAX as u128);
     /// Where ingest keeps the sync configs that have been active, by version.
@@ -83,6 +94,60 @@ impl Key {
     /// Where the large values of this record's row are.
     pub fn kept(self) -> Self {
         Self(self.0 & !RECORD | KEPT)
+    }
+
+    /// Where the outputs of this record's row are kept, if they may have to be placed again.
+    pub fn drafts(self) -> Self {
+        Self(self.0 & WITHIN_KIND | DRAFTS)
+    }
+
+    /// Where the rows are listed that a definition files under this key.
+    pub fn link(seed: u64, definition: u32, key: &str) -> Self {
+        let seed = xxh3_64_with_seed(&definition.to_le_bytes(), seed);
+        Self(xxh3_128_with_seed(key.as_bytes(), seed) & WITHIN_KIND | LINK)
+    }
+
+    /// A row's place among this link's [`Key::readers`].
+    pub fn reader(self, row: Self) -> Self {
+        Self(self.readers().start().0 | u128::from(xxh3_64_with_seed(&row.to_bytes(), self.0 as u64)))
+    }
+
+    /// Once in a long while, it has those of another link too.
+    pub fn readers(self) -> RangeInclusive<Self> {
+        let first = self.0 & WITHIN_KIND & !ROW_HASH | READER;
+        Self(first)..=Self(first | ROW_HASH)
+    }
+
+    /// The place of this record's row among those that are due at a time, in microseconds since 1970.
+    pub fn due(self, time: i64) -> Self {
+        Self(Self::due_in(time..=time).start().0 | u128::from(xxh3_64_with_seed(&self.to_bytes(), 0)))
+    }
+
+    /// All times after the year 4253 count as one.
+    pub fn due_in(times: RangeInclusive<i64>) -> RangeInclusive<Self> {
+        let first = |time: i64| DUE | (time.clamp(0, (1 << 56) - 1) as u128) << 64;
+        Self(first(*times.start()))..=Self(first(*times.end()) | ROW_HASH)
+    }
+
+    /// Of a key that [`Key::due`] gave.
+    pub fn due_time(self) -> i64 {
+        ((self.0 & WITHIN_KIND) >> 64) as i64
+    }
+
+    pub(crate) fn is_ordered(self) -> bool {
+        (READER..=DUE | WITHIN_KIND).contains(&self.0)
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_le_bytes()
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self(u128::from(reader.u64()?) | u128::from(reader.u64()?) << 64))
     }
 
     pub fn table(self) -> TableId {

@@ -341,6 +341,19 @@ impl RowIndex {
         std::iter::from_fn(move || next().transpose()).take_while_inclusive(Result::is_ok)
     }
 
+    /// Reads the start of a range of the ordered index, in time that follows `most`. Returns that many entries at most, and the
+    /// key up to which there are no others.
+    pub fn scan(
+        &self,
+        keys: std::ops::RangeInclusive<Key>,
+        most: usize,
+    ) -> Result<(Vec<(Key, Value)>, Key), IndexError> {
+        let keys = self.tree.layers.read().buffers().fold(keys, |keys, buffer| buffer.narrow(keys, most));
+        let entries: Vec<_> = self.range(keys.clone()).take(most).try_collect()?;
+        let end = entries.get(most - 1).map_or(*keys.end(), |(key, _)| *key);
+        Ok((entries, end))
+    }
+
     /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not
     /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
     ///

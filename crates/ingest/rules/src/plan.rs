@@ -36,16 +36,16 @@ pub enum Revision {
     Original = 0,
     /// Follows PowerSync's editions.
     Editions = 1,
-    /// Adds trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
+    /// Adds joins at ingest, trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
     /// as [`Revision::Editions`], which nodes of 0.3.0 can read.
     #[default]
     Current = 2,
 }
 
 impl Plan {
-    /// Reports every problem that it finds, not only the first.
+    /// Reports every problem that it finds, not only the first. It joins only the streams that ask for that.
     pub fn compile(config: &str) -> Result<Self, Diagnostics> {
-        crate::compile::compile(config, None)
+        crate::compile::compile(config, None, &|_, asked| asked == Some(true))
     }
 
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
@@ -53,7 +53,9 @@ impl Plan {
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
         let mut revisions = [Revision::Original, Revision::Editions, Revision::Current].into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
-            Some(revision) => crate::compile::compile(&catalog.config, Some(revision)),
+            Some(revision) => crate::compile::compile(&catalog.config, Some(revision), &|name, _| {
+                catalog.joins.streams.contains(name)
+            }),
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
                 message: "a newer release deployed this config".into(),

@@ -5,7 +5,7 @@ use std::fmt;
 use bucketsync_model::Fingerprint;
 
 use crate::expr::Expr;
-use crate::{Place, ValueOptions};
+use crate::{Hop, Place, Role, ValueOptions};
 
 /// Part of every fingerprint. Raise it with any change that gives an unchanged selection other output: every
 /// bucket is then copied and downloaded again, rather than left with rows of both kinds.
@@ -73,6 +73,9 @@ pub struct Selection {
     pub repeat: usize,
     /// Whether a denial reads it. A row on which it fails then gives an [`UNKNOWN_ROW`](crate::UNKNOWN_ROW).
     pub denies: bool,
+    /// What ingest makes of the keys, to get the bucket's parameters.
+    pub hops: Vec<Hop>,
+    pub role: Option<Role>,
 }
 
 #[derive(Clone, Debug)]
@@ -123,8 +126,16 @@ impl Selection {
         filters.sort();
         let denies = if self.denies { " DENIES" } else { "" };
         let repeat = if self.repeat > 0 { format!(" REPEAT {}", self.repeat) } else { String::new() };
+        let hops: String =
+            self.hops.iter().map(|it| format!(" JOIN {} ON {:?}", it.contents, it.key)).collect();
+        let role = match self.role {
+            None => "",
+            Some(Role::Parent) => " PARENT",
+            Some(Role::Share { .. }) => " SHARE",
+            Some(Role::Direct { .. }) => " DIRECT",
+        };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {}{repeat}{denies};",
+            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies};",
             self.shape.canonical(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),

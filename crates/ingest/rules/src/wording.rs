@@ -9,8 +9,8 @@ use crate::expr::{Expr, Outcome, is_true, json};
 use crate::plan::{Denial, Document, Grant, Route, Slot, Step, Stream, Tree};
 use crate::querier::InputValue;
 use crate::resolve::{Search, Verdict, Walk};
-use crate::selection::Field;
-use crate::{Limits, LookupRow, Plan, Querier, TablePattern};
+use crate::selection::{Field, Shape};
+use crate::{Hop, Limits, LookupRow, Plan, Querier, TablePattern};
 
 const KEYS_NAMED: usize = 5;
 
@@ -45,6 +45,33 @@ impl Plan {
         })
     }
 
+    /// What a row of the lookup's table needs, to be found under one of these keys.
+    fn wanted_row(&self, lookup: usize, keys: &BTreeSet<String>) -> String {
+        let selections = &self.definitions[lookup].selections;
+        let texts = |exprs: &[Expr<Field>]| exprs.iter().map(|it| format!("`{it}`")).collect::<Vec<_>>();
+        let columns: BTreeSet<_> = selections.iter().map(|it| texts(&it.keys).join(" and ")).collect();
+        let conditions: BTreeSet<_> = selections.iter().map(|it| texts(&it.filters).join(" and ")).collect();
+        let mut words = format!("row of {}", self.definitions[lookup].tables[0]);
+        if !columns.contains("") {
+            words += &format!(" with {} in {}", list(keys), Vec::from_iter(columns).join(" or "));
+        }
+        if !conditions.contains("") {
+            words += &format!(" that passes {}", Vec::from_iter(conditions).join(", or "));
+        }
+        words
+    }
+
+    /// Says which parent a row lacks, if the hop leads nowhere from these keys.
+    pub fn describe_parent(&self, hop: &Hop, keys: &BTreeSet<String>) -> String {
+        let results = match &self.definitions[hop.link].selections[0].shape {
+            Shape::Tuple(results) => {
+                results.iter().map(|it| format!(", and whose `{it}` has a value")).collect()
+            }
+            Shape::Object { .. } => String::new(),
+        };
+        format!("it finds no {}{results}", self.wanted_row(hop.link, keys))
+    }
+
     pub fn stream_names(&self) -> impl Iterator<Item = &str> {
         self.streams.keys().map(String::as_str)
     }
@@ -53,7 +80,9 @@ impl Plan {
     pub fn unrestricted_tables(&self) -> Vec<&TablePattern> {
         let reads_request = |expr: &Expr<Slot>| expr.any_leaf(|slot| !matches!(slot, Slot::Produced { .. }));
         let unconditional = |definition: usize| {
-            self.definitions[definition].selections.iter().filter(|selection| selection.filters.is_empty())
+            let is_whole = |hop: &Hop| self.definitions[hop.link].selections[0].filters.is_empty();
+            let selections = self.definitions[definition].selections.iter();
+            selections.filter(move |it| it.filters.is_empty() && it.hops.iter().all(is_whole))
         };
         // A constant in a key is a condition too.
         let is_open =
@@ -161,7 +190,7 @@ impl Words<'_> {
             Verdict::InDoubt => "cannot be evaluated for some row or input, and so it holds".into(),
             Verdict::Denied(trail) if let Some(LookupRow { definition, key, row }) = trail.last() => {
                 let gives = if row == "[]" { String::new() } else { format!(", which gives {row}") };
-                format!("finds a {}{gives}", self.wanted_row(*definition, &[key.clone()].into()))
+                format!("finds a {}{gives}", self.plan.wanted_row(*definition, &[key.clone()].into()))
             }
             Verdict::Denied(_) => "holds".into(),
         };
@@ -191,22 +220,6 @@ impl Words<'_> {
 
     fn table(&self, lookup: usize) -> String {
         self.plan.definitions[lookup].tables.first().map(ToString::to_string).unwrap_or_default()
-    }
-
-    /// What a row of the lookup's table needs, to be found under one of these keys.
-    fn wanted_row(&self, lookup: usize, keys: &BTreeSet<String>) -> String {
-        let selections = &self.plan.definitions[lookup].selections;
-        let texts = |exprs: &[Expr<Field>]| exprs.iter().map(|it| format!("`{it}`")).collect::<Vec<_>>();
-        let columns: BTreeSet<_> = selections.iter().map(|it| texts(&it.keys).join(" and ")).collect();
-        let conditions: BTreeSet<_> = selections.iter().map(|it| texts(&it.filters).join(" and ")).collect();
-        let mut words = format!("row of {}", self.table(lookup));
-        if !columns.contains("") {
-            words += &format!(" with {} in {}", list(keys), Vec::from_iter(columns).join(" or "));
-        }
-        if !conditions.contains("") {
-            words += &format!(" that passes {}", Vec::from_iter(conditions).join(", or "));
-        }
-        words
     }
 
     /// Names what the app passes to the lookups, which is then as likely at fault as their rows.
@@ -318,7 +331,7 @@ impl Trace<'_> {
                     }
                     searched.insert(nth, format!("{} under {}", self.words.table(*definition), list(&keys)));
                     let chosen = self.words.app_parameters(&route.steps[..=nth]);
-                    format!("it finds no {}{chosen}", self.words.wanted_row(*definition, &keys))
+                    format!("it finds no {}{chosen}", self.words.plan.wanted_row(*definition, &keys))
                 }
             };
             match next.len() {

@@ -30,6 +30,7 @@ fn log() -> Vec<(Bytes, OpId, Rows)> {
             BatchBuilder::new(opens_era.map_or_else(|| log[round - 1].1, |era| Era(era as u32 + 1).start()));
         if round == 0 {
             batch.event(Event::Activate(Catalog {
+                joins: Default::default(),
                 version: 1,
                 config: "{}".into(),
                 language_revision: 0,

@@ -118,7 +118,10 @@ impl Grants {
         let Self { rules, querier, lookups, is_stale, .. } = self;
         let scope = Scope { rules, querier, following, view, holds };
         *is_stale = *is_stale || !apply_changes(lookups, buckets, scope)?;
-        if *is_stale && let Some(granted) = lookups.resolve(scope)? {
+        if *is_stale
+            && let Some(granted) = lookups.resolve(scope).inspect_err(|it| rules.crowding.note_error(it))?
+        {
+            rules.crowding.note_buckets(&granted);
             if granted.len() + lookups.len() <= QUICK_TO_RESOLVE {
                 lookups.iter_mut().for_each(Lookup::forget);
             }

@@ -9,7 +9,7 @@ use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
 use parking_lot::RwLock;
 
-use crate::hold::HoldReport;
+use crate::hold::{Departures, HoldReport};
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
 use crate::provenance::{History, HistoryCache};
@@ -54,6 +54,7 @@ pub struct Hub {
     pub(crate) limits: bucketsync_rules::Limits,
     pub(crate) cache: LineCache,
     pub(crate) counters: Counters,
+    pub(crate) departures: Departures,
     pub(crate) rules: RuleCache,
     pub(crate) holds: RwLock<HoldReport>,
     pub(crate) histories: HistoryCache,
@@ -69,6 +70,7 @@ impl Hub {
             limits: limits.of_rules(),
             cache: LineCache::new(limits.cache_bytes),
             counters: Counters::default(),
+            departures: Departures::default(),
             rules: RuleCache::default(),
             holds: RwLock::default(),
             histories: HistoryCache::default(),

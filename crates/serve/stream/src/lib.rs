@@ -14,6 +14,7 @@ mod announcement;
 mod bookmark;
 mod buckets;
 mod contents;
+mod crowding;
 mod cuts;
 mod download;
 mod error;

@@ -1,17 +1,20 @@
 //! The active sync config, compiled once for all sessions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_model::{Catalog, Fingerprint};
 use bucketsync_rules::Plan;
 use parking_lot::Mutex;
 
 use crate::Error;
+use crate::crowding::Crowding;
 
 /// A catalog, compiled.
 pub(crate) struct Rules {
     pub catalog: Arc<Catalog>,
     pub plan: Plan,
+    pub crowding: Crowding,
     /// By definition index.
     prefixes: Vec<String>,
 }
@@ -24,7 +27,12 @@ impl Rules {
                 || Error::BadConfig(format!("the leader compiled `{}` differently", definition.name));
             catalog.prefixes.get(&definition.fingerprint).cloned().ok_or_else(unknown)
         });
-        Ok(Self { prefixes: prefixes.collect::<Result<_, _>>()?, plan, catalog })
+        Ok(Self {
+            prefixes: prefixes.collect::<Result<_, _>>()?,
+            plan,
+            catalog,
+            crowding: Crowding::default(),
+        })
     }
 
     pub fn bucket_name(&self, definition: usize, parameters: &str) -> String {
@@ -58,6 +66,15 @@ impl Rules {
 pub(crate) struct RuleCache(Mutex<Vec<Arc<Rules>>>);
 
 impl RuleCache {
+    /// As [`RuleCache::of`], unless a config has to be compiled first.
+    pub fn compiled(&self, catalog: &Arc<Catalog>) -> Option<Arc<Rules>> {
+        self.0
+            .try_lock_for(Duration::from_millis(10))?
+            .iter()
+            .rfind(|rules| Arc::ptr_eq(&rules.catalog, catalog))
+            .cloned()
+    }
+
     pub fn of(&self, catalog: &Arc<Catalog>) -> Result<Arc<Rules>, Error> {
         let mut known = self.0.lock();
         if let Some(rules) = known.iter().rfind(|rules| Arc::ptr_eq(&rules.catalog, catalog)) {

@@ -325,7 +325,7 @@ impl Session {
         if !is_granted || holds.as_ref().is_some_and(|holds| self.buckets.any_is_held(holds)) {
             let has_news = self.news > News::Entries || self.buckets.unsettled().next().is_some();
             let hold = self.hold.get_or_insert_with(|| Hold::new(has_news, !self.is_complete));
-            hold.is_stale |= may_have_lost;
+            hold.is_stale |= may_have_lost || has_news && !self.grants.catalog().joins.is_empty();
             hold.note_held_lookups(holds.filter(|_| !is_granted));
         } else {
             self.hold = None;

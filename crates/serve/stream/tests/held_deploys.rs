@@ -58,7 +58,13 @@ impl Node {
         let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, it.name.clone())).collect();
         let (version, language_revision) = (earlier.version + 1, plan.revision() as u32);
         self.publish(|batch| {
-            batch.event(Event::Activate(Catalog { version, config, language_revision, prefixes }));
+            batch.event(Event::Activate(Catalog {
+                version,
+                config,
+                language_revision,
+                prefixes,
+                ..Catalog::default()
+            }));
             let gone = earlier.prefixes.values().filter(|it| definitions.iter().all(|(name, _)| name != it));
             gone.for_each(|prefix| batch.event(Event::DropBuckets { prefix: prefix.clone() }));
         });

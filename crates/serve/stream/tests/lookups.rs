@@ -61,6 +61,7 @@ impl Node {
         let prefixed = || plan.definitions().iter().enumerate().map(|(at, each)| (each, format!("d{at}#t")));
         let mut batch = BatchBuilder::new(Era::FIRST.start());
         batch.event(Event::Activate(Catalog {
+            joins: Default::default(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

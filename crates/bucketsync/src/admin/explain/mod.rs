@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::Json;
 use axum::extract::State;
-use bucketsync_ingest::{DenialRequest, Reply, Request, RowReport};
+use bucketsync_ingest::{DenialRequest, Reply, Request, RowReport, SourceRow};
 use bucketsync_model::OpId;
 use bucketsync_rules::{Asker, JsonObject, Plan, Subscription};
 use serde::{Deserialize, Serialize};
@@ -120,16 +120,22 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     let user = blocking(move || read_user(&reader, request, connections, row.as_ref())).await;
     let User { basis, askers, grants, connections, facts } = user.map_err(Refused::invalid)?;
     if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
-        if !facts.denials.is_empty() {
+        let joined = match &row.source {
+            SourceRow::Present { joined, .. } if facts.through.is_none() => joined.clone(),
+            _ => Vec::new(),
+        };
+        if !facts.denials.is_empty() || !joined.is_empty() {
             let buckets = row.buckets.iter().map(|held| held.bucket.clone()).collect();
-            facts.near_misses =
-                match ask_ingest(&node, Request::ExplainDenial(DenialRequest { askers, buckets }.into()))
-                    .await
-                {
-                    Ok(Reply::NearMisses(found)) => Ok(found),
-                    Ok(_) => return Err(Refused::unexpected_reply()),
-                    Err(refused) => Err(refused.1),
-                };
+            facts.near_misses = match ask_ingest(
+                &node,
+                Request::ExplainDenial(DenialRequest { askers, buckets, joined }.into()),
+            )
+            .await
+            {
+                Ok(Reply::NearMisses(found)) => Ok(found),
+                Ok(_) => return Err(Refused::unexpected_reply()),
+                Err(refused) => Err(refused.1),
+            };
         }
         let (finding, notes) = facts.judge(row, is_behind);
         explanation.verdict = Some(finding);

@@ -213,7 +213,7 @@ pub fn row_notes(row: &RowReport, is_alone: bool) -> Vec<String> {
     }
     let held: BTreeSet<_> = row.buckets.iter().map(|held| &held.bucket).collect();
     match &row.source {
-        SourceRow::Present { buckets, rejections } => {
+        SourceRow::Present { buckets, rejections, .. } => {
             notes.extend(first_few(
                 rejections.iter().map(|why| format!("{why}.")),
                 "queries that pass it over",

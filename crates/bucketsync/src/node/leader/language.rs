@@ -3,7 +3,7 @@
 //! A node that is away cannot be asked. If it comes back without an upgrade, it serves no tablet.
 
 use bucketsync_cluster::Cluster;
-use bucketsync_ingest::{Refusal, Request};
+use bucketsync_ingest::{Handle, Refusal, Request};
 use bucketsync_rules::{Plan, Revision};
 
 use crate::node::blocking;
@@ -18,16 +18,16 @@ pub fn proposed_config(request: &Request) -> Option<&str> {
     }
 }
 
-/// A config that does not compile passes, since the leader says what is wrong with it.
-pub async fn check(cluster: &Cluster, config: String) -> Result<(), Refusal> {
-    if !blocking(move || Plan::compile(&config).is_ok_and(|plan| plan.revision() == Revision::Current)).await
-    {
-        return Ok(());
-    }
+/// A config that does not compile passes, since the leader says what is wrong with it. One that only could be joined at ingest passes
+/// too, and ingest is told whether it may be.
+pub async fn check(cluster: &Cluster, ingest: &Handle, config: String) -> Result<(), Refusal> {
+    let is_current = |plan: Result<Plan, _>| plan.is_ok_and(|plan| plan.revision() == Revision::Current);
+    let needs = move || is_current(Plan::compile_joined(&config)).then(|| is_current(Plan::compile(&config)));
+    let Some(needs_current) = blocking(needs).await else { return Ok(()) };
     match cluster.revisions().await.into_iter().find(|(_, revision)| *revision == Some(0)) {
-        Some((name, _)) => Err(Refusal::Invalid(format!(
+        Some((name, _)) if needs_current => Err(Refusal::Invalid(format!(
             "{name} runs an earlier release, which cannot read this sync config. Fix: upgrade every node first"
         ))),
-        None => Ok(()),
+        earlier => ingest.request(Request::NoteEarlierNodes(earlier.is_some())).await.map(drop),
     }
 }

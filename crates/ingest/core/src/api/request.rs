@@ -68,6 +68,8 @@ pub enum Request {
     ConfirmSettings,
     /// No node ran release 0.3 when this term began. Answered with [`Reply::Noted`].
     NoteUpgraded,
+    /// Whether some node runs release 0.3 now. If so, deploys add no join at ingest. Answered with [`Reply::Noted`].
+    NoteEarlierNodes(bool),
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

@@ -105,6 +105,24 @@ impl Configs {
         active.map(|(&id, prefix)| (id, prefix.as_str())).collect()
     }
 
+    /// These definitions, and those of the catalog whose contents depend on them.
+    pub fn with_dependents(
+        &self,
+        catalog: Option<&Catalog>,
+        mut ids: BTreeSet<DefinitionId>,
+    ) -> BTreeSet<DefinitionId> {
+        let Some(Catalog { prefixes, joins, .. }) = catalog.filter(|it| !it.joins.is_empty()) else {
+            return ids;
+        };
+        let given = BTreeSet::from_iter(ids.iter().filter_map(|id| self.definitions.get(id)));
+        let mut all =
+            prefixes.iter().filter(|(_, prefix)| given.contains(prefix)).map(|(it, _)| *it).collect();
+        joins.add_dependents(&mut all);
+        let all = BTreeSet::from_iter(all.iter().filter_map(|it| prefixes.get(it)));
+        ids.extend(self.definitions.iter().filter(|(_, prefix)| all.contains(prefix)).map(|(id, _)| id));
+        ids
+    }
+
     /// Numbers later configs above this version.
     pub fn skip_versions(&mut self, version: u64) {
         self.last_version = self.last_version.max(version);
@@ -125,12 +143,17 @@ impl Configs {
             config: config.to_owned(),
             language_revision: plan.revision() as u32,
             prefixes: BTreeMap::new(),
+            joins: plan.joins(),
         };
+        let all = plan.definitions().iter().map(|it| it.fingerprint).enumerate();
+        let fresh = all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(*it).is_none());
+        let mut fresh = fresh.map(|(_, it)| it).collect();
+        catalog.joins.add_dependents(&mut fresh);
         let mut new = Vec::new();
         for (index, definition) in plan.definitions().iter().enumerate() {
             let prefix = self
                 .prefix_of(definition.fingerprint)
-                .filter(|_| !renamed.contains(&index))
+                .filter(|_| !fresh.contains(&definition.fingerprint))
                 .unwrap_or_else(|| {
                     new.push(index);
                     self.add_definition(&definition.name, rng)

@@ -81,6 +81,8 @@ pub struct Deploys {
     /// Why the pending config cannot become active even once its tables are copied.
     obstacle: Option<String>,
     takeovers: Takeovers,
+    /// Whether some node runs a release that knows no joins.
+    pub has_earlier_nodes: bool,
     /// The version that has become active, while its readers wait for the repair of these tables.
     switch: Option<(u64, Vec<TableId>)>,
     /// Whether the last review found that a standby reads something that is gone.
@@ -111,10 +113,12 @@ impl Deploys {
             rng,
             obstacle: None,
             takeovers: Takeovers::default(),
+            has_earlier_nodes: false,
             switch: None,
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
         };
+        writer.use_rules(deploys.rules.clone());
         if deploys.broken_config.is_none() {
             if writer.state().configs.has_unused_definitions() {
                 let state = writer.state_mut();
@@ -202,7 +206,10 @@ impl Deploys {
             self.recompile(writer);
             return Ok(());
         }
-        if let Some(catalog) = rebuild::finish(writer, rules) {
+        if !writer.are_unserved_rows_placed() {
+            return Ok(());
+        }
+        if let Some(catalog) = rebuild::finish(writer, rules, rng) {
             self.announce(writer, catalog.version);
             writer.event(Event::Activate(catalog));
             self.recompile(writer);
@@ -316,7 +323,7 @@ impl Deploys {
         config: &str,
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
-        let plan = compile(config)?;
+        let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
         let mut warnings = admit(&writer.state().configs, self.publication.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && newest.config == config
@@ -399,6 +406,7 @@ impl Deploys {
         let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
         state.suspended.retain(|&id, _| self.rules.target(id).is_some());
         state.tables.follow_rules(&earlier, &self.rules);
+        writer.use_rules(self.rules.clone());
     }
 }
 

@@ -25,7 +25,7 @@ pub fn replace(writer: &mut Writer, rules: &Rules, rng: &mut StdRng, prefixes: &
     let is_damaged = |id: &DefinitionId| prefixes.contains(&configs.definitions[id]);
     let active = configs.active_definitions();
     let to_rebuild = active.keys().filter(|&id| is_damaged(configs.rebuilds.get(id).unwrap_or(id)));
-    let to_rebuild: BTreeSet<_> = to_rebuild.copied().collect();
+    let to_rebuild = configs.with_dependents(configs.active.as_ref(), to_rebuild.copied().collect());
     let unserved = configs.definitions.keys().filter(|id| is_damaged(id) && !active.contains_key(id));
     let has_standby = unserved.clone().any(|&id| configs.is_on_standby(id));
     let pending = unserved.copied().filter(|&id| configs.is_in_newest(id)).collect();
@@ -48,6 +48,8 @@ pub fn in_pending_config(
     definitions: &BTreeSet<DefinitionId>,
     reason: &str,
 ) {
+    let configs = &writer.state().configs;
+    let definitions = &configs.with_dependents(configs.pending.as_ref(), definitions.clone());
     writer.state_mut().configs.rename(definitions, rng);
     require_tables(writer, rules, definitions, reason);
 }
@@ -59,15 +61,25 @@ fn require_tables(writer: &mut Writer, rules: &Rules, definitions: &BTreeSet<Def
 }
 
 /// Switches to the buckets that are complete. Returns the catalog to activate, if any are.
-pub fn finish(writer: &mut Writer, rules: &Rules) -> Option<Catalog> {
+pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Catalog> {
     let state = writer.state();
     // A hold keeps the rows of a table that is out of reach, and the new buckets lack those.
     let is_complete = |&(&old, &new): &(&DefinitionId, &DefinitionId)| {
         !state.awaits_operator(old) && !writer.tables_in_need().any(|(_, table)| delays(rules, table, new))
     };
-    let complete = state.configs.rebuilds.iter().filter(is_complete).map(|(&old, _)| old).collect_vec();
-    if complete.is_empty() {
+    let (configs, is_link) = (&state.configs, |id: &DefinitionId| rules.joins().role(*id).is_some());
+    let complete = configs.rebuilds.iter().filter(is_complete).map(|(&old, _)| old).collect_vec();
+    // A link and its readers switch together.
+    if complete.is_empty() || complete.len() < configs.rebuilds.len() && configs.rebuilds.keys().any(is_link)
+    {
         return None;
+    }
+    // The rows of other configs follow the old link.
+    if complete.iter().any(is_link) {
+        let complete = BTreeSet::from_iter(complete.iter().copied());
+        let readers = &configs.with_dependents(configs.pending.as_ref(), complete.clone()) - &complete;
+        in_pending_config(writer, rules, rng, &readers, DAMAGED);
+        writer.state_mut().configs.keep_standbys(0);
     }
     let now_ms = writer.now.unix_ms();
     let catalog = writer.state_mut().configs.finish_rebuilds(&complete, now_ms);

@@ -2,6 +2,7 @@
 
 pub mod json;
 pub mod known_puts;
+pub mod marks;
 pub mod overlay;
 pub mod progress;
 pub mod record;

@@ -4,7 +4,8 @@
 //! holds recent writes, and so decides: a key that it lacks was last written by an entry that it has evicted,
 //! and a worker's read is good if that entry had been applied before the worker began.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -22,6 +23,8 @@ const GENERATION_BYTES: usize = 4 << 20;
 
 /// Counts the entries of one term, from 1.
 pub type EntryNumber = u64;
+
+type Scanned = (Vec<(Key, Value)>, Option<RangeInclusive<Key>>);
 
 /// A record's key, and what a worker found under it.
 #[derive(Clone, Debug)]
@@ -105,6 +108,19 @@ impl Overlay {
             (None, Some((value, applied))) if applied >= self.evicted_through => Ok(value),
             (None, _) => self.index.get(probe.key),
         }
+    }
+
+    /// The first entries in a range of the ordered index, and the rest of the range. They are twice `most` at most, and may be none
+    /// although more follow.
+    pub fn scan(&self, keys: RangeInclusive<Key>, most: usize) -> Result<Scanned, IndexError> {
+        let recent = [&self.older.values, &self.newer.values];
+        let first = recent.iter().fold(keys.clone(), |keys, buffer| buffer.narrow(keys, most));
+        let (stored, end) = self.index.scan(first, most)?;
+        let mut entries = BTreeMap::from_iter(stored);
+        let written = recent.iter().flat_map(|buffer| buffer.ordered(*keys.start()..=end));
+        entries.extend(written.map(|(key, value)| (key, Value::from_slice(value))));
+        let entries = entries.into_iter().filter(|(_, value)| !value.is_empty()).collect();
+        Ok((entries, (end < *keys.end()).then(|| end.next()..=*keys.end())))
     }
 
     pub fn warm(&self, keys: impl Iterator<Item = Key>) {

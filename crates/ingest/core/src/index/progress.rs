@@ -22,6 +22,9 @@ pub struct Progress {
     /// The last transaction that was begun. The source must still hold it at the next connect.
     #[serde(default)]
     pub last_commit: Option<CommitId>,
+    /// The source's time by which rows are placed, in microseconds since 1970. Raising it has those placed again that are then due.
+    #[serde(default)]
+    pub clock: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +47,7 @@ impl Progress {
             position: Position(0),
             transaction: None,
             last_commit: None,
+            clock: 0,
         }))
     }
 }

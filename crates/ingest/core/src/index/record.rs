@@ -18,6 +18,7 @@ const HAS_COPIES: u8 = 2;
 const IS_LEFT_OUT: u8 = 4;
 const HAS_INPUTS: u8 = 8;
 const MARKS_KEY: u8 = 16;
+const HAS_MARKS: u8 = 32;
 
 const HAS_TYPE: u8 = 1;
 const HAS_ID: u8 = 2;
@@ -153,6 +154,8 @@ pub struct RowRecord<'a> {
     pub kept: Option<u64>,
     /// For a row with large values, hashes of what its outputs were made from. Otherwise empty.
     pub inputs: &'a [u8],
+    /// Its [`Marks`](super::marks::Marks), if it has drafts. Otherwise empty.
+    pub marks: &'a [u8],
     /// Whether it is missing from a bucket in which it belongs.
     pub is_left_out: bool,
     pub outputs: SmallVec<[Live<'a>; 2]>,
@@ -170,6 +173,7 @@ impl<'a> RowRecord<'a> {
             copies: if flags & HAS_COPIES != 0 { reader.varint32()? } else { 1 },
             kept: (flags & HAS_KEPT != 0).then(|| reader.u64()).transpose()?,
             inputs: if flags & HAS_INPUTS != 0 { reader.bytes()? } else { &[] },
+            marks: if flags & HAS_MARKS != 0 { reader.bytes()? } else { &[] },
             marks_key: flags & MARKS_KEY != 0,
             is_left_out: flags & IS_LEFT_OUT != 0,
             outputs: SmallVec::new(),
@@ -197,7 +201,19 @@ impl<'a> RowRecord<'a> {
 
     /// Whether there is nothing to remember.
     pub fn is_empty(&self) -> bool {
-        self.outputs.is_empty() && self.kept.is_none() && !self.is_left_out && !self.marks_key
+        self.outputs.is_empty()
+            && self.kept.is_none()
+            && !self.is_left_out
+            && !self.marks_key
+            && self.marks.is_empty()
+    }
+
+    /// A copy that can stand beside names which do not live as long.
+    pub fn shortened(&self) -> RowRecord<'_> {
+        let Self { copies, marks_key, kept, inputs, marks, is_left_out, .. } = *self;
+        let mut outputs = SmallVec::new();
+        outputs.extend_from_slice(&self.outputs);
+        RowRecord { copies, marks_key, kept, inputs, marks, is_left_out, outputs }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -209,6 +225,7 @@ impl<'a> RowRecord<'a> {
             flag(self.kept.is_some(), HAS_KEPT)
                 | flag(self.copies != 1, HAS_COPIES)
                 | flag(!self.inputs.is_empty(), HAS_INPUTS)
+                | flag(!self.marks.is_empty(), HAS_MARKS)
                 | flag(self.marks_key, MARKS_KEY)
                 | flag(self.is_left_out, IS_LEFT_OUT),
         );
@@ -218,8 +235,8 @@ impl<'a> RowRecord<'a> {
         if let Some(hash) = self.kept {
             out.extend_from_slice(&hash.to_le_bytes());
         }
-        if !self.inputs.is_empty() {
-            put_bytes(out, self.inputs);
+        for part in [self.inputs, self.marks].into_iter().filter(|it| !it.is_empty()) {
+            put_bytes(out, part);
         }
         let mut last_object_id = &Name::Borrowed("");
         for Live { place, put, born } in &self.outputs {
@@ -331,6 +348,7 @@ mod tests {
             copies in 1..4u32,
             kept: Option<u64>,
             inputs: Vec<u8>,
+            marks: Vec<u8>,
             is_left_out: bool,
             outputs in prop::collection::vec((NAMES, NAMES, any::<Option<String>>(), 0..3u32, any::<u32>()), 1..5),
         ) {
@@ -346,7 +364,7 @@ mod tests {
                 born: OpId((*number).into()),
             });
             let mut bytes = Vec::new();
-            let record = RowRecord { copies, marks_key: copies % 2 == 0, kept, inputs: &inputs, is_left_out, outputs: outputs.collect() };
+            let record = RowRecord { copies, marks_key: copies % 2 == 0, kept, inputs: &inputs, marks: &marks, is_left_out, outputs: outputs.collect() };
             record.encode(&mut bytes);
             prop_assert_eq!(RowRecord::decode(&bytes), Ok(record));
         }

@@ -3,8 +3,10 @@
 
 mod client_schema;
 mod gains;
+mod joined;
 mod near_miss;
 mod preview;
+mod regrouping;
 mod row;
 mod savings;
 mod tally;
@@ -19,6 +21,7 @@ use tokio::sync::Mutex;
 
 pub use self::client_schema::ClientSchema;
 pub use self::gains::{Gains, TableGain};
+pub use self::joined::Unplaced;
 pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
-use super::{Inspector, Queries, active_plan, in_time};
+use super::{Inspector, Queries, Unplaced, active_plan, in_time};
 use crate::Refusal;
 use crate::rows::rules::ReaderIndex;
 use crate::state::State;
@@ -30,6 +30,9 @@ pub struct DenialRequest {
     pub askers: Vec<Asker>,
     /// The user gets none of these.
     pub buckets: Vec<String>,
+    /// Nor any bucket that these lead to.
+    #[serde(default)]
+    pub joined: Vec<Unplaced>,
 }
 
 /// A way in which a query would give the user one of the buckets.
@@ -116,8 +119,22 @@ impl Search<'_> {
     /// The ways to the wanted buckets, and the lookups that have yet to be read.
     fn resolve(&self, with_passed_over: bool) -> Result<(Vec<Explanation>, BTreeSet<LookupKey>), Refusal> {
         let (mut found, mut missed) = (Vec::new(), BTreeSet::new());
+        let mut wanted = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for output in &self.request.joined {
+            wanted.entry(output.definition).or_default().extend(self.follow(
+                output,
+                with_passed_over,
+                &mut missed,
+            ));
+        }
+        for (&definition, buckets) in &self.wanted {
+            wanted
+                .entry(definition)
+                .or_default()
+                .extend(buckets.iter().map(|&it| (it.to_owned(), Vec::new())));
+        }
         for asker in &self.request.askers {
-            let is_wanted = |definition| self.wanted.contains_key(&definition);
+            let is_wanted = |definition| wanted.contains_key(&definition);
             let ways =
                 asker.querier(self.plan).explain_only(self.plan, LIMITS, is_wanted, |lookup, key, visit| {
                     let lookup = (lookup, key.to_owned());
@@ -131,9 +148,39 @@ impl Search<'_> {
                         .for_each(|(row, _)| visit(row));
                 });
             let ways = ways.map_err(|_| too_many_rows())?.into_iter();
-            found.extend(ways.filter(|way| self.wanted[&way.definition].contains(&*way.parameters)));
+            found.extend(ways.filter_map(|mut way| {
+                way.lookups.extend_from_slice(wanted[&way.definition].get(&way.parameters)?);
+                Some(way)
+            }));
         }
         Ok((found, missed))
+    }
+
+    /// The parameters that an output comes to, each with the parents on its way.
+    fn follow(
+        &self,
+        output: &Unplaced,
+        with_passed_over: bool,
+        missed: &mut BTreeSet<LookupKey>,
+    ) -> BTreeMap<String, Vec<LookupRow>> {
+        let mut reached = BTreeMap::from([(output.parameters.clone(), Vec::new())]);
+        for hop in output.hops(self.plan) {
+            for (parameters, parents) in std::mem::take(&mut reached) {
+                let lookup = (hop.link, hop.key(&parameters));
+                let Some(rows) = self.known.get(&lookup) else {
+                    missed.insert(lookup);
+                    continue;
+                };
+                let rows = rows.iter().filter(|(_, why)| with_passed_over || why.is_none());
+                for (row, _) in rows.take(LIMITS.buckets.saturating_sub(reached.len())) {
+                    let parent = LookupRow { definition: hop.link, key: lookup.1.clone(), row: row.clone() };
+                    reached.extend(
+                        hop.apply(&parameters, row).map(|next| (next, [&[parent], &parents[..]].concat())),
+                    );
+                }
+            }
+        }
+        reached
     }
 
     /// Adds what one table has under these keys of a lookup.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
 use bucketsync_postgres_api::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
-use bucketsync_rules::{Asker, Limits, Output, Plan, Schema, Scratch, StarLimit};
+use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, Scratch, StarLimit};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
 use super::gains::stranger;
+use super::regrouping::Regrouping;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
@@ -30,6 +31,8 @@ pub const SAMPLED_TABLETS: usize = STRANGER.trailing_zeros() as usize;
 const FIRST_WHOLE_PASS: usize = 4;
 const MAX_WHOLE_BYTES: usize = 128 << 20;
 const ROW_OVERHEAD_BYTES: usize = 256;
+/// A tablet that has more parents and shares than this is not counted.
+const MAX_PARENTS: usize = 500_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PreviewRequest {
@@ -55,9 +58,16 @@ struct Pass {
 
 /// The configs that are compared, the active one first if there is one.
 struct Comparison<'a> {
-    plans: Vec<(Side, &'a Plan, ReaderIndex)>,
+    plans: Sides<'a>,
     publication: Publication,
     snapshot: Box<dyn Snapshot>,
+}
+
+type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
+
+fn sides<'a>(old: Option<&'a Plan>, new: &'a Plan) -> Sides<'a> {
+    let plans = old.into_iter().map(|old| (Side::Old, old)).chain([(Side::New, new)]);
+    plans.map(|(side, plan)| (side, plan, ReaderIndex::new(plan))).collect()
 }
 
 impl Inspector {
@@ -66,25 +76,34 @@ impl Inspector {
             |_| Refusal::Unavailable("another dry run is reading the source; try again after it".into());
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
-        let (state, new) = (self.state().await?, admission::compile(&request.config)?);
+        let state = self.state().await?;
+        let new = admission::compile(&state.configs, &request.config, true)?;
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
-        let plans = old.iter().map(|old| (Side::Old, old)).chain([(Side::New, &new)]);
-        let plans = plans.map(|(side, plan)| (side, plan, ReaderIndex::new(plan))).collect_vec();
+        let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
+        let joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
+        let regrouping =
+            old.as_ref().map(|old| Regrouping::new(old, &new, new_unjoined.as_ref().unwrap_or(&new)));
+        let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
+        let plans = sides(old, new);
 
         let connection = self.source.connect(state.identity.history).await?;
         let is_read = |name: &TableName| plans.iter().any(|(.., it)| !it.of([name].into_iter()).is_empty());
         let publication = connection.describe(&is_read).await?;
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let warnings = admission::admit(&state.configs, Some(&publication), &new, if_missing)?;
+        let warnings = admission::admit(&state.configs, Some(&publication), new, if_missing)?;
         let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let comparison = Comparison { plans, publication, snapshot };
+        let mut comparison = Comparison { plans, publication, snapshot };
 
-        let (readers, refused) = comparison.resolve(&request).await?;
+        let (readers, refused) = match joined {
+            None => comparison.resolve(&request).await?,
+            Some(joined) => comparison.resolve_unjoined(&request, joined).await?,
+        };
         let limits = star_limits(&state, &comparison)?;
         let tables = source_tables(&comparison.publication.tables);
-        let mut tally = Tally::new(old.as_ref(), &new, readers, Schema { tables: &tables, limits: &limits });
+        let mut tally = Tally::new(old, new, readers, Schema { tables: &tables, limits: &limits });
+        tally.regrouping = regrouping.unwrap_or_default();
         for table in &comparison.publication.tables {
             let differs = comparison.plans.iter().any(|(_, plan, readers)| {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
@@ -95,7 +114,7 @@ impl Inspector {
             }
         }
         let schema = |plan| ClientSchema::of(plan, &comparison.publication.tables);
-        let new_columns = schema(&new).columns_added_to(&old.as_ref().map(schema).unwrap_or_default());
+        let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
         Ok(tally.finish(&request, refused, new_columns, warnings))
     }
 }
@@ -114,7 +133,22 @@ fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>,
     Ok(limits.into_iter().map(|(_, limit)| limit).dedup().collect())
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
+    /// As [`Self::resolve`] for plans that stand in for the `joined` ones, which alone tell who is over a limit.
+    async fn resolve_unjoined(
+        &mut self,
+        request: &PreviewRequest,
+        joined: Sides<'a>,
+    ) -> Result<([Readers; 2], Tablets), Refusal> {
+        let unjoined = std::mem::replace(&mut self.plans, joined);
+        let (_, refused) = self.resolve(request).await?;
+        self.plans = unjoined;
+        let Limits { buckets, lookup_results } = request.limits;
+        let limits =
+            Limits { buckets: buckets.max(MAX_PARENTS), lookup_results: lookup_results.max(MAX_PARENTS) };
+        Ok((self.resolve(&PreviewRequest { limits, ..request.clone() }).await?.0, refused))
+    }
+
     /// Who reads each bucket on each side, and who would be over a limit under the new config. Each pass reads the
     /// lookups that the last one missed, so there is one for each level of nesting.
     async fn resolve(&self, request: &PreviewRequest) -> Result<([Readers; 2], Tablets), Refusal> {
@@ -135,6 +169,11 @@ impl Comparison<'_> {
                             .and_then(|keys| keys.get(key))
                         {
                             Some(rows) => rows.iter().for_each(|row| visit(row)),
+                            // Few of these rows are filed there, unless they are large or widely shared.
+                            None if matches!(
+                                plan.definitions()[definition].role(),
+                                Some(Role::Direct { .. })
+                            ) => {}
                             None if whole.contains(&fingerprint(definition)) => {}
                             None => {
                                 _ = missed

@@ -1,13 +1,14 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
-use bucketsync_model::OpId;
+use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_postgres_api::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_rules::Scratch;
+use bucketsync_rules::{Hop, Output, Role, Scratch};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::joined::Unplaced;
 use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
 use crate::index::record::{Live, RowRecord};
@@ -38,6 +39,9 @@ pub enum SourceRow {
         buckets: Vec<String>,
         /// Why each of the other queries on its table passes it over.
         rejections: Vec<String>,
+        /// Its outputs that go through parents.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        joined: Vec<Unplaced>,
     },
     Unknown {
         why: String,
@@ -68,7 +72,7 @@ impl Inspector {
                 key_columns.join(", ")
             )));
         }
-        let (key, source) = match in_time(self.ask_source(&state, &parts, &key)).await {
+        let (key, mut source) = match in_time(self.ask_source(&state, &parts, &key)).await {
             Ok(found) => found,
             Err(Refusal::Invalid(why)) => {
                 return Err(Refusal::Invalid(format!("that is not a key of {name}: {why}")));
@@ -91,6 +95,19 @@ impl Inspector {
                     op: put.id,
                 })
             }));
+        }
+        // A share belongs in either of two lookups.
+        if let SourceRow::Present { buckets: expected, .. } = &mut source {
+            let (plan, catalog) = active_plan(&state)?;
+            let prefix = |definition: usize| &*catalog.prefixes[&plan.definitions()[definition].fingerprint];
+            for (own, definition) in plan.definitions().iter().enumerate() {
+                if let Some(Role::Share { direct: twin, .. } | Role::Direct { share: twin, .. }) =
+                    definition.role()
+                    && buckets.iter().any(|it| bucket_prefix(&it.bucket) == prefix(twin))
+                {
+                    expected.retain(|it| bucket_prefix(it) != prefix(own));
+                }
+            }
         }
         Ok(RowReport { table: name.to_string(), key_columns, buckets, key, source })
     }
@@ -127,18 +144,31 @@ impl Inspector {
                 Ok(Field::Text(text)) => text.to_owned(),
                 _ => given.clone(),
             });
-            let (mut buckets, mut rejections) = (Vec::new(), Vec::new());
+            let (mut buckets, mut rejections, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
             for bound in &queries.bound {
                 // A failure is among the rejections.
                 _ = bound.evaluate(&row, &mut Scratch::default(), |output| {
-                    let prefix = &catalog.prefixes[&plan.definitions()[output.definition].fingerprint];
-                    buckets.push(format!("{prefix}{}", output.parameters));
+                    let Output { definition, query, parameters, .. } = output;
+                    unplaced.push(Unplaced { definition, query, parameters: parameters.into() });
                 });
                 rejections.extend(bound.rejections(&row).into_iter().map(|(definition, line, why)| {
                     format!("`{}`, line {line}, passes it over: {why}", plan.definitions()[definition].name)
                 }));
             }
-            return Ok((printed.collect(), SourceRow::Present { buckets, rejections }));
+            let is_parent = |hop: &Hop| plan.definitions()[hop.link].role() == Some(Role::Parent);
+            let joined =
+                unplaced.iter().filter(|it| it.hops(&plan).last().is_some_and(is_parent)).cloned().collect();
+            for output in unplaced {
+                let definition = &plan.definitions()[output.definition];
+                let prefix = &catalog.prefixes[&definition.fingerprint];
+                match self.follow_joins((state, &plan, catalog), output).await? {
+                    Ok(reached) => {
+                        buckets.extend(reached.iter().map(|parameters| format!("{prefix}{parameters}")))
+                    }
+                    Err(why) => rejections.push(format!("`{}` passes it over: {why}", definition.name)),
+                }
+            }
+            return Ok((printed.collect(), SourceRow::Present { buckets, rejections, joined }));
         }
         let is_filtered = parts.iter().any(|(_, table)| table.filtered_by.is_some());
         Ok((key.to_vec(), if is_filtered { SourceRow::MissingOrUnpublished } else { SourceRow::Missing }))

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::PreviewRequest;
 use super::gains::{GainTally, Gains};
+use super::regrouping::Regrouping;
 use super::savings::Savings;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +101,7 @@ pub struct Tally {
     holders: BTreeMap<u64, (String, [Tablets; 2])>,
     gains: GainTally,
     savings: Savings,
+    pub regrouping: Regrouping,
     losers: Tablets,
     rows_gained: u64,
     rows_lost: u64,
@@ -175,6 +177,7 @@ impl Tally {
             holders,
             gains,
             savings: old.map(|old| Savings::new(old, new)).unwrap_or_default(),
+            regrouping: Regrouping::default(),
             losers: 0,
             rows_gained: 0,
             rows_lost: 0,
@@ -184,7 +187,9 @@ impl Tally {
 
     /// Whether its rows have to be counted: only one side has it, or other tablets would read it.
     pub fn differs(&self, definition: Fingerprint) -> bool {
-        !self.entries[&definition].1 || self.readers[0].get(&definition) != self.readers[1].get(&definition)
+        !self.entries[&definition].1
+            || self.regrouping.concerns(definition)
+            || self.readers[0].get(&definition) != self.readers[1].get(&definition)
     }
 
     pub fn add_output(&mut self, side: Side, definition: Fingerprint, output: Output) {
@@ -211,6 +216,7 @@ impl Tally {
             let bytes = (output.object_type.len() + output.object_id.len() + output.data.len()) as u64;
             preview.bucket_bytes += if is_kept { 0 } else { bytes };
             preview.fleet_bytes += bytes * count(readers[1] & !readers[0]);
+            self.regrouping.add_row(definition, bytes, count(readers[1]));
         }
     }
 
@@ -245,6 +251,17 @@ impl Tally {
             let preview = &mut self.definitions[self.entries[&definition].0];
             preview.bucket_bytes -= bucket_bytes;
             preview.fleet_bytes -= fleet_bytes;
+        }
+        let regrouped =
+            self.regrouping.finish().map(|(definition, bytes)| (self.entries[&definition].0, bytes));
+        for (entry, bytes) in regrouped.into_group_map() {
+            let (preview, sum) =
+                (&mut self.definitions[entry], |nth: usize| bytes.iter().map(|it| it[nth]).sum());
+            preview.bucket_bytes = preview.bucket_bytes.max(sum(0));
+            preview.fleet_bytes = preview.fleet_bytes.max(sum(1));
+            if preview.change == DefinitionChange::Kept {
+                preview.change = DefinitionChange::Changed;
+            }
         }
         let (tablets, sampled) = (request.tablets, request.sample.len() as u64);
         let scale = |sum: u64| (u128::from(sum) * u128::from(tablets) / u128::from(sampled.max(1))) as u64;

@@ -155,7 +155,7 @@ impl Pipeline {
     }
 
     pub fn wants_rows(&self) -> bool {
-        self.writer.has_room() && !self.copies.has_unfinished_step()
+        self.writer.has_room() && self.writer.are_unserved_rows_placed() && !self.copies.has_unfinished_step()
     }
 
     /// Whether there is a config to connect for. Fails if an operator has to act first.
@@ -298,6 +298,7 @@ impl Pipeline {
                 let pass_marker =
                     |writer: &mut _, content: &_| markers.pass(writer, recorder, write_checkpoints, content);
                 session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+                writer.place_unserved_rows()?;
                 actions.extend(write_checkpoints.take_raise().map(Action::RaiseWriteCeiling));
                 if writer
                     .state()

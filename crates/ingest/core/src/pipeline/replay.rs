@@ -42,7 +42,7 @@ pub fn supersede(
     for identity in identities {
         let key = Key::record(id, seed, &identity);
         let stored = writer.get(key)?;
-        writer.remove(rules, &name, key, &RowRecord::decode(&stored)?);
+        writer.remove(rules, &name, key, &RowRecord::decode(&stored)?)?;
     }
     Ok(())
 }

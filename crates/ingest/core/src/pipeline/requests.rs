@@ -44,6 +44,10 @@ impl Pipeline {
                 self.recorder.note_upgraded();
                 _ = responder.send(Ok(Reply::Noted));
             }
+            (Request::NoteEarlierNodes(are_there), _) => {
+                self.deploys.has_earlier_nodes = are_there;
+                _ = responder.send(Ok(Reply::Noted));
+            }
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);

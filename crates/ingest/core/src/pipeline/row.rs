@@ -35,8 +35,8 @@ impl RowWriter {
     }
 
     /// Removes a row whatever its count, as `TRUNCATE` does.
-    pub fn remove(&self, writer: &mut Writer, table: &str, key: Key, stored: &RowRecord) {
-        writer.remove(&self.rules, table, key, stored);
+    pub fn remove(&self, writer: &mut Writer, table: &str, key: Key, stored: &RowRecord) -> Result {
+        writer.remove(&self.rules, table, key, stored).map(drop)
     }
 
     /// `prepared` is what a worker made of the change, with the outputs that it points into.
@@ -144,7 +144,7 @@ impl RowWriter {
             if stored.copies > 1 && !layout.has_key() {
                 writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
             } else {
-                writer.remove(rules, table, key, &stored);
+                writer.remove(rules, table, key, &stored)?;
             }
         }
         if let Some(PreparedRow { probe, evaluated }) = change.written {
@@ -158,7 +158,7 @@ impl RowWriter {
             if !new.lapsed.is_empty() && may_be_replay(writer) {
                 new.lapsed = &[];
             }
-            writer.write(rules, table, key, &stored, new);
+            writer.write(rules, table, key, &stored, new)?;
         }
         Ok(())
     }

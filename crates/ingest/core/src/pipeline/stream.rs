@@ -99,6 +99,9 @@ impl StreamReader {
         if copies.has_unfinished_step() || !writer.has_room() || self.unprintable.is_some() {
             return Ok(());
         }
+        if !writer.place_before_reading()? {
+            return Ok(());
+        }
         if let Some((mut changes, mut next)) = self.unread.take_if(|_| !copies.holds_stream()) {
             let Changes { messages, outputs, layouts } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
@@ -108,7 +111,7 @@ impl StreamReader {
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
-                    _ if !writer.pace() => Outcome::Later,
+                    _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
                     &Message::Begin { xid, commit_lsn, .. } => {
                         let messages =
                             std::iter::once(&*message).chain(rest.iter().map(|(message, _)| message));
@@ -156,7 +159,7 @@ impl StreamReader {
             }
             actions.extend(self.relations.take_new_layouts().map(Action::UseLayouts));
         }
-        if self.unread.is_none() {
+        if writer.place_before_reading()? && self.unread.is_none() {
             copies.arrive_at(writer, writer.progress.position.min(catalog.replicated()))?;
         }
         Ok(())
@@ -310,7 +313,7 @@ impl StreamReader {
                 };
                 room = left;
                 let (key, stored) = entry?;
-                self.rows.remove(writer, &name, key, &RowRecord::decode(&stored)?);
+                self.rows.remove(writer, &name, key, &RowRecord::decode(&stored)?)?;
                 writer.pace();
             }
         }

@@ -253,7 +253,7 @@ impl Copies {
         let evaluated = layout.evaluate(key, fields, &mut self.scratch, &mut outputs);
         let bytes = writer.get(key)?;
         let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, 1));
-        if writer.write(&self.rules, &layout.name.name, key, &stored, row) {
+        if writer.write(&self.rules, &layout.name.name, key, &stored, row)? {
             self.record_incomplete(writer, layout.table, Some(Urgency::Repair));
         }
         Ok(())

@@ -10,6 +10,7 @@ use super::Copies;
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
+use super::verify::SnapshotRow;
 use crate::index::record::RowRecord;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedRow, Rows};
@@ -179,6 +180,7 @@ impl Copies {
                 rules,
                 &writer.state().tables.lapsed_definitions(rules),
             );
+            verification.keep_earlier_records(writer);
             for key in tables.values().flat_map(|table| table.touched.keys()) {
                 verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
             }
@@ -235,6 +237,13 @@ impl Copies {
         let table = &tables[&key.table()];
         let has_key = table.readable.as_ref().is_some_and(|it| it.layout.has_key());
         if let Purpose::Verify(verification) = purpose
+            && outputs.are_conditional(evaluated.outputs.clone())
+        {
+            let row =
+                SnapshotRow { probe, table: &table.name, has_key, is_touched: table.touched.contains(key) };
+            return verification.check_placed(writer, rules, row, evaluated.row(outputs, 1));
+        }
+        if let Purpose::Verify(verification) = purpose
             && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()))
         {
             return Ok(());
@@ -256,7 +265,7 @@ impl Copies {
             key,
             &stored,
             evaluated.row(outputs, stored.copies.max(1)),
-        ) {
+        )? {
             self.hold_readers_of(writer, key.table());
         }
         Ok(())
@@ -301,7 +310,7 @@ impl Copies {
         let evaluated = layout.evaluate(key, &layout.fields(&row)?, &mut self.scratch, &mut outputs);
         let bytes = writer.get(key)?;
         let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, copies));
-        if writer.write(&self.rules, &layout.name.name, key, &stored, row) {
+        if writer.write(&self.rules, &layout.name.name, key, &stored, row)? {
             self.hold_readers_of(writer, key.table());
         }
         Ok(())
@@ -313,7 +322,7 @@ impl Copies {
         let stored = RowRecord::decode(&bytes)?;
         if copies > 0 {
             writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() });
-        } else if writer.remove(&self.rules, &table.name.name, key, &stored) {
+        } else if writer.remove(&self.rules, &table.name.name, key, &stored)? {
             self.hold_readers_of(writer, key.table());
         }
         Ok(())
@@ -424,7 +433,9 @@ pub(super) fn paced<T>(
     mut each: impl FnMut(&mut Writer, T) -> Result,
 ) -> Result<Vec<T>> {
     let mut items = items.into_iter();
-    while writer.pace()
+    // A row that has yet to follow its parent would look wrong.
+    while writer.place_served_rows()?
+        && writer.pace()
         && let Some(item) = items.next()
     {
         each(writer, item)?;

@@ -2,6 +2,7 @@
 //! verification, so that `repaired` is something that we have seen.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
@@ -10,11 +11,14 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 
 use crate::api::request::Responder;
+use crate::index::marks::Marks;
+use crate::index::overlay::Probe;
 use crate::index::record::{DefinitionId, Live, OutputKey, RowRecord};
 use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::overlaps::Overlaps;
 use crate::rows::rules::Rules;
-use crate::stop::Stop;
+use crate::stop::{Result, Stop};
+use crate::writer::{EarlierRecords, NewRow, Writer};
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
 use bucketsync_row_index::{Key, TableId};
 
@@ -45,6 +49,16 @@ struct Pass {
     keyless: HashSet<Key>,
     /// The rows that are newer in the checkpoint than in the snapshot.
     newer: HashSet<Key>,
+    /// As of the checkpoint.
+    earlier_records: Arc<EarlierRecords>,
+}
+
+pub(super) struct SnapshotRow<'a> {
+    pub probe: Probe,
+    pub table: &'a TableName,
+    pub has_key: bool,
+    /// Whether the stream has written it since.
+    pub is_touched: bool,
 }
 
 impl Verification {
@@ -94,6 +108,10 @@ impl Verification {
     /// Adds a row to the totals, in place of the snapshot's version of it.
     pub(super) fn count_record(&mut self, key: Key, record: &RowRecord) {
         self.pass.newer.insert(key);
+        self.add_record(record);
+    }
+
+    fn add_record(&mut self, record: &RowRecord) {
         for Live { place, put, .. } in &record.outputs {
             if let Some(total) = self.pass.totals.get_mut(&place.definition) {
                 total.add(&format!("{}{}", total.prefix, place.parameters), 1, put.digest);
@@ -146,6 +164,49 @@ impl Verification {
             differences.extend(overtaken.map(|copy| (DifferenceKind::Stale, copy.output.place)));
         }
         self.report(id, table, differences.into_iter(), None);
+    }
+
+    pub(super) fn keep_earlier_records(&mut self, writer: &mut Writer) {
+        self.pass.earlier_records = writer.keep_earlier_records();
+    }
+
+    /// Counts and compares a row whose outputs have to be placed. Its parents and the time have moved on since the checkpoint. So it is
+    /// compared as it should be now, and counted as its record was then.
+    pub(super) fn check_placed<'a>(
+        &mut self,
+        writer: &mut Writer,
+        rules: &Rules,
+        SnapshotRow { probe, table, has_key, is_touched }: SnapshotRow,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>> + Clone>,
+    ) -> Result {
+        let (key, bytes, mut drafts) = (probe.key, writer.get(probe)?, new.outputs.clone());
+        let stored = RowRecord::decode(&bytes)?;
+        let placed = writer.place(rules, &table.name, key, &stored, new)?;
+        let then = self
+            .pass
+            .earlier_records
+            .get(key)
+            .or_else(|| (!placed.marks.drafted.is_empty()).then(|| bytes.clone()));
+        if !self.count(key, has_key, placed.outputs().filter(|_| then.is_none())) {
+            return Ok(());
+        }
+        self.add_record(&RowRecord::decode(&then.unwrap_or_default())?);
+        if is_touched {
+            return Ok(());
+        }
+        let (differing, marks) = (self.pass.report.rows_differing, Marks::decode(stored.marks)?);
+        self.compare(key.table(), table, &stored.shortened(), placed.outputs(), rules.overlaps());
+        // A wrong draft would show only once its parent has moved.
+        let is_stale = |id| placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash));
+        if differing == self.pass.report.rows_differing {
+            let stale =
+                drafts.find(|it| is_stale(it.place.definition)).map(|it| (DifferenceKind::Stale, it.place));
+            self.report(key.table(), table, stale.into_iter(), None);
+        }
+        if placed.omission.is_some() || stored.is_left_out {
+            writer.note_omission(key, &stored, placed.omission.as_ref());
+        }
+        Ok(())
     }
 
     /// A row whose count is wrong leaves its buckets at another delete than its last.

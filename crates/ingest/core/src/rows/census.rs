@@ -12,6 +12,7 @@ use itertools::{EitherOrBoth, Itertools};
 
 use crate::RowIndex;
 use crate::config::deployed::Takeover;
+use crate::index::marks::Marks;
 use crate::index::record::{DefinitionId, Live, OutputKey, RowRecord};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
@@ -57,7 +58,9 @@ impl Watch {
 
     pub fn note(&mut self, table: TableId, record: &RowRecord) {
         for (takeover, differing) in &mut self.0 {
-            if compare(record, *takeover).any(|fate| fate != Fate::Kept) {
+            if compare(record, *takeover).any(|fate| fate != Fate::Kept)
+                || has_other_drafts(record, *takeover)
+            {
                 differing.insert(table);
             }
         }
@@ -86,7 +89,10 @@ impl Question {
         for &table in &self.edited {
             let (mut rows, mut differs) = (0, false);
             for entry in index.records(table) {
-                for fate in compare(&RowRecord::decode(&entry?.1)?, self.takeover) {
+                let (_, bytes) = entry?;
+                let record = RowRecord::decode(&bytes)?;
+                differs |= has_other_drafts(&record, self.takeover);
+                for fate in compare(&record, self.takeover) {
                     kept += u64::from(fate == Fate::Kept);
                     lost += u64::from(fate == Fate::Lost);
                     differs |= fate != Fate::Kept;
@@ -127,6 +133,11 @@ fn compare(record: &RowRecord, Takeover { heir, predecessor }: Takeover) -> impl
         EitherOrBoth::Both(..) | EitherOrBoth::Left(_) => Fate::Lost,
         EitherOrBoth::Right(_) => Fate::Gained,
     })
+}
+
+/// Whether the two may come to differ when a parent changes or time passes, even if they agree now.
+fn has_other_drafts(record: &RowRecord, Takeover { heir, predecessor }: Takeover) -> bool {
+    !Marks::decode(record.marks).is_ok_and(|marks| marks.hash_of(heir) == marks.hash_of(predecessor))
 }
 
 fn outputs<'r, 'a>(

@@ -106,11 +106,12 @@ impl Evaluated {
         &'a self,
         outputs: &'a Outputs,
         copies: u32,
-    ) -> NewRow<'a, impl Iterator<Item = Output<'a>>> {
+    ) -> NewRow<'a, impl Iterator<Item = Output<'a>> + Clone> {
         let (kept, inputs, omission) = (&*self.kept, &*self.inputs, self.omission.as_deref());
         let lapsed = self.lapsed.as_deref().unwrap_or_default();
         NewRow {
             outputs: outputs.get(self.outputs.clone()),
+            is_conditional: outputs.are_conditional(self.outputs.clone()),
             kept,
             inputs,
             copies,
@@ -122,9 +123,33 @@ impl Evaluated {
 }
 
 /// What a row's further outputs may take.
-struct Room {
+pub struct Room {
     data_bytes: usize,
     name_bytes: usize,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { data_bytes: MAX_DATA_BYTES, name_bytes: MAX_NAME_BYTES }
+    }
+}
+
+impl Room {
+    /// Returns false, and takes nothing, if the output does not fit.
+    pub fn take<const N: usize>(&mut self, names: [&str; N], data: &str) -> bool {
+        let name_bytes = OP_OVERHEAD_BYTES + names.map(str::len).iter().sum::<usize>();
+        let fits = data.len() <= self.data_bytes && name_bytes <= self.name_bytes;
+        if fits {
+            self.data_bytes -= data.len();
+            self.name_bytes -= name_bytes;
+        }
+        fits
+    }
+
+    /// For the row's drafts, which count as a copy.
+    pub fn set_aside(&mut self, bytes: usize) {
+        self.data_bytes = self.data_bytes.saturating_sub(bytes);
+    }
 }
 
 impl Layout {
@@ -308,7 +333,7 @@ impl Layout {
             self.columns[index].is_read && (is_unkeyed || kept(fields.all[index]) == Some(Kept::Oversized))
         };
         let oversized: SmallVec<[usize; 4]> = (0..self.columns.len()).filter(is_oversized).collect();
-        let (mut failure, mut room) = (None, Room { data_bytes: MAX_DATA_BYTES, name_bytes: MAX_NAME_BYTES });
+        let (mut failure, mut room) = (None, Room::default());
         let unknown: SmallVec<[usize; 4]> = oversized.iter().chain(&fields.missing).copied().collect();
         for binding in &self.bindings {
             if let Err(why) = self.run_queries(binding, key, fields, &unknown, &mut room, scratch, out)
@@ -394,14 +419,11 @@ impl Layout {
         let evaluated = table.evaluate_without(&row, unknown, scratch, |output| {
             let Some(target) = &targets[output.definition] else { return };
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
-            let name_bytes = OP_OVERHEAD_BYTES + names.map(str::len).iter().sum::<usize>();
             if output.data.len() > MAX_VALUE_BYTES || output.parameters.len() > MAX_PARAMETER_BYTES {
                 outcome = Err("its data is over 15 MiB, or its bucket's parameters are over 8 KiB");
-            } else if output.data.len() > room.data_bytes || name_bytes > room.name_bytes {
+            } else if !room.take(names, output.data) {
                 outcome = Err("its copies in all its buckets add up to over 30 MiB, or 4 MiB of names");
             } else {
-                room.data_bytes -= output.data.len();
-                room.name_bytes -= name_bytes;
                 return out.push(key, &self.name.name, target, output);
             }
             // A denial must not take the row for absent. It knows by itself that a key may be too long.

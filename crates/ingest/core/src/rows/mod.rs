@@ -1,6 +1,7 @@
 //! From a source row's tuple to its outputs: decoding, evaluating the rules, and comparing with its record.
 
 pub mod census;
+pub mod joins;
 pub mod layout;
 pub mod left_out;
 pub mod outputs;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bucketsync_model::{Digest, Row};
+use bucketsync_model::{Digest, Period, Row};
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
@@ -24,6 +24,15 @@ pub struct Output<'a> {
     pub query: usize,
     /// Whether tablets get the row with different data in different buckets.
     pub is_contested: bool,
+    pub is_joined: bool,
+    pub period: Period,
+}
+
+impl Output<'_> {
+    /// Whether it has yet to be [placed](crate::placement).
+    pub fn is_conditional(&self) -> bool {
+        self.is_joined || self.period != Period::ALWAYS
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -33,6 +42,8 @@ struct Spans {
     query: u32,
     has_own_type: bool,
     is_contested: bool,
+    is_joined: bool,
+    period: Period,
     digest: Digest,
     /// Where the prefix, parameters, type, id and subkey start, and where the subkey ends.
     cuts: [u32; 6],
@@ -79,6 +90,8 @@ impl Outputs {
             discriminator: output.discriminator,
             query: output.query as u32,
             is_contested: false,
+            is_joined: output.is_joined,
+            period: Period::ALWAYS,
             has_own_type: output.object_type != table,
             digest: Digest(0),
             cuts: [prefix.start, parameters.start, object_type.start, object_id.start, object_id.end, end],
@@ -100,7 +113,12 @@ impl Outputs {
         start..self.spans.len()
     }
 
-    pub fn get(&self, numbers: Range<usize>) -> impl Iterator<Item = Output<'_>> {
+    /// Whether any of these is [conditional](Output::is_conditional).
+    pub fn are_conditional(&self, numbers: Range<usize>) -> bool {
+        self.spans[numbers].iter().any(|it| it.is_joined || it.period != Period::ALWAYS)
+    }
+
+    pub fn get(&self, numbers: Range<usize>) -> impl Iterator<Item = Output<'_>> + Clone {
         self.spans[numbers].iter().map(|spans| spans.view(&self.text))
     }
 
@@ -130,6 +148,8 @@ impl Spans {
             digest: self.digest,
             query: self.query as usize,
             is_contested: self.is_contested,
+            is_joined: self.is_joined,
+            period: self.period,
         }
     }
 }

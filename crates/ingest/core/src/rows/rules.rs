@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use crate::config::deployed::Configs;
 use crate::index::record::DefinitionId;
+use crate::rows::joins::Joins;
 use crate::rows::overlaps::{Order, Overlaps};
 use crate::table::{Evolution, Tracked, Urgency};
 
@@ -117,6 +118,7 @@ pub struct Rules {
     standbys: Vec<Layer>,
     targets: BTreeMap<DefinitionId, Target>,
     overlaps: Overlaps,
+    joins: Joins,
 }
 
 impl Rules {
@@ -143,9 +145,16 @@ impl Rules {
                 .collect::<Result<_, _>>()?,
             targets,
             overlaps: Overlaps::default(),
+            joins: Joins::default(),
         };
         let orders = rules.layers().map(|(layer, is_active)| Order::new(&layer.plan, &layer.ids, is_active));
-        Ok(Self { overlaps: Overlaps::new(orders), ..rules })
+        let mut joins = Joins::default();
+        rules.layers().for_each(|(layer, _)| joins.add(&layer.plan, &layer.ids));
+        Ok(Self { overlaps: Overlaps::new(orders), joins, ..rules })
+    }
+
+    pub fn joins(&self) -> &Joins {
+        &self.joins
     }
 
     pub fn overlaps(&self) -> &Overlaps {

@@ -25,7 +25,7 @@ pub enum Clearance {
     AwaitConfig,
     /// There is no session, or the tables have not been reviewed since it began or the rules changed.
     AwaitCatalog,
-    /// A source transaction is partly in the log.
+    /// A source transaction is partly in the log, or the rows that it moves are.
     AwaitCommit,
     /// The checkpoint's id has not been reserved in the source's record.
     AwaitIds,

@@ -92,7 +92,8 @@ impl State {
         if !self.schema.unrecorded_masks.is_empty() {
             hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());
         }
-        held
+        let spread = |(hold, ids)| (hold, self.configs.with_dependents(self.configs.active.as_ref(), ids));
+        held.into_iter().map(spread).collect()
     }
 
     /// By prefix. A definition with several holds has the last of their kinds.

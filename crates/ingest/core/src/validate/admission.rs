@@ -32,11 +32,19 @@ struct Assessment {
     warnings: Vec<Finding>,
 }
 
-pub fn compile(config: &str) -> Result<Plan, Refusal> {
+/// Streams that are new get joins at ingest, if `may_join`. A config that is active or on standby gets those that it had.
+pub fn compile(configs: &Configs, config: &str, may_join: bool) -> Result<Plan, Refusal> {
     if config.len() > MAX_CONFIG_BYTES {
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
-    Plan::compile(config).map_err(|errors| Refusal::Invalid(errors.to_string()))
+    let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
+    let plan = match (known.find(|it| it.config == config), &configs.active) {
+        (Some(same), _) => Plan::compile_again(same),
+        (None, Some(active)) if may_join || !active.joins.is_empty() => Plan::compile_after(config, active),
+        (None, None) if may_join => Plan::compile_joined(config),
+        (None, _) => Plan::compile(config),
+    };
+    plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
 }
 
 /// Refuses a plan that may not be deployed, and otherwise gives its warnings.

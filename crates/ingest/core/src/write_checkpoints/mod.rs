@@ -163,7 +163,7 @@ impl WriteCheckpoints {
         if before.is_none() {
             self.take_slot(writer, &user_id, &bucket)?;
         } else if is_repeated {
-            writer.remove(&self.rules, "", key, &stored);
+            writer.remove(&self.rules, "", key, &stored)?;
         }
         if before != Some(after) || is_repeated {
             self.set_client_record(writer, &bucket, after)?;
@@ -190,6 +190,7 @@ impl WriteCheckpoints {
             WriteCheckpoint::Chosen(number) => number + CHOSEN_BIT,
         };
         let output = bucketsync_rules::Output {
+            is_joined: false,
             definition: 0,
             query: 0,
             parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],
@@ -210,7 +211,7 @@ impl WriteCheckpoints {
         let slot = Entry::Slot { user_id, slot: count % u64::from(self.clients_per_user) };
         if let Some(oldest) = entry(writer, slot)?.map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))) {
             let stored = writer.get(oldest)?;
-            writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?);
+            writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?)?;
         }
         let (newest, none) = (key_of(writer, Entry::Client(bucket)), Outputs::default());
         self.set_entry(writer, slot, &newest.bits().to_le_bytes(), &none, 0)?;
@@ -227,16 +228,8 @@ impl WriteCheckpoints {
     ) -> Result {
         let key = key_of(writer, entry);
         let stored = writer.get(key)?;
-        let row = NewRow {
-            outputs: outputs.get(0..output_count),
-            kept,
-            inputs: &[],
-            copies: 1,
-            marks_key: false,
-            omission: None,
-            lapsed: &[],
-        };
-        writer.write(&self.rules, "", key, &RowRecord::decode(&stored)?, row);
+        let row = NewRow { kept, copies: 1, ..NewRow::none() }.with_outputs(outputs.get(0..output_count));
+        writer.write(&self.rules, "", key, &RowRecord::decode(&stored)?, row)?;
         Ok(())
     }
 }

@@ -4,10 +4,12 @@
 //! at any entry and a new leader can carry on. An entry publishes only with [`Clearance::Publish`], and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
 
+mod backlog;
+mod drafts;
 mod rows;
 mod window;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId};
@@ -16,6 +18,8 @@ use bucketsync_row_index::{Changes, Key, TableId, Value};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use self::backlog::Backlog;
+pub use self::drafts::EarlierRecords;
 pub use self::rows::NewRow;
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
@@ -25,6 +29,7 @@ use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
 use crate::index::progress::Progress;
 use crate::rows::census::Watch;
+use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::{Clearance, ExtraEntries, Held, State, StateWriter};
 use crate::stop::Result;
@@ -58,6 +63,10 @@ pub struct Writer {
     checkpoint_interval: Duration,
     batch: BatchBuilder,
     overlay: Overlay,
+    backlog: Backlog,
+    /// By which the backlog is placed.
+    rules: Arc<Rules>,
+    earlier_records: Weak<EarlierRecords>,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
@@ -108,6 +117,9 @@ impl Writer {
             checkpoint_interval: options.checkpoint_interval,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
+            backlog: Backlog::load(index)?,
+            rules: Arc::default(),
+            earlier_records: Weak::new(),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
             sealed: Vec::new(),
@@ -135,6 +147,7 @@ impl Writer {
             Err(clearance) => clearance,
             Ok(_) if !self.is_reviewed => Clearance::AwaitCatalog,
             Ok(_) if self.progress.transaction.is_some() => Clearance::AwaitCommit,
+            Ok(_) if self.backlog.delays_checkpoint(self.progress.clock) => Clearance::AwaitCommit,
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => Clearance::AwaitIds,
             Ok(_) => Clearance::Publish,
         }
@@ -367,6 +380,7 @@ impl Writer {
         }
         let mut changes = self.overlay.seal(self.applied());
         changes.put(Key::PROGRESS, &json::encode(&self.progress));
+        self.backlog.store(&mut changes);
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             extra = self.state_writer.write(&self.state, &mut changes);

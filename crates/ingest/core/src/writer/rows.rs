@@ -9,10 +9,13 @@ use crate::index::record::{DefinitionId, Live, RowRecord};
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::rules::Rules;
+use crate::stop::Result;
 
 /// What a row is to become.
 pub struct NewRow<'a, I> {
     pub outputs: I,
+    /// Whether any output is [conditional](Output::is_conditional).
+    pub is_conditional: bool,
     pub kept: &'a [u8],
     pub inputs: &'a [u8],
     pub copies: u32,
@@ -21,6 +24,41 @@ pub struct NewRow<'a, I> {
     /// Definitions that cannot be evaluated, and so are served to nobody. The row stays in them as it was, so that
     /// tablets get only what differs once they can.
     pub lapsed: &'a [DefinitionId],
+}
+
+impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
+    /// A row that does not exist.
+    pub fn none() -> Self {
+        Self {
+            outputs: std::iter::empty(),
+            is_conditional: false,
+            kept: &[],
+            inputs: &[],
+            copies: 0,
+            marks_key: false,
+            omission: None,
+            lapsed: &[],
+        }
+    }
+
+    pub fn with_outputs<I>(self, outputs: I) -> NewRow<'a, I> {
+        let Self { is_conditional, kept, inputs, copies, marks_key, omission, lapsed, .. } = self;
+        NewRow { outputs, is_conditional, kept, inputs, copies, marks_key, omission, lapsed }
+    }
+}
+
+impl<'a, I> NewRow<'a, I> {
+    /// Its record, but for the outputs.
+    pub(super) fn record(&self) -> RowRecord<'a> {
+        RowRecord {
+            copies: self.copies,
+            marks_key: self.marks_key,
+            kept: (!self.kept.is_empty()).then(|| xxh3_64(self.kept)),
+            inputs: self.inputs,
+            is_left_out: self.omission.is_some(),
+            ..RowRecord::default()
+        }
+    }
 }
 
 impl Writer {
@@ -33,16 +71,23 @@ impl Writer {
         key: Key,
         stored: &RowRecord<'a>,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+    ) -> Result<bool> {
+        if new.is_conditional || !stored.marks.is_empty() {
+            return self.place_and_write(rules, table, key, stored, new);
+        }
+        Ok(self.write_outputs(rules, table, key, stored, new.record(), new))
+    }
+
+    /// The outputs must be in their places. `record` is the row's next one, but for them.
+    pub(super) fn write_outputs<'a>(
+        &mut self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord<'a>,
+        mut record: RowRecord<'a>,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> bool {
-        let kept = (!new.kept.is_empty()).then(|| xxh3_64(new.kept));
-        let mut record = RowRecord {
-            copies: new.copies,
-            marks_key: new.marks_key,
-            kept,
-            inputs: new.inputs,
-            is_left_out: new.omission.is_some(),
-            ..RowRecord::default()
-        };
         let (mut is_visible, ops_before) = (false, self.batch.op_count());
         let is_served =
             |it: &Output| rules.target(it.place.definition).is_some_and(|target| target.is_active);
@@ -90,7 +135,7 @@ impl Writer {
             "a row has two outputs in one place"
         );
         self.progress.unpublished |= self.batch.op_count() != ops_before;
-        if kept.is_some() && kept != stored.kept {
+        if record.kept.is_some() && record.kept != stored.kept {
             self.overlay.put(key.kept(), new.kept);
         }
         self.store(key, stored, &record, new.omission);
@@ -105,22 +150,8 @@ impl Writer {
     }
 
     /// [`Writer::write`] for a row that no longer exists.
-    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> bool {
-        self.write(
-            rules,
-            table,
-            key,
-            stored,
-            NewRow {
-                outputs: std::iter::empty(),
-                kept: &[],
-                inputs: &[],
-                copies: 0,
-                marks_key: false,
-                omission: None,
-                lapsed: &[],
-            },
-        )
+    pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> Result<bool> {
+        self.write(rules, table, key, stored, NewRow::none())
     }
 
     /// Changes a row's kept values. Its record must then be given their hash.

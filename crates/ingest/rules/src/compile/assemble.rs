@@ -3,10 +3,13 @@
 //! A definition is identified by its contents alone. Equal ones are stored once, whichever streams they come
 //! from. Unequal ones are merged only within one stream, so editing a stream never touches another's buckets.
 
+mod joined;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use indexmap::{IndexMap, IndexSet};
 
+use self::joined::Shares;
 use super::branch::{Branch, branches};
 use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
@@ -31,8 +34,13 @@ const MAX_NAME_BYTES: usize = 48;
 /// The plan is only fit for use if `report` has no errors.
 pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Plan {
     let (before, mut repeats) = (report.clone(), Repeats::default());
+    let mut shares = Shares::default();
     loop {
-        let plan = attempt(config, planning, &mut repeats, report);
+        let plan = attempt(config, planning, (&mut repeats, &mut shares), report);
+        if !std::mem::take(&mut shares.joined).is_disjoint(&shares.coarse) && !report.has_errors() {
+            (*report, repeats) = (before.clone(), Repeats::default());
+            continue;
+        }
         if config.revision != Revision::Current
             || report.has_errors()
             || !repeats.set_apart(&plan.definitions)
@@ -43,8 +51,14 @@ pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Pla
     }
 }
 
-fn attempt(config: &Config, planning: Revision, repeats: &mut Repeats, report: &mut Report) -> Plan {
-    let mut shared = Shared { repeats: std::mem::take(repeats), ..Shared::default() };
+fn attempt(
+    config: &Config,
+    planning: Revision,
+    (repeats, shares): (&mut Repeats, &mut Shares),
+    report: &mut Report,
+) -> Plan {
+    let mut shared =
+        Shared { repeats: std::mem::take(repeats), shares: std::mem::take(shares), ..Shared::default() };
     let mut streams = IndexMap::new();
     let mut queries = Queries::new(report.text);
     check_named_queries(config, &[&config.with], report);
@@ -70,7 +84,7 @@ fn attempt(config: &Config, planning: Revision, repeats: &mut Repeats, report: &
     }
     queries.review_offline(report);
     let definitions = Vec::from_iter(shared.definitions.into_values());
-    *repeats = shared.repeats;
+    (*repeats, *shares) = (shared.repeats, shared.shares);
     Plan {
         revision: match config.revision {
             Revision::Current if !report.needs_current_revision => Revision::Editions,
@@ -133,6 +147,7 @@ struct Shared {
     /// How many selections of synced rows there have been.
     selected: usize,
     repeats: Repeats,
+    shares: Shares,
 }
 
 impl Shared {
@@ -264,35 +279,45 @@ impl Builder<'_> {
                     let untied = (!branch.denials.is_empty())
                         .then(|| untie_from_output(&mut part, &mut branch, &query.sources, report));
                     let sources = untied.as_ref().unwrap_or(&query.sources);
-                    let selection = self.shared.numbered(output.selection(&part, query), report);
+                    let selection = output.selection(&part, query);
                     let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
                     self.check_trust(query, sources, &branch, &parameters, report);
-                    let bridged = match self.planning {
-                        Revision::Original => None,
-                        // Keys for denials come with a bridge.
-                        _ if part.keys.len() > keys => None,
-                        _ => bridge(&part, &mut branch, sources),
-                    };
-                    let route =
-                        routes.entry(self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters));
-                    let order = selection.order;
-                    let (selection, reached_by) =
-                        reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
-                    reached_by.insert(route.index());
-                    if reached_by.len() == 1 {
-                        selection.order = order;
+                    // Keys for denials come with a bridge.
+                    let is_bridged = part.keys.len() > keys;
+                    let mut halves =
+                        if is_bridged { Vec::new() } else { self.join(&selection, &part, &branch, sources) };
+                    report.needs_current_revision |= !halves.is_empty();
+                    if halves.is_empty() {
+                        let may_bridge = self.planning != Revision::Original && !is_bridged;
+                        let bridged = may_bridge.then(|| bridge(&part, &mut branch, sources)).flatten();
+                        halves.push((
+                            selection,
+                            self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters),
+                        ));
                     }
-                    last.insert(selection.order, order);
-                    route.or_insert_with(|| origin(sql, report));
+                    for (selection, route) in halves {
+                        let (selection, route) =
+                            (self.shared.numbered(selection, report), routes.entry(route));
+                        let order = selection.order;
+                        let (selection, reached_by) =
+                            reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
+                        reached_by.insert(route.index());
+                        if reached_by.len() == 1 {
+                            selection.order = order;
+                        }
+                        last.insert(selection.order, order);
+                        route.or_insert_with(|| origin(sql, report));
+                    }
                     Ok(())
                 },
             ));
         }
-        let mut groups: IndexMap<BTreeSet<usize>, Selections> = IndexMap::new();
+        let mut groups: IndexMap<(BTreeSet<usize>, bool), Selections> = IndexMap::new();
         for (canonical, (selection, reached_by)) in reached {
-            groups.entry(reached_by).or_default().insert(canonical, selection);
+            // A hold may take a joined bucket away whole, so it has no other rows.
+            groups.entry((reached_by, selection.hops.is_empty())).or_default().insert(canonical, selection);
         }
-        for (reached_by, selections) in groups {
+        for ((reached_by, _), selections) in groups {
             let reached_by =
                 Vec::from_iter(reached_by.into_iter().filter_map(|index| routes.get_index(index)));
             let last = Vec::from_iter(selections.values().map(|selection| last[&selection.order]));

@@ -39,6 +39,7 @@ pub enum Body {
     },
     Stream {
         auto_subscribe: bool,
+        is_joined: Option<bool>,
         with: NamedQueries,
         queries: Vec<Sql>,
     },
@@ -277,15 +278,23 @@ impl Reader<'_, '_> {
     }
 
     fn stream(&mut self, key: &Key, node: &Node) -> Option<Entry> {
-        let [query, queries, with, auto_subscribe, priority, danger] =
-            self.fields(node, ["query", "queries", "with", "auto_subscribe", "priority", ACCEPT_DANGER]);
+        let [query, queries, with, auto_subscribe, joins, priority, danger] = self.fields(
+            node,
+            ["query", "queries", "with", "auto_subscribe", "join_at_ingest", "priority", ACCEPT_DANGER],
+        );
         if query.is_some() == queries.is_some() {
             let message = format!("`{}` needs either `query` or `queries`", key.name);
             self.error(&key.span, message, "give one query under `query`, or a list under `queries`");
         }
         let (auto_subscribe, with) = (self.flag(auto_subscribe).unwrap_or(false), self.named_queries(with));
-        let body =
-            self.queries(query.or(queries)).map(|queries| Body::Stream { auto_subscribe, with, queries });
+        let is_joined = self.flag(joins);
+        self.report.needs_current_revision |= joins.is_some();
+        let body = self.queries(query.or(queries)).map(|queries| Body::Stream {
+            auto_subscribe,
+            is_joined,
+            with,
+            queries,
+        });
         self.entry(key, priority, danger, body)
     }
 

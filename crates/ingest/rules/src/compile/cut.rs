@@ -106,6 +106,8 @@ impl Part {
             order: 0,
             repeat: 0,
             denies: false,
+            hops: Vec::new(),
+            role: None,
         }
     }
 }

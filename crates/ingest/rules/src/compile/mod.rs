@@ -7,6 +7,7 @@
 //! branch                                   its ORs multiplied out
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
 //! denials                                  negated subqueries, untied from the rows around them
+//! joins                                    the tables that ingest joins to the synced row
 //! assemble, repeats                        definitions and streams
 //! review                                   mistakes and differences from PowerSync, given the columns' types
 //! ```
@@ -24,6 +25,7 @@ mod cut;
 mod denials;
 mod dialect;
 mod grammar;
+mod joins;
 mod lower;
 mod order;
 mod output;
@@ -50,9 +52,12 @@ const MAX_CONFIG_BYTES: usize = 1 << 20;
 /// cost nothing.
 const STACK_BYTES: usize = 256 << 20;
 
+/// Tells whether to join a stream, by its name and its `join_at_ingest`.
+pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<bool>) -> bool + Sync);
+
 /// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
-pub fn compile(text: &str, stored_as: Option<Revision>) -> Result<Plan, Diagnostics> {
-    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current)) {
+pub fn compile(text: &str, stored_as: Option<Revision>, may_join: MayJoin) -> Result<Plan, Diagnostics> {
+    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current), may_join) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
@@ -64,6 +69,7 @@ pub fn compile_in_part(
     text: &str,
     stored_as: Option<Revision>,
     planning: Revision,
+    may_join: MayJoin,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let refuse = |problem| {
         let mut report = Report::new(text);
@@ -79,19 +85,29 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, stored_as, planning)) {
+        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join)) {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
     })
 }
 
-fn run(text: &str, stored_as: Option<Revision>, planning: Revision) -> (Option<Plan>, Vec<Diagnostic>) {
+fn run(
+    text: &str,
+    stored_as: Option<Revision>,
+    planning: Revision,
+    may_join: MayJoin,
+) -> (Option<Plan>, Vec<Diagnostic>) {
     let mut report = Report::new(text);
     report.is_stored = stored_as.is_some();
     let document = yaml::parse(text);
     let plan = report.check(document).map(|document| {
-        let config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
+        let mut config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
+        for entry in &mut config.entries {
+            if let config::Body::Stream { is_joined, .. } = &mut entry.body {
+                *is_joined = Some(may_join(&entry.name, *is_joined));
+            }
+        }
         assemble::assemble(&config, planning, &mut report)
     });
     if report.has_errors() {

@@ -134,6 +134,15 @@ impl<'a> Order<'a> {
     }
 }
 
+/// Whether each parameter that a table gives is as particular to the user as any other parameter is.
+pub fn are_equally_narrow(parameters: &[Scalar], branch: &Branch, sources: &Sources) -> bool {
+    let mut order = Order::new(branch, parameters, sources, Revision::Current);
+    while order.next(branch).is_some() {}
+    let narrowest = parameters.iter().map(|it| order.reach(it).root).min();
+    let mut looked_up = parameters.iter().filter(|it| it.any_leaf(|term| matches!(term, Term::Field(..))));
+    looked_up.all(|it| Some(order.reach(it).root) == narrowest)
+}
+
 /// Lets a route pass through the synced table, if that is the only way from the user to another table.
 ///
 /// In `owner = auth.user_id() AND project IN (SELECT id FROM projects WHERE NOT archived)`, the user would otherwise

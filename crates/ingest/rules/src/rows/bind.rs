@@ -119,6 +119,7 @@ impl<'a> Binder<'a> {
             keys,
             shape,
             denies: self.selection.denies,
+            is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
             shared: Vec::new(),
         };
         bound.hoist();

@@ -103,6 +103,8 @@ pub struct Output<'a> {
     pub discriminator: u32,
     /// Valid JSON: an object for data, an array for a lookup.
     pub data: &'a str,
+    /// Whether ingest has yet to place it, by its query's [`Hop`](crate::Hop)s or its definition's [`Role`](crate::Role).
+    pub is_joined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,6 +127,7 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
+    is_joined: bool,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,
 }

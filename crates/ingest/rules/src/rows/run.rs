@@ -97,14 +97,27 @@ impl<'t, 'r> Run<'t, 'r> {
         };
         // Of equal outputs, the last query's is kept.
         let order = |made: &Made| selections[made.selection].order;
-        outputs.sort_unstable_by(|a, b| compare(a, b).then(order(b).cmp(&order(a))));
-        outputs.dedup_by(|a, b| compare(a, b) == Ordering::Equal);
+        // Equal keys lead to different buckets through different joins.
+        let join = |made: &Made| selections[made.selection].is_joined.then_some(made.selection);
+        outputs.sort_unstable_by(|a, b| {
+            compare(a, b).then_with(|| join(a).cmp(&join(b))).then(order(b).cmp(&order(a)))
+        });
+        outputs.dedup_by(|a, b| compare(a, b) == Ordering::Equal && join(a) == join(b));
         let (mut previous, mut discriminator) = (None, 0);
         for made in outputs.iter() {
             let (key @ [parameters, object_type, object_id], data) = fields(made);
             discriminator = if previous.replace(key) == Some(key) { discriminator + 1 } else { 0 };
-            let query = selections[made.selection].query;
-            sink(Output { definition, query, parameters, object_type, object_id, discriminator, data });
+            let BoundSelection { query, is_joined, .. } = selections[made.selection];
+            sink(Output {
+                definition,
+                query,
+                parameters,
+                object_type,
+                object_id,
+                discriminator,
+                data,
+                is_joined,
+            });
         }
     }
 

@@ -10,7 +10,7 @@ use rusqlite::{Connection, params_from_iter};
 use serde_json::{Value as Json, json};
 
 use crate::generate::{COLUMNS, Generator, Sql, TABLES};
-use crate::world::{World, compile_stored, stream, to_value, user};
+use crate::world::{World, compile_stored, compile_with_joins, stream, to_value, user};
 
 pub fn seeds() -> Range<u64> {
     0..std::env::var("RULES_SEEDS").map_or(2000, |count| count.parse().unwrap())
@@ -122,11 +122,12 @@ impl Twins {
     /// Nothing if the config is refused, which only a doubtful or an enormous one may be.
     fn new(config: &Json, generator: &mut Generator) -> Option<Self> {
         let config = serde_json::to_string_pretty(config).unwrap();
-        let plan = compile_stored(&config).inspect_err(|errors| {
-            let is_excused = generator.is_doubtful
-                || ["256 branches", "4 deep"].iter().any(|it| errors.to_string().contains(it));
-            assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
-        });
+        let plan = compile_with_joins(&config, if generator.is_joined { &["0", "1"] } else { &[] })
+            .inspect_err(|errors| {
+                let is_excused = generator.is_doubtful
+                    || ["256 branches", "4 deep"].iter().any(|it| errors.to_string().contains(it));
+                assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
+            });
         let mut twins =
             Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?) };
         for table in TABLES {
@@ -138,6 +139,9 @@ impl Twins {
                 let insert = format!("INSERT INTO {table} VALUES (?, ?, ?, ?)");
                 twins.database.execute(&insert, params_from_iter(row.iter().map(to_sqlite))).unwrap();
             }
+        }
+        if generator.is_joined {
+            twins.world.join(|| generator.below(2) == 0);
         }
         assert_eq!(twins.world.errors, []);
         Some(twins)
@@ -170,9 +174,21 @@ fn ours(queries: &[Sql]) -> Vec<&str> {
 
 #[test]
 fn a_user_of_streams_gets_exactly_the_rows_that_sqlite_selects() {
-    let mut with_rows = 0;
+    compare_streams(false);
+}
+
+#[test]
+fn joins_at_ingest_change_nobodys_rows() {
+    let joined = compare_streams(true);
+    assert!(joined > seeds().end / 4, "only {joined} configs have a join");
+}
+
+/// Returns how many configs had a join.
+fn compare_streams(is_joined: bool) -> u64 {
+    let (mut with_rows, mut joined) = (0, 0);
     for seed in seeds() {
         let mut generator = Generator::new(seed);
+        generator.is_joined = is_joined;
         let streams =
             [(); 2].map(|()| (0..=generator.below(2)).map(|_| generator.stream_query()).collect::<Vec<_>>());
         let config = json!({
@@ -180,6 +196,7 @@ fn a_user_of_streams_gets_exactly_the_rows_that_sqlite_selects() {
             "streams": {"0": {"queries": ours(&streams[0])}, "1": {"queries": ours(&streams[1])}},
         });
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
+        joined += u64::from(!twins.world.plan.joins().is_empty());
         for _ in 0..4 {
             let chosen: Vec<_> =
                 (0..=generator.below(2)).map(|_| (generator.below(2), generator.record(0))).collect();
@@ -197,6 +214,7 @@ fn a_user_of_streams_gets_exactly_the_rows_that_sqlite_selects() {
     }
     println!("{with_rows} requests got rows");
     assert!(with_rows > seeds().end, "too few requests get any rows for the test to mean much");
+    joined
 }
 
 #[test]

@@ -72,13 +72,21 @@ pub struct Generator {
     aliases: usize,
     /// Whether the rules are in a bucket definition.
     pub legacy: bool,
+    /// Whether the streams `0` and `1` are joined at ingest. Their queries then have more chains of subqueries.
+    pub is_joined: bool,
     /// Set once something is written that may be refused.
     pub is_doubtful: bool,
 }
 
 impl Generator {
     pub fn new(seed: u64) -> Self {
-        Self { rng: StdRng::seed_from_u64(seed), aliases: 0, legacy: false, is_doubtful: false }
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            aliases: 0,
+            legacy: false,
+            is_joined: false,
+            is_doubtful: false,
+        }
     }
 
     pub fn below(&mut self, end: usize) -> usize {
@@ -144,7 +152,8 @@ impl Generator {
     }
 
     fn column(&mut self, table: &str) -> Sql {
-        let column = same(format!("{table}.{}", self.pick(&["id", "a", "a", "b"])));
+        let names = if self.is_joined { ["id", "id", "a", "b"] } else { ["id", "a", "a", "b"] };
+        let column = same(format!("{table}.{}", self.pick(&names)));
         self.disguise(column)
     }
 
@@ -238,6 +247,7 @@ impl Generator {
         let table = scope.last().unwrap();
         let (column, list, other) = (self.column(table), same(format!("{table}.list")), self.other(scope));
         let form = self.below(if depth == 0 { 10 } else { 30 });
+        let form = if self.is_joined && depth > 0 { self.pick(&[form, form, 10, 17, 17]) } else { form };
         let filter = match form {
             0 | 1 => self.row_test(table),
             2..=4 => both(self.pick(&["$0 = $1", "$1 = $0"]), &[&column, &other]),

@@ -8,6 +8,7 @@ mod editions;
 mod expressions;
 mod fingerprints;
 mod generate;
+mod joins;
 mod large_rows;
 mod planner;
 mod refusals;

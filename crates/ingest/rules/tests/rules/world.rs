@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::{Catalog, Value};
+use bucketsync_model::{Catalog, Joins, Value};
 use bucketsync_rules::{
-    Bucket, Diagnostics, EvalError, LimitError, Limits, Plan, Querier, Revision, Scratch, Subscription,
+    Bucket, Diagnostics, EvalError, LimitError, Limits, Plan, Querier, Revision, Role, Scratch, Subscription,
 };
 use serde_json::{Value as Json, json};
 
@@ -14,8 +14,13 @@ pub fn compile(config: &str) -> Plan {
 
 /// Compiles a config as if it had been deployed, and so also one that a deploy would refuse as a mistake.
 pub fn compile_stored(config: &str) -> Result<Plan, Diagnostics> {
+    compile_with_joins(config, &[])
+}
+
+pub fn compile_with_joins(config: &str, streams: &[&str]) -> Result<Plan, Diagnostics> {
     let language_revision = Revision::Current as u32;
-    Plan::compile_stored(&Catalog { config: config.into(), language_revision, ..Catalog::default() })
+    let joins = Joins { streams: streams.iter().map(ToString::to_string).collect(), ..Joins::default() };
+    Plan::compile_stored(&Catalog { config: config.into(), language_revision, joins, ..Catalog::default() })
 }
 
 /// A config with one default stream, `s`.
@@ -49,12 +54,20 @@ pub struct World {
     pub plan: Plan,
     pub buckets: BTreeMap<(usize, String), Vec<Stored>>,
     pub errors: Vec<EvalError>,
+    /// For each row, its outputs that await [`World::join`]: the definition, query and parameters of each.
+    unplaced: Vec<Vec<(usize, usize, String, Stored)>>,
     scratch: Scratch,
 }
 
 impl World {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, buckets: BTreeMap::new(), errors: Vec::new(), scratch: Scratch::default() }
+        Self {
+            plan,
+            buckets: BTreeMap::new(),
+            errors: Vec::new(),
+            unplaced: Vec::new(),
+            scratch: Scratch::default(),
+        }
     }
 
     /// `tables` maps names to arrays of rows. Arrays and objects in a row become JSON text.
@@ -87,7 +100,7 @@ impl World {
             .zip(bound.reads())
             .map(|(value, read)| if *read { value.borrowed() } else { Value::Null })
             .collect();
-        let mut keys = BTreeSet::new();
+        let (mut keys, mut unplaced) = (BTreeSet::new(), Vec::new());
         let result = bound.evaluate(&row, &mut self.scratch, |output| {
             serde_json::from_str::<serde::de::IgnoredAny>(output.data).unwrap();
             let bucket = (output.definition, output.parameters.to_owned());
@@ -96,9 +109,40 @@ impl World {
                 keys.insert((bucket.clone(), table.clone(), id.clone(), output.discriminator)),
                 "{output:?}"
             );
-            self.buckets.entry(bucket).or_default().push(Stored { table, id, data: output.data.to_owned() });
+            let stored = Stored { table, id, data: output.data.to_owned() };
+            match output.is_joined {
+                true => unplaced.push((bucket.0, output.query, bucket.1, stored)),
+                false => self.buckets.entry(bucket).or_default().push(stored),
+            }
         });
+        self.unplaced.push(unplaced);
         self.errors.extend(result.err());
+    }
+
+    /// Places the joined rows. `is_direct` chooses for each row with a share which of its two lookups gets it.
+    pub fn join(&mut self, mut is_direct: impl FnMut() -> bool) {
+        let (definitions, mut synced) = (self.plan.definitions(), Vec::new());
+        for (outputs, is_direct) in self.unplaced.drain(..).map(|it| (it, is_direct())) {
+            for (definition, query, parameters, stored) in outputs {
+                match (definitions[definition].role(), is_direct) {
+                    (None, _) => synced.push((definition, query, parameters, stored)),
+                    (Some(Role::Share { .. }), true) | (Some(Role::Direct { .. }), false) => {}
+                    _ => self.buckets.entry((definition, parameters)).or_default().push(stored),
+                }
+            }
+        }
+        for (definition, query, parameters, stored) in synced {
+            let hops = definitions[definition].query_plans().nth(query).unwrap().hops;
+            let reached = hops.iter().fold(BTreeSet::from([parameters]), |reached, hop| {
+                let next = reached
+                    .iter()
+                    .flat_map(|it| self.rows_in(hop.link, &hop.key(it)).map(move |row| (it, row)));
+                next.filter_map(|(parameters, row)| hop.apply(parameters, &row.data)).collect()
+            });
+            for parameters in reached {
+                self.buckets.entry((definition, parameters)).or_default().push(stored.clone());
+            }
+        }
     }
 
     /// `request` may have `claims`, `parameters`, `defaults` and `subscriptions`: `[stream, parameters, priority]`.

@@ -191,6 +191,7 @@ impl Cluster {
             plan.definitions().iter().map(|each| (each.fingerprint, format!("{}#t", each.name))).collect();
         let mut batch = BatchBuilder::new(self.store.published().max(Era::FIRST.start()));
         batch.event(Event::Activate(Catalog {
+            joins: Default::default(),
             version,
             config: config.into(),
             language_revision: plan.revision() as u32,

@@ -53,6 +53,11 @@ impl TabletPosition {
         Self { id: point.id.tagged(tag), holds: Possession::Sum(point.sum), ..Self::EMPTY }
     }
 
+    /// The last op that it was sent.
+    pub fn op(&self) -> OpId {
+        self.id.op()
+    }
+
     /// Whether the tablet lacks nothing of a bucket with this head.
     pub fn has(&self, head: &Head) -> bool {
         self.id.op() >= head.last_op

@@ -6,8 +6,10 @@
 //! - [`kinds`] keeps what the leader says of each hold.
 //! - [`review`] picks the checkpoint, which is never below one that the tablet has aimed at.
 //! - [`access`] says which of that checkpoint's buckets the tablet may still have.
+//! - [`departures`] finds the grants that were lost within a bucket.
 
 mod access;
+mod departures;
 mod kinds;
 mod review;
 
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use bucketsync_model::Holds;
 
+pub(crate) use self::departures::Departures;
 pub(crate) use self::kinds::HoldReport;
 use self::kinds::Kinds;
 pub(crate) use self::review::Aim;

@@ -103,12 +103,17 @@ impl<'a> Review<'a> {
             return Ok(None);
         };
 
+        let access = |definition: usize, parameters: &str| {
+            let has_lost_rows = rules.plan.definitions()[definition].is_joined()
+                && self.has_lost_rows(&rules.bucket_name(definition, parameters), at)?;
+            Ok::<_, Error>(if has_lost_rows { Access::Lost } else { judge.access(definition, parameters) })
+        };
         let (mut buckets, mut heads) = (Vec::new(), BTreeMap::new());
         let (mut loses, mut withholds) = (false, !unread.is_empty());
         // A lost checkpoint may have taken away rows and grants that this one has. So it serves only to revoke.
         let most = if at.precedes_loss { Access::Keep } else { Access::Granted };
         for bucket in granted {
-            let access = judge.access(bucket.definition, &bucket.parameters).min(most);
+            let access = access(bucket.definition, &bucket.parameters)?.min(most);
             if access == Access::Lost {
                 loses = true;
                 continue;
@@ -132,7 +137,7 @@ impl<'a> Review<'a> {
         for name in names.filter(|name| !heads.contains_key(*name) && self.shows(name)) {
             let definition = rules.definition_of(bucket_prefix(name));
             let is_lost = match definition {
-                Some(it) => judge.access(it, rules.parameters(it, name)) == Access::Lost,
+                Some(it) => access(it, rules.parameters(it, name))? == Access::Lost,
                 None => self.is_removed_by_deploy(bucket_prefix(name)),
             };
             if !is_lost && definition.map_or(withholds, |it| undecided.contains(&it)) {
@@ -181,6 +186,13 @@ impl<'a> Review<'a> {
 
     fn shows(&self, name: &str) -> bool {
         self.has_ops_of(name) || self.doubted.contains(name)
+    }
+
+    /// Whether a row has left the bucket since that checkpoint. If it is held even there, the tablet stays with what it has.
+    fn has_lost_rows(&self, name: &str, at: &Checkpoint) -> Result<bool, Error> {
+        let stays = at.holds.covers(name) && self.has_ops_of(name);
+        let since = if stays { self.positions[name].op() } else { at.id };
+        self.hub.departures.any(self.hub.store(), &self.view, name, since)
     }
 
     fn has_ops_of(&self, name: &str) -> bool {

@@ -49,7 +49,9 @@ impl Plan {
     /// may share a lookup, so it is not blamed for a query that merely uses it.
     fn culprits(&self, stream: &Stream, split: &Split, causes: &[&TablePattern]) -> Vec<usize> {
         let lookups = stream.grants.iter().flat_map(|grant| grant.route.lookups());
-        let all: IndexSet<_> = stream.grants.iter().map(|grant| grant.definition).chain(lookups).collect();
+        let given = || stream.grants.iter().map(|grant| grant.definition);
+        let all: IndexSet<_> =
+            given().chain(lookups).chain(given().flat_map(|it| self.definitions[it].links())).collect();
         let reads = |definition, patterns: &[_]| self.tables_among(definition, patterns).next().is_some();
         let readers = Vec::from_iter(all.iter().copied().filter(|&it| reads(it, causes)));
         if !readers.is_empty() {

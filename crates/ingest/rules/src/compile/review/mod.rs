@@ -46,6 +46,10 @@ pub struct Queries {
 }
 
 impl Queries {
+    pub fn config(&self) -> &str {
+        &self.config
+    }
+
     pub(super) fn new(config: &str) -> Self {
         Self { config: config.into(), entries: Vec::new() }
     }

@@ -1,0 +1,299 @@
+//! Joins that ingest keeps, on real nodes, judged by what Postgres answers for the same SQL.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::support::*;
+use crate::trees_and_denials::{Follower, config, expected, queries};
+
+/// Ada is in half of the crews. Each order has two visits, and each visit about one job.
+const ORDERS: &str = "
+    CREATE TABLE commits (id int PRIMARY KEY, title text);
+    CREATE TABLE members (id int PRIMARY KEY, who text, crew int);
+    CREATE TABLE crews (id int PRIMARY KEY, parent int);
+    CREATE TABLE orders (id int PRIMARY KEY, serial int, crew int, open bool);
+    CREATE TABLE visits (id int PRIMARY KEY, ord int);
+    CREATE TABLE jobs (id int PRIMARY KEY, ord int, visit int, title text);
+    CREATE TABLE shares (who text, item int, PRIMARY KEY (who, item));
+    INSERT INTO commits VALUES (0, '0');
+    INSERT INTO members VALUES (0, 'ada', 1), (1, 'ada', 2), (2, 'ada', 4), (3, 'bo', 4);
+    INSERT INTO crews SELECT n, nullif(n / 2, 0) FROM generate_series(1, 6) n;
+    INSERT INTO orders SELECT n, n, n % 6 + 1, true FROM generate_series(0, 599) n;
+    INSERT INTO visits SELECT n, n % 600 FROM generate_series(0, 1199) n;
+    INSERT INTO jobs SELECT n, n % 600, n, 'new' FROM generate_series(0, 1199) n;
+    INSERT INTO shares SELECT who, n FROM generate_series(0, 599, 2) n, unnest('{ada,bo}'::text[]) who;
+    CREATE PUBLICATION powersync FOR ALL TABLES;";
+const MY_CREWS: &str = "SELECT crew FROM members WHERE who = auth.user_id()";
+const CHILD: &str = "ord IN (SELECT id FROM orders WHERE open AND crew IN (SELECT crew FROM members WHERE who = auth.user_id()))";
+const SHARED: &str = "id IN (SELECT item FROM shares WHERE who = auth.user_id())";
+
+async fn start(config: &str, voters: usize) -> (Cluster, Postgres) {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(ORDERS).unwrap();
+    (Cluster::builder(BINARY, &postgres, config).voters(voters).start().await.unwrap(), postgres)
+}
+
+fn commit(postgres: &Postgres, number: u32, change: &str) {
+    postgres.sql(&format!("BEGIN; {change}; UPDATE commits SET title = {number}; COMMIT")).unwrap();
+}
+
+fn with_joins(config: &str, is_joined: bool) -> String {
+    config.replace("\"queries\"", &format!("\"join_at_ingest\":{is_joined},\"queries\""))
+}
+
+fn buckets(tablet: &Follower) -> BTreeSet<String> {
+    tablet
+        .device
+        .tablet
+        .buckets()
+        .map(|(name, _)| name.to_owned())
+        .filter(|it| it.starts_with("s#"))
+        .collect()
+}
+
+async fn dry_run(node: &Node, config: &str) -> Value {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, config).unwrap();
+    json(node, &["deploy", "--dry-run", file.path().to_str().unwrap()]).await
+}
+
+fn random_change(random: &mut StdRng) -> String {
+    let [id, other] = [(); 2].map(|()| random.random_range(0..600));
+    let (some, crew) = (format!("% 40 = {id} % 40"), format!("nullif({other} % 7, 0)"));
+    match random.random_range(0..40) {
+        0..6 => format!("UPDATE orders SET crew = {crew} WHERE id {some};"),
+        6..10 => format!("UPDATE orders SET open = NOT open, serial = {other} + id % 5 WHERE id {some};"),
+        10..12 => format!("DELETE FROM orders WHERE id {some};"),
+        12..14 => format!(
+            "INSERT INTO orders SELECT n, n, {crew}, true FROM generate_series(0, {id}) n ON CONFLICT DO NOTHING;"
+        ),
+        14..18 => format!("UPDATE visits SET ord = nullif((ord + {other}) % 600, 0) WHERE id {some};"),
+        18..23 => {
+            format!("UPDATE jobs SET ord = visit % 600, visit = ord + 1, title = md5(title) WHERE id {some};")
+        }
+        // More rows than are copied for a share, and then fewer again.
+        23 => format!("UPDATE jobs SET ord = {other} / 2 * 2 WHERE id % 10 = {id} % 10;"),
+        24 => "UPDATE jobs SET ord = abs(id) % 600;".into(),
+        25 => format!("UPDATE jobs SET id = -1 - id WHERE id {some};"),
+        26..31 => format!("DELETE FROM shares WHERE item % 9 = {id} % 9 AND (who = 'ada' OR {other} > 300);"),
+        31..36 => format!(
+            "INSERT INTO shares SELECT 'ada', generate_series({id} % 7, 599, 7) ON CONFLICT DO NOTHING;"
+        ),
+        36 => format!(
+            "TRUNCATE visits; INSERT INTO visits SELECT n, (n + {id}) % 600 FROM generate_series({other}, 1199) n;"
+        ),
+        37 => format!("UPDATE crews SET parent = {crew} WHERE id = {id} % 7;"),
+        _ => format!("UPDATE members SET crew = {other} % 6 + 1 WHERE id = {id} % 4;"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_checkpoint_is_what_postgres_answers_through_moves_shares_folds_and_kills() {
+    let tree = format!(
+        "WITH RECURSIVE mine AS ({MY_CREWS} UNION SELECT crews.id FROM crews JOIN mine ON crews.parent = mine.crew) SELECT crew FROM mine"
+    );
+    let conditions = [
+        CHILD,
+        SHARED,
+        &format!("visit IN (SELECT id FROM visits WHERE {CHILD})"),
+        &format!("visit IN (SELECT id FROM jobs WHERE {CHILD})"),
+        &format!("{CHILD} OR visit IN (SELECT id FROM visits WHERE {CHILD})"),
+        &format!("ord IN (SELECT id FROM orders WHERE open AND {SHARED})"),
+        &CHILD.replace("SELECT id", "SELECT serial"),
+        &CHILD.replace(MY_CREWS, &tree),
+        &CHILD.replace("open", "crew NOT IN (SELECT crew FROM members WHERE who = 'bo')"),
+    ];
+    let (cluster, postgres) = start(&config(&conditions), 3).await;
+    let seed = std::env::var("JOIN_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (client, mut random) = (postgres.client().await.unwrap(), StdRng::seed_from_u64(seed));
+    let mut truth = BTreeMap::from([(0, expected(&postgres, &conditions).await)]);
+    let [mut connected, mut returning] = [(); 2].map(|()| Follower::new(&cluster));
+    for commit in 1..=90 {
+        let changes = String::from_iter((0..=commit % 4).map(|_| random_change(&mut random)));
+        client.batch_execute(&format!("{changes} UPDATE commits SET title = {commit}")).await.unwrap();
+        if commit % 40 == 0 {
+            cluster.leader().await.unwrap().restart().unwrap();
+        }
+        truth.insert(commit, expected(&postgres, &conditions).await);
+        connected.reach(&cluster, commit).await;
+        if commit % 15 == 0 {
+            cluster.wait_ready().await.unwrap();
+            cluster.node(0).admin(&["compact", "--fold-all"][..=commit as usize % 2]).await.unwrap();
+            returning.reach(&cluster, commit).await;
+            returning.connection = None;
+        }
+    }
+    for (commit, rows) in connected.seen.iter().chain(&returning.seen) {
+        assert_eq!(rows ^ &truth[commit], BTreeSet::new(), "at commit {commit}");
+    }
+    for (table, _) in queries(&conditions).iter().take(conditions.len()) {
+        let sizes =
+            BTreeSet::from_iter(truth.values().map(|rows| rows.iter().filter(|it| it[0] == *table).count()));
+        assert!(sizes.len() > 5, "{table} changes too little for the test to mean much");
+    }
+    assert!(buckets(&connected).len() < 200, "{:?}", buckets(&connected));
+
+    let keep_changing = async {
+        loop {
+            client.batch_execute(&random_change(&mut random)).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        verdict = cluster.node(0).admin(&["verify"]) => drop(verdict.unwrap()),
+        never = keep_changing => never,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_finishes_moving_a_large_family_and_no_checkpoint_shows_a_part_of_it() {
+    let (cluster, postgres) = start(&config(&[CHILD]), 3).await;
+    let mut tablet = Follower::new(&cluster);
+    commit(
+        &postgres,
+        1,
+        "INSERT INTO jobs SELECT n, 2, 0, repeat(md5(n::text), 30) FROM generate_series(2000, 41999) n",
+    );
+    let before = tablet.reach(&cluster, 1).await.len();
+    let leader = cluster.leader().await.unwrap();
+    let ops = async || leader.status().await.unwrap()["source"]["counters"]["ops"].as_u64().unwrap();
+    let (ops_before, client) = (ops().await, postgres.client().await.unwrap());
+    client
+        .batch_execute("UPDATE orders SET crew = 1 WHERE id = 2; UPDATE commits SET title = 2")
+        .await
+        .unwrap();
+    while ops().await < ops_before + 100 {}
+    leader.restart().unwrap();
+    assert_eq!(tablet.reach(&cluster, 2).await.len(), before + 40_002);
+    assert!(tablet.seen.iter().all(|(commit, rows)| *commit == 2 || rows.len() == before));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_arrives_through_its_parent_does_not_displace_a_later_querys_columns() {
+    let queries = [
+        &format!("SELECT id, 'hidden' AS title FROM jobs WHERE {CHILD}"),
+        "SELECT * FROM jobs WHERE id = 2",
+        "SELECT * FROM commits",
+    ];
+    let config =
+        json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "queries": queries}}});
+    let (cluster, postgres) = start(&config.to_string(), 1).await;
+    let mut tablet = Follower::new(&cluster);
+    tablet.reach(&cluster, 0).await;
+    commit(&postgres, 1, "UPDATE orders SET crew = 1 WHERE id = 2");
+    tablet.reach(&cluster, 1).await;
+    let jobs = tablet.device.titles("jobs");
+    assert_eq!([&jobs["2"], &jobs["602"]], ["new", "hidden"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_parent_takes_its_rows_away_during_a_hold() {
+    // Another definition is held, and then the children themselves.
+    for column in ["visit", "ord"] {
+        let conditions = [CHILD, "visit = 5"];
+        let (cluster, postgres) = start(&config(&conditions), 1).await;
+        let mut tablet = Follower::new(&cluster);
+        tablet.reach(&cluster, 0).await;
+        postgres.sql(&format!("ALTER TABLE jobs RENAME {column} TO gone")).unwrap();
+        let is_held = async || {
+            cluster.node(0).status().await.ok()?.to_string().contains("tablets that read").then_some(())
+        };
+        wait_for("the hold", is_held).await.unwrap();
+        postgres.sql("UPDATE orders SET open = false WHERE id = 6").unwrap();
+        while tablet.device.titles("q0").contains_key("6") {
+            let next = tablet.device.complete(tablet.connection.as_mut().unwrap());
+            timeout(Duration::from_secs(60), next).await.expect("the row stays").unwrap();
+        }
+        assert!(tablet.device.titles("q0").contains_key("1"), "another crew's rows have gone too");
+        commit(&postgres, 1, &format!("ALTER TABLE jobs RENAME gone TO {column}"));
+        assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &conditions).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn children_wait_for_the_repair_of_their_parents() {
+    let (cluster, postgres) = start(&config(&[CHILD, SHARED]), 1).await;
+    let mut tablet = Follower::new(&cluster);
+    let migrations = [
+        "ALTER TABLE orders ALTER crew TYPE bigint USING crew % 6 + 1",
+        "ALTER TABLE shares ALTER item TYPE bigint USING item + 1",
+        "ALTER TABLE jobs ALTER title TYPE varchar USING title || id",
+        "ALTER TABLE orders RENAME TO old; CREATE TABLE orders (LIKE old INCLUDING ALL); INSERT INTO orders SELECT id, 0, 2, id < 99 FROM old",
+    ];
+    for (migration, number) in migrations.into_iter().zip(1..) {
+        tablet.reach(&cluster, number - 1).await;
+        commit(&postgres, number, migration);
+        assert_eq!(
+            *tablet.reach(&cluster, number).await,
+            expected(&postgres, &[CHILD, SHARED]).await,
+            "{migration}"
+        );
+    }
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_stream_keeps_its_buckets_until_it_is_converted() {
+    let (cluster, postgres) = start(&with_joins(&config(&[CHILD]), false), 1).await;
+    let (node, mut tablet, mut commits) = (cluster.node(0), Follower::new(&cluster), 1..);
+    let rows = tablet.reach(&cluster, 0).await.len() as u64 - 1;
+    let first = buckets(&tablet);
+    let mut deploy = async |config: &str, condition| {
+        node.deploy(config).await.unwrap();
+        let number = commits.next().unwrap();
+        commit(&postgres, number, "");
+        tablet.device.tablet.take_counters();
+        assert_eq!(*tablet.reach(&cluster, number).await, expected(&postgres, &[condition]).await);
+        (buckets(&tablet), tablet.device.tablet.counters().puts)
+    };
+    assert_eq!(deploy(&config(&[CHILD]), CHILD).await, (first.clone(), 1));
+    assert_has(&node.admin(&["status"]).await.unwrap(), "`s` gives a tablet 300 buckets");
+
+    let converted = with_joins(&config(&[CHILD]), true);
+    let preview = dry_run(node, &converted).await;
+    assert_eq!(json!([preview["gives_access"], preview["takes_rows_away"]]), json!([false, false]));
+    assert!((rows * 40..rows * 60).contains(&preview["fleet"]["bytes"].as_u64().unwrap()), "{preview}");
+    let (joined, puts) = deploy(&converted, CHILD).await;
+    assert_eq!((joined.len(), puts), (4, rows + 1));
+    assert!(!node.admin(&["status"]).await.unwrap().contains("join_at_ingest"));
+
+    // An edit of the parents' condition keeps the buckets, and the key is no longer needed.
+    let narrower = CHILD.replace("open", "open AND id != 6");
+    let preview = dry_run(node, &config(&[&narrower])).await;
+    assert_eq!(json!([preview["fleet"]["rows_lost"], preview["fleet"]["bytes"]]), json!([2, 0]));
+    assert_eq!(deploy(&config(&[&narrower]), &narrower).await, (joined, 1));
+    commit(&postgres, 9, "UPDATE orders SET crew = crew % 6 + 1");
+    assert_eq!(*tablet.reach(&cluster, 9).await, expected(&postgres, &[&narrower]).await);
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn explain_names_the_missing_parent_and_status_a_key_with_too_many() {
+    let (cluster, postgres) = start(&config(&[CHILD, SHARED]), 1).await;
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    commit(&postgres, 1, "UPDATE orders SET open = false WHERE id = 1");
+    tablet.reach(&cluster, 1).await;
+    for (key, words) in [
+        ("1", r#"it finds no row of public.orders with [1] in `"id"` that passes `"open"`"#),
+        ("3", "was sent the row as it is now"),
+        ("5", "the row is under [6], and the lookup of public.members"),
+        ("596", "was sent the row as it is now"),
+    ] {
+        let answer =
+            node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
+        assert_has(&answer, words);
+        assert!(!answer.contains("on its way"), "{answer}");
+    }
+    postgres.sql("ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (serial)").unwrap();
+    commit(&postgres, 2, "INSERT INTO orders SELECT 5, n, n, true FROM generate_series(1000, 1999) n");
+    tablet.reach(&cluster, 2).await;
+    let is_named =
+        async || node.status().await.ok()?.to_string().contains("over 1,000 rows have the key").then_some(());
+    wait_for("the row to be named", is_named).await.unwrap();
+}

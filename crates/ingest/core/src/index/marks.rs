@@ -1,0 +1,88 @@
+//! The part of a row's record that is about its drafts.
+
+use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use bucketsync_row_index::Key;
+use smallvec::SmallVec;
+
+use crate::index::record::DefinitionId;
+
+/// A place where the row index knows of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// It is among the readers of this link.
+    Reads(Key),
+    /// It has a result in this link, of this definition.
+    Member(Key, DefinitionId),
+    /// It is among this user's direct grants.
+    Counted(Key),
+    /// It is to be placed again at this time.
+    Due(i64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Marks {
+    /// Each definition that the row has drafts in, rising, with their hash.
+    pub drafted: SmallVec<[(DefinitionId, u64); 2]>,
+    /// As [`Output::is_contested`](crate::rows::outputs::Output::is_contested). All of the row's outputs are then drafted.
+    pub is_contested: bool,
+    /// Whether the row was left out of something before it came to be placed.
+    pub is_left_out: bool,
+    /// Sorted.
+    pub marks: Vec<Mark>,
+}
+
+impl Marks {
+    pub fn has(&self, mark: Mark) -> bool {
+        self.marks.binary_search(&mark).is_ok()
+    }
+
+    pub fn hash_of(&self, definition: DefinitionId) -> Option<u64> {
+        self.drafted.iter().find(|(it, _)| *it == definition).map(|(_, hash)| *hash)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let header = if reader.is_empty() { 0 } else { reader.varint()? };
+        let mut marks =
+            Self { is_contested: header & 1 != 0, is_left_out: header & 2 != 0, ..Self::default() };
+        for _ in 0..header >> 2 {
+            marks.drafted.push((reader.varint32()?, reader.u64()?));
+        }
+        while !reader.is_empty() {
+            marks.marks.push(match reader.u8()? {
+                0 => Mark::Reads(Key::read(&mut reader)?),
+                1 => Mark::Member(Key::read(&mut reader)?, reader.varint32()?),
+                2 => Mark::Counted(Key::read(&mut reader)?),
+                3 => Mark::Due(reader.u64()?.cast_signed()),
+                _ => return Err(Malformed("a row has an unknown mark")),
+            });
+        }
+        Ok(marks)
+    }
+
+    /// Empty for a row with no drafts.
+    pub fn encode(&self) -> Vec<u8> {
+        if self.drafted.is_empty() {
+            return Vec::new();
+        }
+        let mut out = Vec::with_capacity(64);
+        let flags = u64::from(self.is_left_out) << 1 | u64::from(self.is_contested);
+        put_varint(&mut out, (self.drafted.len() as u64) << 2 | flags);
+        for &(definition, hash) in &self.drafted {
+            put_varint(&mut out, definition.into());
+            out.extend(hash.to_le_bytes());
+        }
+        for &mark in &self.marks {
+            match mark {
+                Mark::Reads(key) => out.extend([0].into_iter().chain(key.to_bytes())),
+                Mark::Member(key, definition) => {
+                    out.extend([1].into_iter().chain(key.to_bytes()));
+                    put_varint(&mut out, definition.into());
+                }
+                Mark::Counted(key) => out.extend([2].into_iter().chain(key.to_bytes())),
+                Mark::Due(time) => out.extend([3].into_iter().chain(time.to_le_bytes())),
+            }
+        }
+        out
+    }
+}

@@ -1,0 +1,155 @@
+//! Outputs that have yet to be placed, and their stored form.
+
+use bucketsync_model::Period;
+use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::index::record::DefinitionId;
+use crate::rows::joins::Joins;
+use crate::rows::outputs::Output;
+
+const HAS_TYPE: u8 = 1;
+const HAS_PERIOD: u8 = 2;
+/// The rest of a draft's first byte says how far back its data is among the distinct ones, or 0 if that follows.
+const FLAG_BITS: u8 = 2;
+const FARTHEST_DATA: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Draft<'a> {
+    pub definition: DefinitionId,
+    /// An index among the definition's queries.
+    pub query: usize,
+    /// Before any join.
+    pub parameters: &'a str,
+    /// `None` for the table's own name.
+    pub object_type: Option<&'a str>,
+    pub object_id: &'a str,
+    pub period: Period,
+    pub data: &'a str,
+}
+
+impl<'a> Draft<'a> {
+    pub fn of(&Output { place, bucket, row, query, period, .. }: &Output<'a>) -> Self {
+        Self {
+            definition: place.definition,
+            query,
+            parameters: &bucket[bucket.len() - place.parameters.as_str().len()..],
+            object_type: place.object_type,
+            object_id: row.object_id,
+            period,
+            data: row.data,
+        }
+    }
+
+    /// Forgets the part of its period that is over. None if that is all of it.
+    pub fn after(self, clock: i64) -> Option<Self> {
+        let Period { from, until } = self.period;
+        let from = if from <= clock { Period::ALWAYS.from } else { from };
+        (clock < until).then_some(Self { period: Period { from, until }, ..self })
+    }
+
+    pub fn is_conditional(&self, joins: &Joins) -> bool {
+        self.period != Period::ALWAYS
+            || joins.role(self.definition).is_some()
+            || !joins.query(self.definition, self.query).hops.is_empty()
+    }
+
+    pub fn object_type(&self, table: &'a str) -> &'a str {
+        self.object_type.unwrap_or(table)
+    }
+
+    /// Sorts as an [`OutputKey`](crate::index::record::OutputKey) does.
+    pub(super) fn place(&self, parameters: &'a str) -> (DefinitionId, &'a str, Option<&'a str>, &'a str) {
+        (self.definition, parameters, self.object_type, self.object_id)
+    }
+
+    pub(super) fn output(
+        &self,
+        table: &'a str,
+        parameters: &'a str,
+        discriminator: u32,
+    ) -> bucketsync_rules::Output<'a> {
+        bucketsync_rules::Output {
+            // Its target stands for this.
+            definition: 0,
+            query: self.query,
+            parameters,
+            object_type: self.object_type(table),
+            object_id: self.object_id,
+            discriminator,
+            data: self.data,
+            is_joined: false,
+        }
+    }
+
+    /// Of one definition's drafts, which must be sorted. It is the same for another definition that has the same queries.
+    pub fn hash(drafts: &[Self], joins: &Joins) -> u64 {
+        drafts.iter().fold(0, |hash, it| {
+            let query = joins.query(it.definition, it.query).id;
+            let numbers = [query.to_le_bytes(), it.period.from.to_le_bytes(), it.period.until.to_le_bytes()];
+            let texts =
+                [it.parameters, it.object_type.unwrap_or("."), it.object_id, it.data].map(str::as_bytes);
+            texts
+                .into_iter()
+                .chain([numbers.as_flattened()])
+                .fold(hash, |hash, it| xxh3_64_with_seed(it, hash))
+        })
+    }
+
+    pub fn encode(drafts: &[Self], joins: &Joins) -> Vec<u8> {
+        let mut out = Vec::with_capacity(drafts.first().map_or(0, |it| it.data.len() + 128 * drafts.len()));
+        let mut distinct = Vec::new();
+        for draft in drafts {
+            let back = distinct.iter().rev().take(FARTHEST_DATA).position(|it| *it == draft.data);
+            let has_period = draft.period != Period::ALWAYS;
+            let flags =
+                (u8::from(draft.object_type.is_some()) * HAS_TYPE) | (u8::from(has_period) * HAS_PERIOD);
+            out.push(back.map_or(0, |back| back as u8 + 1) << FLAG_BITS | flags);
+            put_varint(&mut out, draft.definition.into());
+            // A takeover can change a query's index.
+            out.extend(joins.query(draft.definition, draft.query).id.to_le_bytes());
+            for text in [draft.parameters].into_iter().chain(draft.object_type).chain([draft.object_id]) {
+                put_bytes(&mut out, text.as_bytes());
+            }
+            if has_period {
+                out.extend([draft.period.from, draft.period.until].map(i64::to_le_bytes).as_flattened());
+            }
+            if back.is_none() {
+                put_bytes(&mut out, draft.data.as_bytes());
+                distinct.push(draft.data);
+            }
+        }
+        out
+    }
+
+    /// Leaves out those of queries that are gone, and adds their definitions to `edited`.
+    pub fn decode(
+        bytes: &'a [u8],
+        joins: &Joins,
+        edited: &mut Vec<DefinitionId>,
+    ) -> Result<Vec<Self>, Malformed> {
+        let (mut reader, mut drafts, mut distinct) = (Reader(bytes), Vec::new(), Vec::new());
+        while !reader.is_empty() {
+            let (flags, definition, id, parameters) =
+                (reader.u8()?, reader.varint32()?, reader.u64()?, reader.str()?);
+            let (object_type, object_id) =
+                ((flags & HAS_TYPE != 0).then(|| reader.str()).transpose()?, reader.str()?);
+            let period = match flags & HAS_PERIOD {
+                0 => Period::ALWAYS,
+                _ => Period { from: reader.u64()?.cast_signed(), until: reader.u64()?.cast_signed() },
+            };
+            let back = usize::from(flags >> FLAG_BITS);
+            if back == 0 {
+                distinct.push(reader.str()?);
+            }
+            let data =
+                *distinct.iter().rev().nth(back.saturating_sub(1)).ok_or(Malformed("a draft has no data"))?;
+            if let Some(query) = joins.find_query(definition, id) {
+                drafts.push(Self { definition, query, parameters, object_type, object_id, period, data });
+            } else if !edited.contains(&definition) {
+                edited.push(definition);
+            }
+        }
+        Ok(drafts)
+    }
+}

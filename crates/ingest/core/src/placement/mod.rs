@@ -1,0 +1,229 @@
+//! Places the outputs that depend on more than their row: on a join, or on the time.
+//!
+//! Such an output is first a [`Draft`]. Its row keeps its drafts in the row index, so that it can be placed again with no
+//! change in the source, and with no need to know the table's columns. The row's [`Marks`] say where else the index knows of it,
+//! so that it is found when that is due.
+
+mod drafts;
+mod links;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bucketsync_model::Period;
+use bucketsync_row_index::{Key, Value};
+use bucketsync_rules::{MAX_PARAMETER_BYTES, Role};
+use itertools::Itertools;
+
+pub use self::drafts::Draft;
+pub use self::links::Link;
+use crate::IndexError;
+use crate::index::marks::{Mark, Marks};
+use crate::index::record::DefinitionId;
+use crate::rows::layout::Room;
+use crate::rows::outputs::Outputs;
+use crate::rows::rules::Rules;
+
+/// A user's first grants each give the bucket of what is shared, which all who share it read. Later ones copy its rows into the
+/// user's own bucket. A stock client is as quick with this many buckets as with one.
+const DIRECT_GRANTS: u64 = 64;
+/// Past any of these, what is shared is worth a bucket to everyone: users with a copy, rows, and bytes of one row's copies.
+const MAX_SHARES: usize = 250;
+const MAX_SHARED_ROWS: u64 = 100;
+const MAX_SHARED_BYTES: usize = 4 << 20;
+/// Under one key, which should have one.
+const MAX_PARENTS: usize = 1000;
+
+const TOO_MANY_PARENTS: &str = "over 1,000 rows have the key by which children find it";
+const TOO_LONG: &str = "its bucket's parameters are over 8 KiB";
+const TOO_LARGE: &str = "its copies in all its buckets add up to over 30 MiB, or 4 MiB of names";
+
+type Result<T = ()> = std::result::Result<T, IndexError>;
+
+/// Works out where one row's drafts go. It only reads.
+pub struct Placer<'a> {
+    pub rules: &'a Rules,
+    pub read: &'a dyn Fn(Key) -> Result<Value>,
+    pub seed: u64,
+    pub clock: i64,
+    pub table: &'a str,
+    pub row: Key,
+    /// As they were after the row was last placed.
+    pub marks: &'a Marks,
+}
+
+#[derive(Default)]
+pub struct Placement {
+    pub outputs: Outputs,
+    /// Sorted.
+    pub marks: Vec<Mark>,
+    /// The links that were read.
+    pub links: BTreeMap<Key, Link>,
+    /// The row's result in each link that it is a member of.
+    pub results: Vec<(Key, String)>,
+    /// The shares that this row has made too costly to copy.
+    pub closes: Vec<(DefinitionId, Key)>,
+    /// Why some outputs are left out, and of which definitions.
+    pub failures: Vec<(&'static str, DefinitionId)>,
+}
+
+impl Placer<'_> {
+    pub fn place(&self, drafts: &[Draft], mut room: Room) -> Result<Placement> {
+        let (mut placement, mut placed) = (Placement::default(), Vec::new());
+        for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
+            let Some(target) = self.rules.target(draft.definition) else { continue };
+            if !self.is_filed(draft, drafts, &mut placement)? {
+                continue;
+            }
+            for parameters in self.follow(draft, &mut placement)? {
+                let names = [&target.prefix, &parameters, draft.object_type(self.table), draft.object_id];
+                // A denial must not miss a row of its lookup.
+                if parameters.len() > MAX_PARAMETER_BYTES {
+                    placement.failures.push((TOO_LONG, draft.definition));
+                } else if room.take(names, draft.data) || draft.object_type == Some("") {
+                    placed.push((draft, parameters, target));
+                } else {
+                    placement.failures.push((TOO_LARGE, draft.definition));
+                    break;
+                }
+            }
+        }
+        let edges = drafts.iter().flat_map(|it| [it.period.from, it.period.until]);
+        let due = edges.filter(|&edge| self.clock < edge && edge < Period::ALWAYS.until).min();
+        placement.marks.extend(due.map(Mark::Due));
+        placement.marks.sort_unstable();
+        placement.marks.dedup();
+
+        // As rules do it: of equal outputs the last query's is kept, and unequal ones in one place are numbered.
+        let order = |draft: &Draft| self.rules.joins().query(draft.definition, draft.query).order;
+        placed.sort_by(|(a, here, _), (b, there, _)| {
+            (a.place(here), a.data, order(b)).cmp(&(b.place(there), b.data, order(a)))
+        });
+        placed.dedup_by(|(a, here, _), (b, there, _)| (a.place(here), a.data) == (b.place(there), b.data));
+        for same in placed.chunk_by(|(a, here, _), (b, there, _)| a.place(here) == b.place(there)) {
+            for ((draft, parameters, target), discriminator) in same.iter().zip(0..) {
+                placement.outputs.push(
+                    self.row,
+                    self.table,
+                    target,
+                    draft.output(self.table, parameters, discriminator),
+                );
+            }
+        }
+        Ok(placement)
+    }
+
+    /// The parameters of each bucket that the draft's joins lead to.
+    fn follow(&self, draft: &Draft, placement: &mut Placement) -> Result<Vec<String>> {
+        let mut reached = vec![draft.parameters.to_owned()];
+        for (definition, hop) in &self.rules.joins().query(draft.definition, draft.query).hops {
+            let is_share = self.rules.joins().role(*definition) != Some(Role::Parent);
+            let (mut next, mut room) = (Vec::new(), Room::default());
+            for parameters in &reached {
+                let key = Key::link(self.seed, *definition, &hop.key(parameters));
+                placement.marks.push(Mark::Reads(key));
+                let link = self.link(key, &mut placement.links)?;
+                let readers = link.count + u64::from(!self.marks.has(Mark::Reads(key)));
+                let is_costly =
+                    readers > MAX_SHARED_ROWS || link.members.len() * draft.data.len() > MAX_SHARED_BYTES;
+                if link.is_closed || link.members.is_empty() {
+                    continue;
+                }
+                if is_share && is_costly {
+                    placement.closes.push((*definition, key));
+                } else {
+                    let start = next.len();
+                    next.extend(
+                        link.members.iter().filter_map(|(_, result)| hop.apply(parameters, result)).dedup(),
+                    );
+                    if !next[start..].iter().all(|it| room.take([it], "")) {
+                        placement.failures.push((TOO_LARGE, draft.definition));
+                        return Ok(Vec::new());
+                    }
+                }
+            }
+            next.sort_unstable();
+            next.dedup();
+            reached = next;
+        }
+        Ok(reached)
+    }
+
+    /// Whether the draft goes into its definition. If that is a link, it becomes a member.
+    fn is_filed(&self, draft: &Draft, drafts: &[Draft], placement: &mut Placement) -> Result<bool> {
+        let twin = |definition| {
+            drafts.iter().find(|it| it.definition == definition && it.period.contains(self.clock))
+        };
+        let is_member = match self.rules.joins().role(draft.definition) {
+            None => return Ok(true),
+            Some(Role::Direct { share, .. }) => {
+                let is_direct = !self.is_copied(twin(share), Some(draft), placement)?;
+                placement.marks.extend(is_direct.then(|| Mark::Counted(self.key_of(draft))));
+                return Ok(is_direct);
+            }
+            Some(Role::Share { direct, .. }) => self.is_copied(Some(draft), twin(direct), placement)?,
+            Some(Role::Parent) => {
+                let link = self.link(self.key_of(draft), &mut placement.links)?;
+                let is_full = link.members.len() >= MAX_PARENTS && !self.marks.has(self.membership(draft));
+                let failure = if draft.data.len() > MAX_PARAMETER_BYTES {
+                    Some(TOO_LONG)
+                } else {
+                    is_full.then_some(TOO_MANY_PARENTS)
+                };
+                placement.failures.extend(failure.map(|why| (why, draft.definition)));
+                failure.is_none()
+            }
+        };
+        if is_member {
+            placement.marks.push(self.membership(draft));
+            placement.results.push((self.key_of(draft), draft.data.to_owned()));
+        }
+        Ok(is_member)
+    }
+
+    /// Whether a grant is served by copying rows into its holder's bucket. It keeps to the way in which it was first served, since a
+    /// change would send those rows again.
+    fn is_copied(
+        &self,
+        share: Option<&Draft>,
+        direct: Option<&Draft>,
+        placement: &mut Placement,
+    ) -> Result<bool> {
+        let (Some(share), Some(direct)) = (share, direct) else { return Ok(false) };
+        let holder = self.key_of(direct);
+        let was_copied = self.marks.has(self.membership(share));
+        let is_personal =
+            matches!(self.rules.joins().role(share.definition), Some(Role::Share { is_personal: true, .. }));
+        if self.marks.has(Mark::Counted(holder))
+            || !was_copied && is_personal && self.link(holder, &mut placement.links)?.count < DIRECT_GRANTS
+        {
+            return Ok(false);
+        }
+        let link = self.link(self.key_of(share), &mut placement.links)?;
+        Ok(!link.is_closed
+            && (was_copied || link.members.len() < MAX_SHARES && link.count <= MAX_SHARED_ROWS))
+    }
+
+    fn key_of(&self, draft: &Draft) -> Key {
+        Key::link(self.seed, draft.definition, draft.parameters)
+    }
+
+    fn membership(&self, draft: &Draft) -> Mark {
+        Mark::Member(self.key_of(draft), draft.definition)
+    }
+
+    fn link<'l>(&self, key: Key, links: &'l mut BTreeMap<Key, Link>) -> Result<&'l mut Link> {
+        load_link(key, links, self.read)
+    }
+}
+
+pub fn load_link<'l>(
+    key: Key,
+    links: &'l mut BTreeMap<Key, Link>,
+    read: &dyn Fn(Key) -> Result<Value>,
+) -> Result<&'l mut Link> {
+    Ok(match links.entry(key) {
+        Entry::Occupied(known) => known.into_mut(),
+        Entry::Vacant(unknown) => unknown.insert(Link::decode(&read(key)?)?),
+    })
+}

@@ -1,0 +1,192 @@
+//! Finds the rows that have to be placed again, because a link has changed or their time has come.
+//!
+//! There may be millions, so they are written at the log's pace, and no checkpoint is published meanwhile. Each entry says which
+//! links and times are still to do. A new leader starts each of those again, and finds most of its rows right.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bucketsync_model::codec::Reader;
+use bucketsync_row_index::{Changes, Key};
+
+use super::Writer;
+use crate::RowIndex;
+use crate::placement::Link;
+use crate::rows::rules::Rules;
+use crate::stop::Result;
+
+/// With this many changed links, their readers do not wait for the transaction to end.
+const MAX_WAITING_LINKS: usize = 10_000;
+const ROWS_AT_ONCE: usize = 512;
+
+pub(super) struct Backlog {
+    /// Of links that the active config reads. Checkpoints wait for these.
+    urgent: Queue,
+    /// Of the other links. Deploys and copies wait for these.
+    unserved: Queue,
+    timed: Option<Search>,
+    /// No row is due before this, but for those of `timed`.
+    next_due: i64,
+    /// Whether the last entry listed any link.
+    is_stored: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeSet<Key>,
+    current: Option<(Key, Search)>,
+}
+
+/// A pass through a range of the ordered index.
+struct Search {
+    found: Vec<Key>,
+    rest: Option<RangeInclusive<Key>>,
+}
+
+impl Queue {
+    fn links(&self) -> impl Iterator<Item = Key> {
+        self.current.iter().map(|(link, _)| link).chain(&self.waiting).copied()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.current.is_none() && self.waiting.is_empty()
+    }
+}
+
+impl Backlog {
+    pub fn load(index: &RowIndex) -> Result<Self> {
+        let (bytes, mut urgent) = (index.get(Key::CHANGED_LINKS)?, Queue::default());
+        let mut reader = Reader(&bytes);
+        while !reader.is_empty() {
+            urgent.waiting.insert(Key::read(&mut reader)?);
+        }
+        Ok(Self {
+            urgent,
+            unserved: Queue::default(),
+            timed: None,
+            next_due: 1,
+            is_stored: !bytes.is_empty(),
+        })
+    }
+
+    pub fn store(&mut self, changes: &mut Changes) {
+        let bytes = Vec::from_iter(self.urgent.links().chain(self.unserved.links()).flat_map(Key::to_bytes));
+        if std::mem::replace(&mut self.is_stored, !bytes.is_empty()) || self.is_stored {
+            changes.put(Key::CHANGED_LINKS, &bytes);
+        }
+    }
+
+    pub fn add(&mut self, link: Key, is_active: bool) {
+        if is_active { &mut self.urgent } else { &mut self.unserved }.waiting.insert(link);
+    }
+
+    pub fn note_due(&mut self, time: i64) {
+        self.next_due = self.next_due.min(time);
+    }
+
+    pub fn delays_checkpoint(&self, clock: i64) -> bool {
+        !self.urgent.is_empty() || self.has_due_rows(clock)
+    }
+
+    fn has_due_rows(&self, clock: i64) -> bool {
+        self.timed.is_some() || self.next_due <= clock
+    }
+}
+
+impl Writer {
+    /// They must be the newest, since no op may name a retired definition.
+    pub fn use_rules(&mut self, rules: Arc<Rules>) {
+        self.rules = rules;
+        let Backlog { urgent, unserved, .. } = &mut self.backlog;
+        urgent.waiting.extend(std::mem::take(unserved).links());
+    }
+
+    /// Whether the definitions that are served to nobody have all their rows in place.
+    pub fn are_unserved_rows_placed(&self) -> bool {
+        self.backlog.unserved.is_empty()
+    }
+
+    /// Places the rows that must not wait for the stream's next message. Returns false if it has run out of room.
+    ///
+    /// Most wait for the commit, so that a parent which moves and moves back costs nothing.
+    pub fn place_before_reading(&mut self) -> Result<bool> {
+        let Backlog { urgent, unserved, .. } = &self.backlog;
+        if urgent.waiting.len() + unserved.waiting.len() >= MAX_WAITING_LINKS {
+            return Ok(self.place_served_rows()? && self.place_unserved_rows()?);
+        }
+        // A replay has to supersede all that the lost log did, which may not have waited.
+        match self.progress.transaction.is_none() || self.state.identity.recorded.loss.is_undecided() {
+            true => self.place_served_rows(),
+            false => self.place_due_rows(),
+        }
+    }
+
+    /// Places all that a checkpoint waits for. Returns false if it has run out of room.
+    pub fn place_served_rows(&mut self) -> Result<bool> {
+        Ok(self.place_due_rows()? && self.work_off(|backlog| &mut backlog.urgent)?)
+    }
+
+    pub fn place_unserved_rows(&mut self) -> Result<bool> {
+        self.work_off(|backlog| &mut backlog.unserved)
+    }
+
+    fn work_off(&mut self, queue: impl Fn(&mut Backlog) -> &mut Queue) -> Result<bool> {
+        while !queue(&mut self.backlog).is_empty() {
+            if let Queue { current: None, waiting } = queue(&mut self.backlog)
+                && let Some(&key) = waiting.first()
+            {
+                let link = Link::decode(&self.get(key)?)?;
+                let leaving = link.members.iter().filter(|_| link.is_closed).map(|(row, _)| *row);
+                let queue = queue(&mut self.backlog);
+                queue.waiting.remove(&key);
+                queue.current = Some((key, Search { found: leaving.collect(), rest: Some(key.readers()) }));
+            }
+            if !self.search(|backlog| &mut queue(backlog).current.as_mut().expect("it has begun").1)? {
+                return Ok(false);
+            }
+            queue(&mut self.backlog).current = None;
+        }
+        Ok(true)
+    }
+
+    fn place_due_rows(&mut self) -> Result<bool> {
+        while self.backlog.has_due_rows(self.progress.clock) {
+            if self.backlog.timed.is_none() {
+                let (due, mut later) = (Key::due_in(self.backlog.next_due..=self.progress.clock), None);
+                let mut rest = Some(due.end().next()..=*Key::due_in(0..=i64::MAX).end());
+                while let Some(keys) = rest.filter(|_| later.is_none()) {
+                    let found;
+                    (found, rest) = self.overlay.scan(keys, ROWS_AT_ONCE / 32)?;
+                    later = found.first().map(|(key, _)| key.due_time());
+                }
+                self.backlog.next_due = later.unwrap_or(i64::MAX);
+                self.backlog.timed = Some(Search { found: Vec::new(), rest: Some(due) });
+            }
+            if !self.search(|backlog| backlog.timed.as_mut().expect("it has begun"))? {
+                return Ok(false);
+            }
+            self.backlog.timed = None;
+        }
+        Ok(true)
+    }
+
+    /// A row stays in the search until it is written, since a session may end at any error.
+    fn search(&mut self, search: impl Fn(&mut Backlog) -> &mut Search) -> Result<bool> {
+        let rules = self.rules.clone();
+        loop {
+            while let Some(&row) = search(&mut self.backlog).found.last() {
+                if !self.pace() {
+                    return Ok(false);
+                }
+                self.place_again(&rules, row)?;
+                search(&mut self.backlog).found.pop();
+            }
+            let Some(keys) = search(&mut self.backlog).rest.clone() else { return Ok(true) };
+            let (entries, rest) = self.overlay.scan(keys, ROWS_AT_ONCE)?;
+            let found = entries.iter().map(|(_, row)| Key::read(&mut Reader(row)));
+            *search(&mut self.backlog) =
+                Search { found: found.collect::<std::result::Result<_, _>>()?, rest };
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Writes the rows that have [drafts](crate::placement), and keeps the links and the ordered index in step with them.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use bucketsync_row_index::{Key, Value};
+use foldhash::HashMap;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::{NewRow, Writer};
+use crate::index::marks::{Mark, Marks};
+use crate::index::record::{DefinitionId, RowRecord};
+use crate::placement::{Draft, Placement, Placer, load_link};
+use crate::rows::layout::Room;
+use crate::rows::left_out::Omission;
+use crate::rows::outputs::Output;
+use crate::rows::rules::Rules;
+use crate::stop::Result;
+
+/// What a row with drafts is to become.
+pub struct PlacedRow<'a> {
+    /// The outputs that needed no placing.
+    plain: Vec<Output<'a>>,
+    placement: Placement,
+    earlier: Marks,
+    pub marks: Marks,
+    drafts: Vec<u8>,
+    pub omission: Option<Omission>,
+    /// The definitions in which it stays as it was.
+    untouched: Vec<DefinitionId>,
+}
+
+/// The records that rows with drafts had at some moment, if they have changed since.
+#[derive(Default)]
+pub struct EarlierRecords(Mutex<HashMap<Key, Value>>);
+
+impl EarlierRecords {
+    pub fn get(&self, key: Key) -> Option<Value> {
+        self.0.lock().expect("one thread uses it").get(&key).cloned()
+    }
+
+    fn note(&self, key: Key, record: &RowRecord) {
+        self.0.lock().expect("one thread uses it").entry(key).or_insert_with(|| {
+            let mut bytes = Vec::new();
+            RowRecord { copies: 1, outputs: record.outputs.clone(), ..RowRecord::default() }
+                .encode(&mut bytes);
+            Value::from_slice(&bytes)
+        });
+    }
+}
+
+impl PlacedRow<'_> {
+    pub fn outputs(&self) -> impl Iterator<Item = Output<'_>> {
+        let (placed, is_contested) = (&self.placement.outputs, self.marks.is_contested);
+        let placed = placed.get(0..placed.count()).map(move |it| Output { is_contested, ..it });
+        placed.merge_by(self.plain.iter().copied(), |a, b| a.place < b.place)
+    }
+}
+
+impl Writer {
+    /// Notes records from now on, for as long as the result is held.
+    pub fn keep_earlier_records(&mut self) -> Arc<EarlierRecords> {
+        let records = Arc::default();
+        self.earlier_records = Arc::downgrade(&records);
+        records
+    }
+
+    /// What [`Writer::write`] would make of a row now.
+    pub fn place<'a>(
+        &self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+    ) -> Result<PlacedRow<'a>> {
+        let (joins, clock, earlier) = (rules.joins(), self.progress.clock, Marks::decode(stored.marks)?);
+        let mut plain = Vec::from_iter(new.outputs.filter(|it| joins.has(it.place.definition)));
+        // The drafts of definitions that were not evaluated go on following their parents.
+        let (carried, mut untouched): (Vec<DefinitionId>, Vec<_>) =
+            new.lapsed.iter().partition(|it| earlier.hash_of(**it).is_some());
+        let stored_drafts = if carried.is_empty() { Value::new() } else { self.get(key.drafts())? };
+        // A definition that has been taken over is put right by its repair, which then sends only what differs.
+        let mut edited = Vec::new();
+        let mut drafts = Draft::decode(&stored_drafts, joins, &mut edited)?;
+        untouched.extend(edited.iter().filter(|it| carried.contains(it)));
+        drafts.retain(|it| carried.contains(&it.definition) && !edited.contains(&it.definition));
+
+        // A rival's copy may have to be put again whenever another is.
+        let is_contested =
+            plain.iter().any(|it| it.is_contested) || !carried.is_empty() && earlier.is_contested;
+        let conditional = plain.iter().filter(|it| it.is_conditional()).map(|it| it.place.definition);
+        let conditional: SmallVec<[_; 4]> = conditional.dedup().collect();
+        drafts.extend(
+            plain
+                .extract_if(.., |it| is_contested || conditional.contains(&it.place.definition))
+                .map(|it| Draft::of(&it)),
+        );
+        drafts = drafts.into_iter().filter_map(|it| it.after(clock)).collect();
+        drafts.sort_unstable();
+
+        let mut marks = Marks { is_contested, is_left_out: new.omission.is_some(), ..Marks::default() };
+        let is_conditional = |drafts: &[Draft]| drafts.iter().any(|it| it.is_conditional(joins));
+        let (keeps_all, mut kept) = (is_contested && is_conditional(&drafts), Vec::new());
+        for own in
+            drafts.chunk_by(|a, b| a.definition == b.definition).filter(|it| keeps_all || is_conditional(it))
+        {
+            marks.drafted.push((own[0].definition, Draft::hash(own, joins)));
+            kept.extend_from_slice(own);
+        }
+        let (kept, mut room) = (Draft::encode(&kept, joins), Room::default());
+        plain
+            .iter()
+            .for_each(|it| _ = room.take([it.bucket, it.row.object_type, it.row.object_id], it.row.data));
+        room.set_aside(kept.len());
+
+        let read = &|key: Key| self.overlay.get(key.into());
+        let placer = Placer { rules, read, seed: self.state.seed, clock, table, row: key, marks: &earlier };
+        let mut placement = placer.place(&drafts, room)?;
+        marks.marks = std::mem::take(&mut placement.marks);
+        let mut omission = new.omission.cloned();
+        for &(why, definition) in &placement.failures {
+            let name = drafts.iter().find(|it| it.definition == definition);
+            let name =
+                name.map_or("", |it| if it.object_id.is_empty() { it.parameters } else { it.object_id });
+            let omit = || Omission {
+                message: format!("row ({name:.200}) of {table} is left out: {why}"),
+                definitions: Vec::new(),
+            };
+            omission.get_or_insert_with(omit).definitions.push(definition);
+        }
+        Ok(PlacedRow { plain, placement, earlier, marks, drafts: kept, omission, untouched })
+    }
+
+    pub(super) fn place_and_write<'a>(
+        &mut self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+    ) -> Result<bool> {
+        let (record, kept) = (new.record(), new.kept);
+        let row = self.place(rules, table, key, stored, new)?;
+        self.write_placed(rules, table, key, stored, (record, kept), row)
+    }
+
+    /// Brings a row up to date with its links, the clock and the rules, from its drafts alone.
+    pub fn place_again(&mut self, rules: &Rules, key: Key) -> Result {
+        let bytes = self.get(key)?;
+        let stored = RowRecord::decode(&bytes)?;
+        if stored.marks.is_empty() {
+            return Ok(());
+        }
+        let tables = &self.state.tables;
+        let parked = || tables.with_parked().find(|(id, _)| *id == key.table()).map(|(_, table)| table);
+        // A table that is forgotten is read by no definition.
+        let table = tables.get(&key.table()).or_else(parked).map_or(String::new(), |it| it.name.name.clone());
+        let drafted = Marks::decode(stored.marks)?.drafted.into_iter().map(|(definition, _)| definition);
+        let all = Vec::from_iter(drafted.chain(stored.outputs.iter().map(|it| it.place.definition)).dedup());
+        let mut row = self.place(rules, &table, key, &stored, NewRow { lapsed: &all, ..NewRow::none() })?;
+        row.marks.is_left_out = row.earlier.is_left_out;
+        let record = RowRecord { outputs: SmallVec::new(), ..stored };
+        self.write_placed(rules, &table, key, &stored, (record, &[]), row).map(drop)
+    }
+
+    /// `record` is the row's next one but for its outputs, and comes with its kept values.
+    fn write_placed(
+        &mut self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord,
+        (record, kept): (RowRecord, &[u8]),
+        mut row: PlacedRow,
+    ) -> Result<bool> {
+        self.move_marks(rules, key, &mut row)?;
+        if let Some(records) = self.earlier_records.upgrade().filter(|_| !stored.marks.is_empty()) {
+            records.note(key, stored);
+        }
+        if row.marks.drafted != row.earlier.drafted {
+            self.overlay.put(key.drafts(), &row.drafts);
+        }
+        let (marks, is_left_out) = (row.marks.encode(), row.marks.is_left_out || row.omission.is_some());
+        let record = RowRecord { marks: &marks, is_left_out, ..record.shortened() };
+        let new = NewRow { kept, omission: row.omission.as_ref(), lapsed: &row.untouched, ..NewRow::none() };
+        Ok(self.write_outputs(
+            rules,
+            table,
+            key,
+            &stored.shortened(),
+            record,
+            new.with_outputs(row.outputs()),
+        ))
+    }
+
+    /// It reads all that it needs before it writes.
+    fn move_marks(&mut self, rules: &Rules, row: Key, placed: &mut PlacedRow) -> Result {
+        let PlacedRow { placement: Placement { links, results, closes, .. }, earlier, marks, .. } = placed;
+        let all = || earlier.marks.iter().merge_join_by(&marks.marks, Ord::cmp);
+        for moved in all().filter(|it| !it.is_both()) {
+            if let Mark::Reads(key) | Mark::Member(key, _) | Mark::Counted(key) = *moved.into_left() {
+                load_link(key, links, &|key| self.overlay.get(key.into()))?;
+            }
+        }
+        let (mut edited, mut changed) = (BTreeSet::new(), closes.clone());
+        for pair in all() {
+            let (was, is) = (pair.has_left(), pair.has_right());
+            let entry = if is { &row.to_bytes()[..] } else { &[] };
+            match *pair.into_left() {
+                Mark::Member(key, definition) => {
+                    let members = &mut links.get_mut(&key).expect("it has been read").members;
+                    let ours = || results.iter().filter(|(link, _)| *link == key).map(|(_, result)| result);
+                    if members
+                        .iter()
+                        .filter(|(member, _)| *member == row)
+                        .map(|(_, result)| result)
+                        .ne(ours())
+                    {
+                        members.retain(|(member, _)| *member != row);
+                        members.extend(ours().map(|result| (row, result.clone())));
+                        changed.push((definition, key));
+                    }
+                }
+                _ if was == is => {}
+                mark @ (Mark::Reads(key) | Mark::Counted(key)) => {
+                    let link = links.get_mut(&key).expect("it has been read");
+                    link.count = (link.count + u64::from(is)).saturating_sub(was.into());
+                    edited.insert(key);
+                    if mark == Mark::Reads(key) {
+                        self.overlay.put(key.reader(row), entry);
+                    }
+                }
+                // Two times may have one key.
+                Mark::Due(time)
+                    if was
+                        && marks
+                            .marks
+                            .iter()
+                            .any(|it| matches!(*it, Mark::Due(next) if row.due(next) == row.due(time))) => {}
+                Mark::Due(time) => {
+                    self.overlay.put(row.due(time), entry);
+                    if is {
+                        self.backlog.note_due(time);
+                    }
+                }
+            }
+        }
+        closes.iter().for_each(|(_, key)| links.get_mut(key).expect("it has been read").is_closed = true);
+        for (definition, key) in changed {
+            edited.insert(key);
+            if let Some(target) = rules.target(definition).filter(|_| links[&key].count > 0) {
+                self.backlog.add(key, target.is_active);
+            }
+        }
+        edited.into_iter().for_each(|key| self.overlay.put(key, &links[&key].encode()));
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! Joins that ingest keeps, so that a row is filed under its parent's key, or under each user that it is shared with.
+//!
+//! A joined query's output starts with the row's own keys for parameters. Each [`Hop`] trades some of them for the results of a
+//! *link*: a lookup that is keyed from the row's side.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::compile::compile;
+use crate::encode::{push_key, read_tuple};
+use crate::expr::json;
+use crate::{Definition, Diagnostics, Plan};
+
+#[derive(Clone, Debug)]
+pub struct Hop {
+    /// A definition index.
+    pub link: usize,
+    /// A hash of the link's canonical form.
+    pub(crate) contents: u64,
+    /// Where each part of the link's key is among the parameters.
+    pub(crate) key: Vec<usize>,
+}
+
+/// What a lookup is to a join. `D` stands for a definition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role<D = usize> {
+    /// A link that has about one row under each key.
+    Parent,
+    /// A link from a row to those who share it. Ingest files each of its table's rows either here or in the `Direct` lookup.
+    ///
+    /// It `is_personal` if each request has one key of that lookup, and not one for each of the user's groups.
+    Share { direct: D, is_personal: bool },
+    /// The reverse of a `Share`, by which a user gets the bucket of one shared row.
+    Direct { share: D, is_personal: bool },
+}
+
+/// One of a definition's queries, as ingest needs it to place an output.
+pub struct QueryPlan<'a> {
+    /// The same in every definition that has the query.
+    pub id: u64,
+    /// As in [`SyncedQuery`](crate::SyncedQuery).
+    pub order: usize,
+    pub hops: &'a [Hop],
+}
+
+impl Hop {
+    /// The key to look up for a row that has these parameters so far.
+    pub fn key(&self, parameters: &str) -> String {
+        let parts = parts(parameters);
+        array(self.key.iter().filter_map(|&at| parts.get(at).copied()))
+    }
+
+    /// The parameters after the hop, given one result of the link. None if that has a NULL.
+    pub fn apply(&self, parameters: &str, result: &str) -> Option<String> {
+        let kept = parts(parameters).into_iter().enumerate().filter(|(at, _)| !self.key.contains(at));
+        let mut text = array(kept.map(|(_, part)| part));
+        text.pop();
+        for value in read_tuple(result).ok()? {
+            if value == Value::Null {
+                return None;
+            }
+            text.push_str(if text.len() > 1 { "," } else { "" });
+            push_key(&mut text, &value);
+        }
+        Some(text + "]")
+    }
+}
+
+fn parts(parameters: &str) -> Vec<&str> {
+    let mut parts = Vec::new();
+    // Parameters are always an array.
+    _ = json::children(parameters, |_, part| parts.push(part));
+    parts
+}
+
+fn array<'a>(parts: impl Iterator<Item = &'a str>) -> String {
+    // Enough for a UUID.
+    let mut text = String::with_capacity(48) + "[";
+    for (nth, part) in parts.enumerate() {
+        text.extend([if nth > 0 { "," } else { "" }, part]);
+    }
+    text + "]"
+}
+
+impl<D> Role<D> {
+    pub fn map<E>(self, map: impl FnOnce(D) -> E) -> Role<E> {
+        match self {
+            Self::Parent => Role::Parent,
+            Self::Share { direct, is_personal } => Role::Share { direct: map(direct), is_personal },
+            Self::Direct { share, is_personal } => Role::Direct { share: map(share), is_personal },
+        }
+    }
+}
+
+impl Definition {
+    pub fn role(&self) -> Option<Role> {
+        self.selections.first()?.role
+    }
+
+    /// In the order of [`Output::query`](crate::Output::query).
+    pub fn query_plans(&self) -> impl Iterator<Item = QueryPlan<'_>> {
+        self.selections.iter().map(|it| QueryPlan {
+            id: xxh3_64(it.canonical().as_bytes()),
+            order: it.order,
+            hops: &it.hops,
+        })
+    }
+
+    /// Whether a change to another table can move its rows.
+    pub fn is_joined(&self) -> bool {
+        self.selections.iter().any(|it| !it.hops.is_empty())
+    }
+
+    /// The indexes of the definitions that decide its contents.
+    pub fn links(&self) -> impl Iterator<Item = usize> {
+        let twin = match self.role() {
+            Some(Role::Share { direct: twin, .. } | Role::Direct { share: twin, .. }) => Some(twin),
+            _ => None,
+        };
+        self.selections.iter().flat_map(|it| &it.hops).map(|hop| hop.link).chain(twin)
+    }
+}
+
+impl Plan {
+    /// As [`Plan::compile`], and joins every stream that does not forbid it.
+    pub fn compile_joined(config: &str) -> Result<Self, Diagnostics> {
+        compile(config, None, &|_, asked| asked != Some(false))
+    }
+
+    /// Compiles a config that is to replace the `active` one. A stream that is in service unjoined stays so, and so keeps its
+    /// buckets, even if it is edited or renamed.
+    pub fn compile_after(config: &str, active: &Catalog) -> Result<Self, Diagnostics> {
+        let (unjoined, plain) = (Self::unjoined_streams(active), Self::compile(config)?);
+        let in_service = BTreeSet::from_iter(unjoined.values().flatten());
+        compile(config, None, &|name, asked| {
+            let is_new =
+                !unjoined.contains_key(name) && !plain.granted(name).any(|it| in_service.contains(&it));
+            asked.unwrap_or(is_new || active.joins.streams.contains(name))
+        })
+    }
+
+    /// Compiles a config to be deployed again with the joins that it had.
+    pub fn compile_again(earlier: &Catalog) -> Result<Self, Diagnostics> {
+        compile(&earlier.config, None, &|name, _| earlier.joins.streams.contains(name))
+    }
+
+    /// The streams of a stored config that could be joined and are not, each with the definitions that it gives out.
+    pub fn unjoined_streams(catalog: &Catalog) -> BTreeMap<String, Vec<Fingerprint>> {
+        let (Ok(stored), Ok(joined)) =
+            (Self::compile_stored(catalog), compile(&catalog.config, None, &|_, _| true))
+        else {
+            return BTreeMap::new();
+        };
+        let names = &joined.joins().streams - &catalog.joins.streams;
+        names.into_iter().map(|name| (name.clone(), stored.granted(&name).collect())).collect()
+    }
+
+    /// The same config with no join, which gives everyone the same rows. `None` if that is this plan.
+    pub fn unjoined(&self) -> Option<Self> {
+        let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| false).ok();
+        self.definitions.iter().any(Definition::is_joined).then(unjoined).flatten()
+    }
+
+    /// What to store with the config.
+    pub fn joins(&self) -> Joins {
+        let streams = self.streams.iter().filter(|(_, stream)| {
+            stream.grants.iter().any(|grant| self.definitions[grant.definition].is_joined())
+        });
+        let links = self.definitions.iter().map(|definition| {
+            let links = definition.links().map(|link| self.definitions[link].fingerprint);
+            (definition.fingerprint, BTreeSet::from_iter(links))
+        });
+        Joins {
+            streams: streams.map(|(name, _)| name.clone()).collect(),
+            links: links.filter(|(_, links)| !links.is_empty()).collect(),
+        }
+    }
+
+    /// Those whose buckets a stream gives out, some more than once.
+    pub fn definitions_of(&self, stream: &str) -> impl Iterator<Item = &Definition> {
+        let grants = self.streams.get(stream).into_iter().flat_map(|it| &it.grants);
+        grants.map(|grant| &self.definitions[grant.definition])
+    }
+
+    fn granted(&self, stream: &str) -> impl Iterator<Item = Fingerprint> {
+        self.definitions_of(stream).map(|it| it.fingerprint)
+    }
+}
