@@ -122,8 +122,18 @@ impl Dir {
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {
+        self.remove_by(name, |path| self.disk.remove(path))
+    }
+
+    /// Frees a large file's blocks a few at a time, if nobody else has it open or linked. Freeing them all at once can hold
+    /// up every sync on the disk for a tenth of a second. A crash may bring the file back with its end cut off.
+    pub fn remove_gently(&self, name: &str) -> Result<()> {
+        self.remove_by(name, |path| self.disk.remove_gently(path))
+    }
+
+    fn remove_by(&self, name: &str, remove: impl FnOnce(&Path) -> std::io::Result<()>) -> Result<()> {
         let path = self.join(name);
-        at(&path, self.disk.remove(&path))?;
+        at(&path, remove(&path))?;
         self.fill().inspect(|fill| fill.forget(name));
         Ok(())
     }

@@ -45,6 +45,10 @@ pub trait Disk: Send + Sync {
     fn remove_dir(&self, dir: &Path) -> io::Result<()>;
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn FileHandle>>;
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// See [`Dir::remove_gently`].
+    fn remove_gently(&self, path: &Path) -> io::Result<()> {
+        self.remove(path)
+    }
     /// Atomically gives a file or a directory another name in the same directory.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;

@@ -45,6 +45,24 @@ impl Disk for Os {
         fs::remove_file(path)
     }
 
+    #[cfg(target_os = "linux")]
+    fn remove_gently(&self, path: &Path) -> io::Result<()> {
+        use std::os::unix::fs::MetadataExt;
+        const STEP_BYTES: u64 = 4 << 20;
+        let len = fs::metadata(path)?.len();
+        let file = (len > STEP_BYTES).then(|| fs::File::options().write(true).open(path));
+        fs::remove_file(path)?;
+        // With no name left, nobody can open it after the check.
+        if let Some(Ok(file)) = file
+            && file.metadata().is_ok_and(|it| it.nlink() == 0)
+            && is_sole_handle(&file)
+        {
+            // Closing it frees whatever this does not.
+            let _ = (1..=len / STEP_BYTES).rev().try_for_each(|steps| file.set_len(steps * STEP_BYTES));
+        }
+        Ok(())
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         fs::rename(from, to)
     }
@@ -57,6 +75,16 @@ impl Disk for Os {
     fn queue_depth(&self) -> usize {
         32
     }
+}
+
+/// The kernel grants a write lease only if no other handle exists, in any process. It is given back at once.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "rustix has no leases")]
+fn is_sole_handle(file: &fs::File) -> bool {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the descriptor is open, and this command takes an integer.
+    let set_lease = |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } == 0;
+    set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK)
 }
 
 impl DirHandle for fs::File {
@@ -123,5 +151,28 @@ impl FileHandle for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_removed_gently_stays_whole_for_any_handle_or_link() {
+        let (home, bytes) = (tempfile::tempdir().unwrap(), vec![7; 9 << 20]);
+        let (path, link) = (home.path().join("file"), home.path().join("link"));
+        for mode in [Mode::Read, Mode::Write] {
+            fs::write(&path, &bytes).unwrap();
+            let handle = Os.open(&path, mode).unwrap();
+            Os.remove_gently(&path).unwrap();
+            assert!(!path.exists() && handle.read_at(0, bytes.len()).unwrap() == bytes);
+        }
+        fs::write(&path, &bytes).unwrap();
+        fs::hard_link(&path, &link).unwrap();
+        Os.remove_gently(&path).unwrap();
+        assert!(fs::read(&link).unwrap() == bytes);
+        Os.remove_gently(&link).unwrap();
+        assert!(Os.list(home.path()).unwrap().is_empty());
     }
 }
