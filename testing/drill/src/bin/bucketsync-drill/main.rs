@@ -3,7 +3,9 @@
 
 mod churn;
 mod downloads;
+mod grown;
 mod hot_bucket;
+mod leader;
 mod many_buckets;
 mod meter;
 mod process;
@@ -25,6 +27,8 @@ enum Command {
     Churn(churn::Size),
     /// What a fresh tablet downloads when one old row stands in front of a long history.
     Downloads(downloads::Size),
+    /// Fills a large store, and reports what grouping, the daily purge and a restart take.
+    Grown(grown::Size),
     /// Compacts one huge bucket while thousands of tablets page through it and writes land.
     HotBucket(hot_bucket::Size),
     /// Overwrites many small buckets, and reports disk, writes, catch-ups and a restart.
@@ -42,6 +46,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Churn(size) => churn::run(&size),
         Command::Downloads(size) => downloads::run(&size),
+        Command::Grown(size) => grown::run(&size),
         Command::HotBucket(size) => hot_bucket::run(&size),
         Command::ManyBuckets(size) => many_buckets::run(&size),
         Command::Alone { home, compact } => process::alone(&home, compact),
