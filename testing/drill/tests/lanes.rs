@@ -110,6 +110,22 @@ fn a_store_that_only_grows_is_not_rewritten() {
     assert!(stats.bytes_written < stats.live_bytes * 3 / 2, "{stats:?}");
 }
 
+/// The first flushes still have shapes and symbols to learn.
+#[test]
+fn a_flush_on_several_threads_keeps_every_row_and_packs_as_well() {
+    let [alone, together] = [1, 4].map(|flush_threads| {
+        let mut world =
+            World::with(Options { flush_bytes: 10_000, flush_threads, seed: Some(1), ..Options::default() });
+        (0..4).for_each(|_| world.write(ROWS / 4));
+        world.replica.store.flush().unwrap();
+        world.replica = world.replica.crash();
+        world.replica.store.scrub().unwrap();
+        Reader::new(0, Mode::Full).sync(&world.replica.hub, &world.source).unwrap();
+        world.replica.store.stats().disk_bytes
+    });
+    assert!(together < alone + alone / 10, "{together} bytes, against {alone}");
+}
+
 #[test]
 fn each_step_of_a_merge_writes_one_segment_and_leaves_every_row_readable() {
     let (mut world, mut steps, mut large_steps) = (World::with_small_segments(), 0, 0);

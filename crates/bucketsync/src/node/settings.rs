@@ -79,6 +79,8 @@ pub fn store(config: &Config) -> bucketsync_store::Options {
     options.head_bytes = sessions / 4;
     // Only a large store takes this much, and new streams are refused before the process passes its budget.
     options.index_bytes = sessions / 4;
+    options.flush_threads =
+        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 4));
     options.keep_history = tuning.keep_history.unwrap_or(options.keep_history);
     options.sweep_interval = tuning.purge_interval.unwrap_or(options.sweep_interval);
     options

@@ -2,7 +2,10 @@
 //!
 //! A flush that fails, as on a full disk, keeps its frozen memtable, and the next one takes it up again.
 
+use std::ops::Range;
+use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::thread;
 
 use bucketsync_model::{OpId, Row};
 use parking_lot::Mutex;
@@ -14,8 +17,8 @@ use crate::disk::page_builder::PageBuilder;
 use crate::disk::record::Header;
 use crate::disk::segment::Segment;
 use crate::disk::segment_writer::LaneWriter;
-use crate::error::Result;
-use crate::key::Key;
+use crate::error::{Error, Result};
+use crate::key::{Key, LANES, Seed};
 use crate::memtable::{Memtable, Tail};
 use crate::placement::{Readings, visit_granted};
 use crate::prefixes::Prefixes;
@@ -27,7 +30,6 @@ use crate::{Options, Safeguard};
 /// Whoever holds it knows that no run is added and no file is deleted.
 pub(crate) struct Flusher {
     packer: Packer,
-    builder: PageBuilder,
     frozen: Option<(Arc<Layer>, Timeline)>,
     /// Whether a version has been taken for a commit that has not succeeded.
     owes_commit: bool,
@@ -49,8 +51,8 @@ struct Written {
 
 impl Flusher {
     pub fn resume(committed: Arc<Version>) -> Self {
-        let (packer, builder) = (Packer::resume((*committed.dictionary).clone()), PageBuilder::default());
-        Self { packer, builder, frozen: None, owes_commit: false, retired: Vec::new(), committed }
+        let packer = Packer::resume((*committed.dictionary).clone());
+        Self { packer, frozen: None, owes_commit: false, retired: Vec::new(), committed }
     }
 
     pub fn is_unfinished(&self) -> bool {
@@ -79,7 +81,7 @@ impl Flusher {
         version.commit(files)?;
         (self.committed, self.owes_commit) = (version, false);
         files.counters.flushes.add(1);
-        self.retired.drain(..).try_for_each(|name| Ok(files.dir.remove(&name)?))
+        self.retired.drain(..).try_for_each(|name| Ok(files.dir.remove_gently(&name)?))
     }
 
     fn write(
@@ -93,48 +95,28 @@ impl Flusher {
         let version = &tree.version();
         let (mut prefixes, mut ops, mut lookup_ops) = (Prefixes::clone(&version.prefixes), 0, 0);
         let affinities: Vec<_> = memtable.tails().map(|(name, _)| version.seed.affinity(name)).collect();
-        let (keys, mut tails) = (version.placement.keys(&affinities)?, Vec::with_capacity(affinities.len()));
-        let mut packed_names = Vec::new();
+        let (keys, mut names) = (version.placement.keys(&affinities)?, Vec::new());
+        let mut lanes = [(); LANES].map(|()| Vec::with_capacity(keys.len() / (LANES - 2)));
         for ((name, tail), key) in memtable.tails().zip(keys) {
-            let start = packed_names.len();
-            if prefixes.pack_into(name, &mut packed_names).is_none() {
-                prefixes.entry(name);
-                prefixes.pack_into(name, &mut packed_names).expect("it has an entry");
-            }
-            tails.push((key, start..packed_names.len(), name, tail));
-        }
-        tails.sort_unstable_by(|a, b| {
-            a.0.cmp(&b.0).then_with(|| packed_names[a.1.clone()].cmp(&packed_names[b.1.clone()]))
-        });
-
-        let (Self { packer, builder, .. }, mut lanes) = (self, LaneWriter::new(files, version.seed));
-        let mut prefetcher = memtable.prefetcher(tails.iter().map(|(.., tail)| *tail));
-        for (key, packed_name, name, tail) in &tails {
-            let (writer, context) = (lanes.writer_for(*key)?, BucketContext::of(name));
-            builder.begin(Point::default());
-            for op in &tail.ops {
-                prefetcher.next();
-                if builder.size() >= options.page_bytes {
-                    writer.page_of(builder)?;
-                }
-                builder.entry(&op.entry, |out| packer.pack(memtable.row(op), context, out));
-            }
-            let header = Header { heads: tail.heads(published), ..Header::default() };
             let (prefix, count) = (prefixes.entry(name), tail.ops.len() as u64);
-            prefix.add(&header.heads.newest, Some(memtable.row(&tail.ops[0])));
+            prefix.add(&tail.head_at(OpId::MAX), Some(memtable.row(&tail.ops[0])));
             (ops, lookup_ops) = (ops + count, lookup_ops + if prefix.is_lookup { count } else { 0 });
             if prefix.is_lookup && version.placement.current.is_some() {
-                note_grants(*key, memtable, tail, version, &tree.readings)?;
+                note_grants(key, memtable, tail, version, &tree.readings)?;
             }
-            writer.record(*key, &packed_names[packed_name.clone()], header, &builder.finish())?;
+            let start = names.len();
+            prefixes.pack_into(name, &mut names).expect("it has an entry");
+            lanes[key.lane()].push(Bucket { key, packed_name: start..names.len(), name, tail });
         }
-        Ok(Written {
-            runs: lanes.finish()?,
-            prefixes,
-            ops,
-            lookup_ops,
-            followed_part: memtable.followed_part(),
-        })
+
+        let is_full = memtable.bytes >= options.flush_bytes;
+        let flush = LaneFlush { memtable, names: &names, published, seed: version.seed, files, options };
+        let lanes = lanes.into_iter().filter(|buckets| !buckets.is_empty());
+        let runs = match is_full && options.flush_threads > 1 {
+            true => flush.write_in_parallel(lanes, &mut self.packer)?,
+            false => flush.write(lanes, |row, context, out| self.packer.pack(row, context, out))?,
+        };
+        Ok(Written { runs, prefixes, ops, lookup_ops, followed_part: memtable.followed_part() })
     }
 
     fn install(
@@ -184,6 +166,83 @@ impl Flusher {
         }
         self.packer = Packer::resume(dictionary);
         Ok(())
+    }
+}
+
+struct Bucket<'a> {
+    key: Key,
+    /// Among [`LaneFlush::names`].
+    packed_name: Range<usize>,
+    name: &'a str,
+    tail: &'a Tail,
+}
+
+struct LaneFlush<'a> {
+    memtable: &'a Memtable,
+    names: &'a [u8],
+    published: OpId,
+    seed: Seed,
+    files: &'a Arc<Files>,
+    options: &'a Options,
+}
+
+impl<'a> LaneFlush<'a> {
+    /// Writes a run for each lane.
+    fn write(
+        &self,
+        lanes: impl Iterator<Item = Vec<Bucket<'a>>>,
+        mut pack: impl FnMut(&[u8], BucketContext, &mut Vec<u8>),
+    ) -> Result<Vec<(usize, Arc<Segment>)>> {
+        let (mut builder, mut runs) = (PageBuilder::default(), LaneWriter::new(self.files, self.seed));
+        let packed_name = |bucket: &Bucket| &self.names[bucket.packed_name.clone()];
+        for mut buckets in lanes {
+            buckets
+                .sort_unstable_by(|a, b| a.key.cmp(&b.key).then_with(|| packed_name(a).cmp(packed_name(b))));
+            let mut prefetcher = self.memtable.prefetcher(buckets.iter().map(|bucket| bucket.tail));
+            for bucket in &buckets {
+                let (writer, context) = (runs.writer_for(bucket.key)?, BucketContext::of(bucket.name));
+                builder.begin(Point::default());
+                for op in &bucket.tail.ops {
+                    prefetcher.next();
+                    if builder.size() >= self.options.page_bytes {
+                        writer.page_of(&mut builder)?;
+                    }
+                    builder.entry(&op.entry, |out| pack(self.memtable.row(op), context, out));
+                }
+                let header = Header { heads: bucket.tail.heads(self.published), ..Header::default() };
+                writer.record(bucket.key, packed_name(bucket), header, &builder.finish())?;
+            }
+        }
+        runs.finish()
+    }
+
+    /// Each thread takes the next lane. Only rows that teach the dictionary something go through the one `packer`.
+    fn write_in_parallel(
+        &self,
+        lanes: impl Iterator<Item = Vec<Bucket<'a>>> + Send,
+        packer: &mut Packer,
+    ) -> Result<Vec<(usize, Arc<Segment>)>> {
+        let (lanes, packer) = (Mutex::new(lanes), Mutex::new(packer));
+        let work = || {
+            let mut helper = packer.lock().helper();
+            self.write(std::iter::from_fn(|| lanes.lock().next()), |row, context, out| {
+                if !helper.pack_if_known(row, context, out) {
+                    packer.lock().pack(row, context, out);
+                }
+            })
+        };
+        thread::scope(|scope| {
+            // If a thread cannot be started, the others take its lanes.
+            let spawn = |_| thread::Builder::new().name("flush".into()).spawn_scoped(scope, work).ok();
+            let others: Vec<_> = (1..self.options.flush_threads).filter_map(spawn).collect();
+            let mut written = vec![work()];
+            written.extend(
+                others.into_iter().map(|other| other.join().unwrap_or_else(|panic| resume_unwind(panic))),
+            );
+            // An error that must stop the store goes before one that need not.
+            written.sort_by_key(|runs| runs.as_ref().err().and_then(Error::failure).is_none());
+            Ok(written.into_iter().collect::<Result<Vec<_>>>()?.concat())
+        })
     }
 }
 

@@ -10,6 +10,8 @@ pub struct Options {
     /// The longest that anything stays unflushed, and so about the most log that a restart replays. A memtable that is half
     /// full waits only two fifths of this, so that it takes all of `flush_bytes` only under a load where that saves much work.
     pub flush_interval: Duration,
+    /// How many threads write a memtable that has filled up, as in a first copy. With one, files are numbered the same each time.
+    pub flush_threads: usize,
     /// A merge writes files of about this size, one at a step. A merge of under an eighth of it waits for no larger one.
     pub segment_bytes: u64,
     /// Row bytes in a full page.
@@ -42,6 +44,7 @@ impl Default for Options {
         Self {
             flush_bytes: 48 << 20,
             flush_interval: Duration::from_secs(5),
+            flush_threads: 1,
             segment_bytes: 256 << 20,
             page_bytes: 2 * crate::LINE_BYTES,
             line_bytes: crate::LINE_BYTES,

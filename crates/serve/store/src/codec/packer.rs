@@ -31,6 +31,8 @@ pub struct Packer {
     dictionary: Dictionary,
     /// Whether the dictionary has changed since [`Packer::mark_saved`].
     is_unsaved: bool,
+    /// Whether it is a [helper](Packer::helper).
+    is_helper: bool,
     /// Numbers below the dictionary's last that have no shape, the lowest last.
     free_numbers: Vec<usize>,
     /// Each table's shapes, the last used first.
@@ -68,6 +70,11 @@ impl Packer {
         Self { dictionary, free_numbers, tables, ..Self::default() }
     }
 
+    /// A packer for another thread. It learns nothing, so this one's dictionary reads its rows too.
+    pub fn helper(&self) -> Self {
+        Self { is_helper: true, ..Self::resume(self.dictionary.clone()) }
+    }
+
     /// Reads every row that has been packed so far.
     pub fn dictionary(&self) -> &Dictionary {
         &self.dictionary
@@ -84,6 +91,17 @@ impl Packer {
     /// Appends a row, given as the log has it. Each is unpacked again and compared, so no row depends on the packing
     /// being right.
     pub fn pack(&mut self, row: &[u8], context: BucketContext, out: &mut Vec<u8>) {
+        if !self.pack_if_known(row, context, out) {
+            out.push(0);
+            out.extend_from_slice(row);
+        }
+        if self.sampled_bytes > MAX_SAMPLED_BYTES {
+            self.drop_small_samples();
+        }
+    }
+
+    /// Appends nothing and returns false if the row fits no shape, or if this is a helper and there is something to learn from it.
+    pub fn pack_if_known(&mut self, row: &[u8], context: BucketContext, out: &mut Vec<u8>) -> bool {
         let start = out.len();
         let is_packed = self.try_pack(row, context, out).is_some() && {
             self.check.clear();
@@ -93,12 +111,8 @@ impl Packer {
         };
         if !is_packed {
             out.truncate(start);
-            out.push(0);
-            out.extend_from_slice(row);
         }
-        if self.sampled_bytes > MAX_SAMPLED_BYTES {
-            self.drop_small_samples();
-        }
+        is_packed
     }
 
     fn try_pack(&mut self, row: &[u8], context: BucketContext, out: &mut Vec<u8>) -> Option<()> {
@@ -119,6 +133,7 @@ impl Packer {
         match candidates.iter().position(|candidate| fits(&candidate.shape)) {
             Some(0) => {}
             Some(at) => candidates[..=at].rotate_right(1),
+            None if self.is_helper => return None,
             None => {
                 let shape = Arc::new(new_shape(object_type, data, candidates).filter(|shape| fits(shape))?);
                 let number = self.free_numbers.pop().unwrap_or(dictionary.0.len());
@@ -150,6 +165,9 @@ impl Packer {
         let mut encoder = Encoder { context, row_id: Some(id), compressor, sample: sample.as_mut() };
         values.iter().for_each(|value| encoder.json(value, out));
 
+        if self.is_helper {
+            return sample.as_mut().is_none_or(|sample| std::mem::take(sample).bytes() == 0).then_some(());
+        }
         if let Some(sample) = sample.take_if(|sample| sample.is_enough()) {
             (*symbols, compressors[place], self.is_unsaved) =
                 (symbols.trained_on(&sample).into(), None, true);

@@ -30,7 +30,7 @@ pub(crate) use self::table::Table;
 use crate::compaction::Parts;
 use crate::disk::files::DataFile;
 use crate::error::Result;
-use crate::key::{Affinity, Group, Key, LANES};
+use crate::key::{Affinity, Group, Key};
 use crate::version::Version;
 
 /// An adoption gathers readings for this long, and for a second more for each [`AFFINITIES_PER_SECOND`] in the table, which
@@ -168,8 +168,7 @@ impl Regrouper {
         let has_changes = schedule.lookup_ops > 0;
         // Only a regrouping takes the buckets that have been emptied out of the table.
         let is_wanted = self.is_wanted && (has_changes || version.placement.current.is_some());
-        let is_repaid =
-            schedule.ops >= rows / 10 || version.bytes() <= LANES as u64 * parts.options.segment_bytes;
+        let is_repaid = schedule.ops >= rows / 10 || version.bytes() <= parts.options.segment_bytes;
         (has_changes && has_drifted || is_wanted && is_repaid) && !is_copying
     }
 }
