@@ -261,3 +261,21 @@ fn a_fallback_from_before_a_loss_serves_only_to_revoke() {
     assert!(member.read_unjudged(usize::MAX).unwrap().is_some());
     assert_eq!(Vec::from_iter(member.tablet.rows().map(|(row, _)| &*row.table)), ["alerts"]);
 }
+
+/// An upgrade can find that a definition which is already held gives out too much.
+#[test]
+fn a_hold_must_be_described_again_after_a_cold_start() {
+    let (mut source, replica, _) = world();
+    hold_lists(&mut source);
+    raise_alert(&mut source, &replica);
+    report(&source, &replica, HoldKind::Brief);
+    source.fork(Branch(1));
+    replica.catch_up(&source);
+    let mut fresh = Reader::new(MEMBER, Mode::Full);
+    for next in [HoldKind::Suspended, HoldKind::Brief] {
+        fresh.connect(&replica.hub).unwrap();
+        assert_waits(&mut fresh);
+        report(&source, &replica, next);
+    }
+    assert_eq!(fresh.sync(&replica.hub, &source).unwrap().puts, 50);
+}

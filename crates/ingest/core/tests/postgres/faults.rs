@@ -138,7 +138,7 @@ async fn a_deploy_that_mends_the_query_ends_the_hold_and_brings_its_rows_up_to_d
 }
 
 #[tokio::test]
-async fn buckets_that_get_new_names_are_served_but_for_the_definition_that_is_held() {
+async fn a_cold_start_in_doubt_serves_all_but_the_definition_that_is_held() {
     let mut rig = start().await;
     rig.sql("ALTER TABLE members ALTER clearance TYPE numeric");
     assert_held(&rig, &["cleared.members"], "numeric").await;
@@ -150,9 +150,9 @@ async fn buckets_that_get_new_names_are_served_but_for_the_definition_that_is_he
     (rig.disks, rig.incarnation) = (Disks::holding(&entries), rig.incarnation + 1);
     forbid_leaks(&rig);
     rig.lead();
-    let is_renamed =
-        async || (rig.disks.model.lock().published.prefix("docs") != prefix.as_deref()).then_some(());
-    rig.until("new names", is_renamed).await;
+    rig.until("the cold start", async || crate::identity::is_serving(&rig).then_some(())).await;
+    assert!(crate::identity::needs_bookmarks(&rig));
+    assert_eq!(rig.disks.model.lock().published.prefix("docs"), prefix.as_deref());
     assert_held(&rig, &["cleared.members"], "numeric").await;
     assert_eq!(rig.disks.model.lock().published.served("docs").count(), 1);
 }

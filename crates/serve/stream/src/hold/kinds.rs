@@ -29,11 +29,10 @@ impl Hub {
         let (report, snapshot) = (self.holds.read(), self.store().snapshot());
         let mut later = snapshot.fallbacks().iter().filter(|it| it.id >= report.checkpoint);
         let has_begun_since = later.any(|it| !it.holds.covers(prefix));
-        report
-            .kinds
-            .get(prefix)
-            .copied()
-            .filter(|_| !has_begun_since && report.rewinds == self.store().rewinds())
+        // A cold start can suspend a definition that was already held, and its nodes serve before they next ask the leader.
+        let is_of_this_start =
+            report.rewinds == self.store().rewinds() && report.checkpoint >= snapshot.confirmed_at();
+        report.kinds.get(prefix).copied().filter(|_| is_of_this_start && !has_begun_since)
     }
 }
 
