@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: The slot has used three quarters of max_slot_wal_keep_size. Losing it means reading every table again.
 
+      - alert: BucketsyncArchiveBehind
+        expr: bucketsync_archive_lag_seconds > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind, so losing the disks would cost tablets a download. `bucketsync status` says why."
+
       - alert: BucketsyncSourceIdentity
         expr: bucketsync_source_identity_problems > 0
         labels: { severity: critical }

@@ -105,6 +105,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [One failure detector, and peers that are too old](one-failure-detector.md) | Current |
 | [Serving without a majority](serving-without-a-majority.md) | Current |
 | [The tablet says which history it is from](the-tablet-says-which-history-it-is-from.md) | Current |
+| [An archive in object storage](an-archive-in-object-storage.md) | Current |
 
 ## Load and memory
 

@@ -18,6 +18,7 @@ sections! {
         tls: Placed<Tls>,
         peer_tls: Scalar,
         serve_stale_seconds: Scalar,
+        archive: Placed<Archive>,
         tuning: Tuning,
     } + unused {
         "storage" => "each node keeps the buckets in its own data directory",
@@ -117,6 +118,8 @@ sections! {
     }
 
     Tls { certificate_file: Scalar, private_key_file: Scalar }
+
+    Archive { url: Scalar, max_wal_mb: Scalar }
 
     Tuning {
         memory_mb: Scalar,

@@ -9,7 +9,8 @@ use crate::file::{self, File};
 use crate::reader::Reader;
 use crate::shape::{OneOrMany, Placed, Scalar};
 use crate::{
-    AdminTokens, ClientAuth, Config, Limits, LogFormat, Logging, Secret, SyncConfig, TlsIdentity, Tuning,
+    AdminTokens, Archive, ClientAuth, Config, Limits, LogFormat, Logging, Secret, SyncConfig, TlsIdentity,
+    Tuning,
 };
 
 const DEFAULT_MAX_BUCKETS: usize = 10_000;
@@ -41,6 +42,7 @@ impl Reader<'_> {
             serve_stale: Duration::from_secs(
                 self.number(&file.serve_stale_seconds, 0..=7 * 86_400).unwrap_or(0),
             ),
+            archive: file.archive.and_then(|section| self.archive(&section.keys, section.at)),
             tuning: self.tuning(file.tuning.unwrap_or_default()),
         }
     }
@@ -171,6 +173,29 @@ impl Reader<'_> {
         let certificate = self.required_file("certificate_file", &keys.certificate_file, at);
         let private_key = Secret(self.required_file("private_key_file", &keys.private_key_file, at)?);
         Some(TlsIdentity { certificate: certificate?, private_key })
+    }
+
+    fn archive(&mut self, keys: &file::Archive, at: Location) -> Option<Archive> {
+        let errors = self.errors.len();
+        let url = self.with(&keys.url, |url: &str| {
+            let url = url.trim().trim_end_matches('/');
+            let (scheme, rest) = url.split_once("://").unwrap_or_default();
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            match (scheme, bucket.is_empty()) {
+                _ if bucket.contains(['@', ':']) || rest.contains(['?', '#']) => {
+                    Err("the archive's credentials, endpoint and options go in environment variables, not in its URL")
+                }
+                ("s3" | "gs" | "az", false) => Ok(url.to_owned()),
+                ("file", true) if !prefix.is_empty() => Ok(url.to_owned()),
+                _ => Err("`url` must start with s3://BUCKET, gs://BUCKET, az://CONTAINER or file:///"),
+            }
+            .map_err(String::from)
+        });
+        if url.is_none() && self.errors.len() == errors {
+            return self.error(at, "`archive` needs a `url`");
+        }
+        let max_wal_mb: u64 = self.number(&keys.max_wal_mb, 0..=1 << 20).unwrap_or(1024);
+        Some(Archive { url: url?, max_wal_bytes: max_wal_mb << 20 })
     }
 
     fn tuning(&mut self, keys: file::Tuning) -> Tuning {

@@ -24,7 +24,16 @@ pub struct Config {
     pub peer_tls: bool,
     /// For how long a node that has lost the majority serves its last checkpoint.
     pub serve_stale: Duration,
+    pub archive: Option<Archive>,
     pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Archive {
+    /// It holds no secret.
+    pub url: String,
+    /// The most WAL that Postgres keeps for changes that the archive lacks.
+    pub max_wal_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

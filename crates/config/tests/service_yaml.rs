@@ -277,3 +277,18 @@ fn a_key_that_is_given_in_place_of_its_path_is_not_shown() {
         assert!(error.contains("takes") && !error.contains("hunter2"), "{error}");
     }
 }
+
+#[test]
+fn an_archive_needs_a_url_that_names_a_place_and_holds_no_secret() {
+    for url in ["s3://bucket/a/b", "gs://bucket", "az://container/a", "file:///mnt/archive"] {
+        let archive = config(&format!("{SOURCE}archive: {{url: '{url}/'}}")).archive.unwrap();
+        assert_eq!((&*archive.url, archive.max_wal_bytes), (url, 1 << 30));
+    }
+    for url in
+        ["bucket", "https://host/a", "s3:///a", "file://a/b", "s3://key:hunter2@bucket", "az://a?sig=hunter2"]
+    {
+        assert!(!errors(&format!("{SOURCE}archive: {{url: '{url}'}}")).contains("hunter2"));
+    }
+    assert!(errors(&format!("{SOURCE}archive: {{max_wal_mb: 1}}")).contains("needs a `url`"));
+    assert!(errors(&format!("{SOURCE}archive: {{url: ''}}")).contains("url"));
+}

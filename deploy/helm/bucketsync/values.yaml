@@ -30,6 +30,15 @@ config: |
 # The sync config's text. Leave it empty if you use `bucketsync deploy`, which needs no restart.
 syncConfig: ""
 
+# See docs/archive.md.
+archive:
+  # Such as s3://BUCKET/PREFIX. Empty for none.
+  url: ""
+  # A Secret whose keys become the voters' environment variables, such as AWS_ACCESS_KEY_ID and AWS_REGION.
+  secret: ""
+  # Or a ServiceAccount for the voters, to which your cloud has given access.
+  serviceAccount: ""
+
 voters:
   # Changing it on a running cluster also takes `bucketsync voters add` or `remove`.
   count: 3

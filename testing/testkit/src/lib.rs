@@ -13,6 +13,7 @@ mod postgres;
 mod process;
 mod proxy;
 mod reverse_proxy;
+mod s3;
 mod token;
 mod wait;
 
@@ -26,5 +27,6 @@ pub use postgres::{Postgres, PostgresBuilder};
 pub use process::Process;
 pub use proxy::Proxy;
 pub use reverse_proxy::{Haproxy, Nginx};
+pub use s3::S3;
 pub use token::TokenSigner;
 pub use wait::wait_for;

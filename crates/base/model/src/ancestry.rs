@@ -42,9 +42,26 @@ impl Branch {
 #[serde(rename_all = "snake_case")]
 pub enum AncestryEntry {
     /// A cold start found that the log ended at `after`, and began this branch.
-    Fork { branch: Branch, after: OpId },
+    Fork {
+        branch: Branch,
+        after: OpId,
+    },
     /// Nothing proves that the ids above `after` were not used before. Only a bookmark can vouch for one.
-    Doubt { after: OpId },
+    Doubt {
+        after: OpId,
+    },
+    Replay(Replay),
+}
+
+/// What a cold start has proven about the ops that it lost, by reading the same commits again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replay {
+    /// The branch that ends here went on, and is accounted for through the id `lost_through`.
+    pub after: OpId,
+    pub lost_through: OpId,
+    /// It changed no bucket that has none of our ops above the first of these and through the second.
+    pub touched_after: OpId,
+    pub touched_through: OpId,
 }
 
 impl AncestryEntry {
@@ -68,6 +85,7 @@ pub struct Ancestry {
     /// The last id of each earlier branch.
     ends: BTreeMap<Branch, OpId>,
     doubted_after: Option<OpId>,
+    replays: Vec<Replay>,
 }
 
 impl Ancestry {
@@ -79,6 +97,7 @@ impl Ancestry {
                 (self.current, self.began) = (branch, id);
             }
             AncestryEntry::Doubt { after } => self.doubted_after = Some(after.min(self.unmarked_through())),
+            AncestryEntry::Replay(replay) => self.replays.push(replay),
         }
     }
 
@@ -102,7 +121,16 @@ impl Ancestry {
         Some(if branch == Branch::default() { end.min(self.unmarked_through()) } else { end })
     }
 
-    /// The same for a tablet with no bookmark, as from release 0.3.
+    /// The replay that accounts for a lost id, if the tablet's bookmark is [shared through](Self::shared_through) that much. The
+    /// bookmark of a later branch counts too, since it was given only beside positions that had been judged.
+    pub fn replay_of(&self, id: OpId, shared_through: OpId) -> Option<Replay> {
+        self.replays
+            .iter()
+            .copied()
+            .find(|it| it.after <= shared_through && it.after < id && id <= it.lost_through)
+    }
+
+    /// As [`Self::shared_through`], for a tablet with no bookmark, as from release 0.3.
     pub fn unmarked_through(&self) -> OpId {
         self.doubted_after.unwrap_or(OpId::MAX)
     }

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Reader, put_bytes, put_varint};
-use crate::{Catalog, Change, Digest, Holds, Op, OpId, Replaced, Row, WriteFloor};
+use crate::{
+    ANCESTRY_BUCKET, Catalog, Change, Digest, Holds, Op, OpId, Replaced, Row, WRITE_CHECKPOINT_PREFIX,
+    WriteFloor,
+};
 
 const FORMAT: u8 = 1;
 const INSERT: u8 = 0;
@@ -113,12 +116,13 @@ pub struct BatchBuilder {
     op_count: u32,
     events: Vec<Event>,
     ops: Vec<u8>,
+    bucket_sum: u64,
 }
 
 impl BatchBuilder {
     /// Begins a batch whose first op has the id that follows `after`. See [`Batch::after`].
     pub fn new(after: OpId) -> Self {
-        Self { after, op_count: 0, events: Vec::new(), ops: Vec::new() }
+        Self { after, op_count: 0, events: Vec::new(), ops: Vec::new(), bucket_sum: 0 }
     }
 
     /// Makes room for ops of this many bytes.
@@ -129,6 +133,9 @@ impl BatchBuilder {
     /// Appends an op and returns its id. `digest` is the row's, which callers work out in parallel.
     pub fn push(&mut self, bucket: &str, change: Change, row: &Row, digest: Digest) -> OpId {
         self.op_count += 1;
+        if !bucket.starts_with(WRITE_CHECKPOINT_PREFIX) && bucket != ANCESTRY_BUCKET {
+            self.bucket_sum = self.bucket_sum.wrapping_add(xxhash_rust::xxh3::xxh3_64(bucket.as_bytes()));
+        }
         let (id, out) = (self.last_id(), &mut self.ops);
         out.push(match change {
             Change::Put { replaces: None } => INSERT,
@@ -161,6 +168,11 @@ impl BatchBuilder {
 
     pub fn op_count(&self) -> u32 {
         self.op_count
+    }
+
+    /// The sum of the hashes of the ops' bucket names. It leaves out the two kinds that no commit writes and no tablet holds.
+    pub fn bucket_sum(&self) -> u64 {
+        self.bucket_sum
     }
 
     pub fn size(&self) -> usize {

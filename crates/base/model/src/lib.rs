@@ -12,7 +12,7 @@ mod sum;
 mod value;
 mod write_checkpoint;
 
-pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, fenced_incarnation};
+pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Replay, fenced_incarnation};
 pub use batch::{Batch, BatchBuilder, Event};
 pub use catalog::{Catalog, Fingerprint, HoldKind, Holds, Joins, bucket_prefix};
 pub use id::{Era, OpId, WireId};

@@ -22,9 +22,15 @@ pub struct SharedSettings {
     /// The settings for the source. Only voters read it, so they may differ on a read replica.
     source: Values,
     serving: Values,
+    /// The same goes for the archive. Its URL is empty if there is none.
+    archive: Values,
 }
 
 impl SharedSettings {
+    pub fn archive_url(&self) -> Option<String> {
+        self.archive.values().find(|url| !url.is_empty()).cloned()
+    }
+
     pub fn of(node: &Node) -> Self {
         let (source, auth, limits) = (&node.config.source, node.reloader.client_auth(), &node.config.limits);
         let key_ids = auth.keys.iter().map(|key| {
@@ -42,6 +48,7 @@ impl SharedSettings {
                 ("the publication", source.publication.clone()),
                 ("slot_name_prefix", source.slot_name_prefix.clone()),
             ]),
+            archive: values([("archive.url", node.config.archive.iter().map(|it| &*it.url).collect())]),
             serving: values([
                 ("client_auth.audience", sorted(auth.audience.iter().cloned())),
                 ("client_auth.jwks", sorted(key_ids)),
@@ -69,7 +76,9 @@ fn sorted(items: impl Iterator<Item = String>) -> String {
 pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedSettings)>) -> Vec<String> {
     let mut holders = BTreeMap::<&str, BTreeMap<&str, Vec<&str>>>::new();
     for (node, is_voter, settings) in nodes {
-        for (name, value) in settings.source.iter().filter(|_| is_voter).chain(&settings.serving) {
+        for (name, value) in
+            settings.source.iter().chain(&settings.archive).filter(|_| is_voter).chain(&settings.serving)
+        {
             holders.entry(name).or_default().entry(value).or_default().push(node);
         }
     }
@@ -118,6 +127,7 @@ mod tests {
         SharedSettings {
             source: values([("the source", source.into())]),
             serving: values([("audience", audience.into())]),
+            ..SharedSettings::default()
         }
     }
 

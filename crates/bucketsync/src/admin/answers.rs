@@ -29,6 +29,7 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         Question::Strays { checkpoint, prefixes } => {
             encode(find_strays(node, checkpoint, prefixes).await.map_err(unavailable))
         }
+        Question::Archive(order) => encode(super::archive::obey(node, order).await),
         Question::SealForErasure => encode(erasure::seal(node).await.map_err(unavailable)),
         Question::EraseFiles(order) => encode(erasure::erase(node, *order).await.map_err(unavailable)),
         Question::ConfirmErasure(of) => encode(erasure::confirm(node, of).await.map_err(unavailable)),

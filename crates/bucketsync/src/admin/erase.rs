@@ -5,10 +5,12 @@
 //! 3. A new era opens. That lets earlier REMOVEs be forgotten, and moves every machine past the closed files.
 //! 4. Each node [erases each part](crate::node::erasure) of its data directory, and checks the outcome against its list.
 //! 5. Each node confirms that it has taken no files from a peer meanwhile.
+//! 6. The leader replaces the archive's contents with its own files.
 //!
 //! A node that is away finds no log that reaches back to its own, so a copy replaces its files when it returns. Until then it
 //! fails the erasure, unless the operator says that its disk is gone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,8 +24,9 @@ use tokio::time::sleep;
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
+use super::{Report, archive};
 use crate::node::erasure::{Order, Sealed};
-use crate::node::{Node, Question};
+use crate::node::{ArchiveOrder, Node, Question};
 
 const POLL: Duration = Duration::from_millis(100);
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
@@ -46,9 +49,20 @@ pub struct EraseRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct Erasure {
-    /// Whether every node has finished.
+    /// Whether every node has finished, and the archive too.
     pub done: bool,
     pub nodes: Vec<NodeErasure>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveErasure>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ArchiveErasure {
+    pub url: String,
+    /// Why it may still hold deleted data.
+    pub problem: Option<String>,
+    /// The bucket may keep what was deleted from it, as old versions.
+    pub may_keep_versions: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,7 +115,28 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
         let why = format!("it is down; start it, or delete its disk and add `--forget {name}`");
         nodes.push(NodeErasure::failed(name, why));
     }
-    Ok(Json(Erasure { done: nodes.iter().all(|node| node.problem.is_none()), nodes }))
+    let archive = erase_archive(&node, &nodes).await;
+    let mut problems = nodes.iter().map(|node| &node.problem).chain(archive.iter().map(|it| &it.problem));
+    Ok(Json(Erasure { done: problems.all(Option::is_none), nodes, archive }))
+}
+
+/// `None` if no voter has an archive. This node may be a read replica, which needs no such setting.
+async fn erase_archive(node: &Arc<Node>, nodes: &[NodeErasure]) -> Option<ArchiveErasure> {
+    let cluster = node.cluster.status();
+    let reports = node.ask_each::<Report>(&cluster.voters, Question::Report, ANSWER_LIMIT).await;
+    let own = node.config.archive.as_ref().map(|archive| archive.url.clone());
+    let urls: BTreeSet<_> =
+        reports.iter().flatten().filter_map(|report| report.settings.archive_url()).collect();
+    let url = urls.first().cloned().or(own)?;
+    let outcome = if urls.len() > 1 {
+        Err("the voters have different archives".into())
+    } else if nodes.iter().any(|it| Some(&it.name) == cluster.leader.as_ref() && it.problem.is_none()) {
+        archive::ask_leader(node, ArchiveOrder::Renew).await.map_err(|refusal| refusal.to_string())
+    } else {
+        Err("its files come from the leader, which was not erased".into())
+    };
+    let may_keep_versions = outcome.as_ref().is_ok_and(|reply| reply.may_keep_versions);
+    Some(ArchiveErasure { url, problem: outcome.err(), may_keep_versions })
 }
 
 impl NodeErasure {

@@ -5,6 +5,7 @@
 mod access;
 mod agreement;
 mod answers;
+pub mod archive;
 mod deploy;
 pub mod erase;
 pub mod explain;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
-use super::{access, deploy, erase, explain, metrics, status, verify};
+use super::{access, archive, deploy, erase, explain, metrics, status, verify};
 use crate::node::{self, Node, Reloaded, blocking};
 
 /// The largest body of an admin request: room for a sync config of 4 MiB, escaped as JSON.
@@ -34,6 +34,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/admin/client-schema", get(deploy::client_schema))
         .route("/admin/compact", post(compact))
         .route("/admin/erase", post(erase::post))
+        .route("/admin/archive", post(archive::post))
         .route("/admin/compaction", post(switch_compaction))
         .route("/admin/checksum", get(checksum))
         .route("/admin/voters", post(change_voters))

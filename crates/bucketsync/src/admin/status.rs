@@ -41,6 +41,9 @@ pub struct Report {
     /// What will stop the node's store if it goes on.
     #[serde(default)]
     pub storage_problems: Vec<String>,
+    /// Only the leader knows of one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_problem: Option<String>,
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
@@ -66,6 +69,7 @@ impl Report {
             settings: SharedSettings::of(node),
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
+            archive_problem: node.cluster.archive_status().and_then(|archive| archive.problem),
             lockouts: node.server.lockouts(),
             joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
@@ -100,6 +104,14 @@ pub struct Status {
     pub history: Vec<Sample>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buckets: Option<Rankings>,
+}
+
+impl Status {
+    /// `None` unless the leader answers, and has an archive.
+    pub fn archive_lag_seconds(&self) -> Option<f64> {
+        let reports = self.nodes.iter().flat_map(|member| &member.report);
+        reports.chain([&self.own]).find_map(|report| report.figures.archive_lag_seconds)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,7 +180,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
     let others = others.map(|member| (&member.name, member.report.as_ref()));
     for (name, report) in others.chain([(&own.cluster.name, Some(own))]) {
         let mut problem = |text: &str| problems.push(format!("{name}: {text}"));
-        let Some(Report { not_ready, checkpoint, cluster, figures, .. }) = report else {
+        let Some(Report { not_ready, checkpoint, cluster, figures, archive_problem, .. }) = report else {
             problem("does not answer");
             continue;
         };
@@ -196,6 +208,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
                 "it is short of {resource}, and new tablets wait {wait:.0} s; add read replicas"
             ));
         }
+        archive_problem.iter().for_each(|text| problem(text));
         if figures.compaction_failed_proofs > 0 {
             problem("a rewrite failed its proof and was thrown away; see the log");
         }

@@ -8,7 +8,7 @@ use clap::Args;
 
 use super::client::Remote;
 use super::output::{Progress, count};
-use crate::admin::erase::{EraseRequest, Erasure, NodeErasure};
+use crate::admin::erase::{ArchiveErasure, EraseRequest, Erasure, NodeErasure};
 
 #[derive(Args)]
 pub struct Erase {
@@ -44,7 +44,8 @@ impl Erase {
         self.remote.print(&erasure, |erasure| describe(erasure, promise))?;
         ensure!(
             erasure.done,
-            "some nodes may still hold deleted data; run `erase` again once they are ready"
+            "{} may still hold deleted data; run `erase` again once they are ready",
+            if erasure.archive.is_some() { "the archive or some nodes" } else { "some nodes" }
         );
         Ok(())
     }
@@ -66,14 +67,32 @@ fn ids_in(text: &str) -> Vec<String> {
     readings.flatten().filter(|id| !id.is_empty()).collect()
 }
 
-fn describe(Erasure { done, nodes }: &Erasure, promise: &str) -> String {
+fn describe(Erasure { done, nodes, archive }: &Erasure, promise: &str) -> String {
     let line = |NodeErasure { name, problem, .. }: &NodeErasure| match problem {
         None => format!("{name}: erased"),
         Some(why) => format!("{name}: NOT erased: {why}"),
     };
     let buckets = count(nodes.iter().map(|node| node.buckets).max().unwrap_or(0));
     let cost = format!("Buckets that an offline tablet may download again: {buckets}");
-    nodes.iter().map(line).chain([cost]).chain(done.then(|| promise.into())).collect::<Vec<_>>().join("\n")
+    nodes
+        .iter()
+        .map(line)
+        .chain(archive.iter().map(describe_archive))
+        .chain([cost])
+        .chain(done.then(|| promise.into()))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+fn describe_archive(ArchiveErasure { url, problem, may_keep_versions }: &ArchiveErasure) -> String {
+    match problem {
+        Some(why) => format!("the archive {url}: NOT erased: {why}"),
+        None if *may_keep_versions => format!(
+            "the archive {url}: erased, but its bucket gives objects versions. The old versions hold deleted data until \
+             you or a lifecycle rule remove them"
+        ),
+        None => format!("the archive {url}: erased"),
+    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod adopt;
+mod archive;
 mod changes;
 mod client;
 mod deploy;
@@ -56,6 +57,9 @@ pub enum Command {
     Compact(changes::Compact),
     /// Remove deleted and overwritten rows from every file of every node; fails unless all have finished
     Erase(erase::Erase),
+    /// Prove that the archive can be restored, or replace its contents
+    #[command(subcommand)]
+    Archive(archive::Archive),
     /// Show a bucket's checksum at a past checkpoint, or "folded"
     Checksum(status::Checksum),
     /// Change which nodes vote
@@ -89,6 +93,7 @@ impl Command {
             Self::Verify(verify) => block_on(verify.run()),
             Self::Compact(compact) => block_on(compact.run()),
             Self::Erase(erase) => block_on(erase.run()),
+            Self::Archive(archive) => block_on(archive.run()),
             Self::Checksum(checksum) => block_on(checksum.run()),
             Self::Voters(voters) => block_on(voters.run()),
             Self::Reload(remote) => block_on(changes::reload(remote)),
@@ -110,7 +115,7 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 }
 
 #[derive(Args)]
-struct ConfigFile {
+pub struct ConfigFile {
     /// The service config [default: $POWERSYNC_CONFIG_B64, $POWERSYNC_CONFIG_PATH, or ./service.yaml]
     #[arg(short, long, value_name = "FILE")]
     config: Option<PathBuf>,

@@ -29,7 +29,7 @@ fn word(value: &impl serde::Serialize) -> String {
     serde_json::json!(value).as_str().unwrap_or_default().replace('_', " ")
 }
 
-fn describe(Status { own, problems, warnings, source, nodes, .. }: &Status) -> String {
+fn describe(status @ Status { own, problems, warnings, source, nodes, .. }: &Status) -> String {
     let figures = &own.figures;
     let mut lines = match problems.len() {
         0 if source.as_ref().is_some_and(|it| it.held_because.is_some()) => {
@@ -40,6 +40,7 @@ fn describe(Status { own, problems, warnings, source, nodes, .. }: &Status) -> S
     };
     lines.extend(warnings.iter().map(|warning| format!("Warning     {warning}")));
     lines.extend(source.iter().flat_map(describe_source));
+    lines.extend(status.archive_lag_seconds().map(|lag| format!("Archive     {} behind", seconds(lag))));
     lines.push(format!("Checkpoint  {}, by sync config {}", own.checkpoint, figures.config_version));
     let (rows, size) = (count(figures.live_rows), bytes(figures.live_bytes));
     lines.push(format!("Buckets     {}, with {rows} rows in {size}\n", count(figures.buckets)));

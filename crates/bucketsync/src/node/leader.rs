@@ -94,7 +94,7 @@ impl Ingest {
     }
 }
 
-struct LeaderLog(Leader);
+struct LeaderLog(Leader, Cluster);
 
 impl Log for LeaderLog {
     fn append(&self, shared: Bytes, voters_only: Bytes) -> BoxFuture<'static, Result<(), Deposed>> {
@@ -107,6 +107,10 @@ impl Log for LeaderLog {
 
     fn incarnation(&self) -> u64 {
         self.0.incarnation()
+    }
+
+    fn unarchived(&self) -> Option<std::ops::Range<u64>> {
+        self.1.unarchived()
     }
 }
 
@@ -127,7 +131,7 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
         let Some(leader) = next.flatten() else { return Ok(()) };
 
         info!(term = leader.term(), "this node leads, and reads from the source");
-        let (log, cancel) = (Arc::new(LeaderLog(leader.clone())), stop.child_token());
+        let (log, cancel) = (Arc::new(LeaderLog(leader.clone(), node.cluster.clone())), stop.child_token());
         let (source, index) = (Arc::new(settings::source(&node.config)), node.machine.index.clone());
         let surroundings = Surroundings {
             options: Options { largest_entry_bytes: MAX_ENTRY_BYTES, ..settings::ingest(&node.config) },

@@ -57,6 +57,19 @@ pub enum Question {
     ConfirmErasure(erasure::Provenance),
     /// Answered with how the node did.
     Trial(Trial),
+    /// For the leader.
+    Archive(ArchiveOrder),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ArchiveOrder {
+    /// Wait until it has all that is committed.
+    Sync,
+    /// Replace its image and its log, so that it holds nothing which the leader has dropped.
+    Renew,
+    /// The same, whoever wrote it, and with no trust in what it holds.
+    Reset,
 }
 
 /// What a leader needs to be able to do.

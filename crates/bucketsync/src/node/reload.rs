@@ -78,6 +78,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         logging,
         peer_tls,
         serve_stale,
+        archive,
         tuning,
         client_auth: _,
         admin_tokens: _,
@@ -93,6 +94,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         ("peer_tls", *peer_tls != now.peer_tls),
         ("serve_stale_seconds", *serve_stale != now.serve_stale),
         ("tuning", *tuning != now.tuning),
+        ("archive", *archive != now.archive),
     ];
     parts.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name.to_owned()).collect()
 }

@@ -25,6 +25,16 @@ fn no_peer(damage: &str) -> Error {
     )
 }
 
+/// For a node with no peer to copy from. If it has an archive, its next start restores that.
+fn stop_alone(node: &Node, damage: &str) -> Error {
+    if node.config.archive.is_some() && node.data_dir.mark_damaged(damage).is_ok() {
+        return anyhow!(
+            "this node's data is damaged; start it again, and it will restore the archive: {damage}"
+        );
+    }
+    no_peer(damage)
+}
+
 /// Also says whether the machine had to be emptied, so that the cluster must fill it from a peer.
 pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(Arc<Machine>, bool)> {
     let open = || -> Result<Result<Machine, String>> {
@@ -40,13 +50,14 @@ pub fn open_machine(dir: &DataDir, config: &Config, has_peers: bool) -> Result<(
     };
     let damage = match dir.damage().map_or_else(open, |damage| Ok(Err(damage)))? {
         Ok(machine) => return Ok((Arc::new(machine), false)),
-        Err(damage) if has_peers => damage,
+        Err(damage) if has_peers || config.archive.is_some() => damage,
         Err(damage) => return Err(no_peer(&damage)),
     };
     // The mark comes first, so that no later start takes the emptied machine for the log's own.
     dir.mark_damaged(&damage)?;
     let quarantine = dir.quarantine()?;
-    error!(moved_to = %quarantine.display(), "this node's data is damaged, so it will copy a peer's: {damage}");
+    let remedy = if has_peers { "copy a peer's" } else { "restore the archive" };
+    error!(moved_to = %quarantine.display(), "this node's data is damaged, so it will {remedy}: {damage}");
     Ok((Arc::new(open()?.map_err(Error::msg)?.with_quarantine(quarantine)), true))
 }
 
@@ -60,7 +71,7 @@ pub async fn watch(node: &Node) -> Result<Infallible> {
             Some(Failure::Io(why)) => bail!("the bucket store cannot use its disk: {why}"),
             Some(Failure::Damaged(why)) => {
                 // At every poll, since the copy that has just arrived may have failed in its turn.
-                node.cluster.refill().map_err(|_| no_peer(&why))?;
+                node.cluster.refill().map_err(|_| stop_alone(node, &why))?;
                 if !std::mem::replace(&mut repairing, true) {
                     error!("this node's data is damaged, so it will copy a peer's: {why}");
                     node.data_dir.mark_damaged(&why).context("cannot write to the data directory")?;
@@ -129,7 +140,7 @@ pub fn index_failed(node: &Node, error: IndexError) -> Error {
     if !error.is_damage() {
         error.into()
     } else if !node.has_peers {
-        no_peer(&why)
+        stop_alone(node, &why)
     } else if let Err(unmarked) = node.data_dir.mark_damaged(&why) {
         anyhow!("{why}; and the data directory cannot be written: {unmarked}")
     } else {

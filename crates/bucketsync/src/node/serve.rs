@@ -167,6 +167,7 @@ fn assemble(
         peering,
         refill,
         witness,
+        archiving: settings::archiving(&config)?,
         ..bucketsync_cluster::Options::new(data_dir.log())
     };
     let cluster = Cluster::start_tuned(options, settings::cluster(&config), machine.clone())?;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use bucketsync_cluster::{Archive, Archiving};
 use bucketsync_config::{Config, Secret};
 use bucketsync_server::{AuthOptions, SnapshotOptions, TlsOptions, supabase_jwks_uri};
 
@@ -96,7 +97,17 @@ pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
 }
 
 pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
-    bucketsync_ingest::Options::within(shares(config).ingest as usize)
+    bucketsync_ingest::Options {
+        archive_wal_bytes: config.archive.as_ref().map(|archive| archive.max_wal_bytes),
+        ..bucketsync_ingest::Options::within(shares(config).ingest as usize)
+    }
+}
+
+pub fn archiving(config: &Config) -> anyhow::Result<Option<Archiving>> {
+    let Some(archive) = &config.archive else { return Ok(None) };
+    let source_address =
+        format!("{}, slot prefix {:?}", config.source.connection.label(), config.source.slot_name_prefix);
+    Ok(Some(Archiving { archive: Archive::open(&archive.url)?, source_address }))
 }
 
 pub fn cluster(config: &Config) -> bucketsync_cluster::Tuning {

@@ -128,6 +128,11 @@ impl bucketsync_cluster::Witness for Witness {
         .boxed()
     }
 
+    fn accepted_instance(&self) -> Option<String> {
+        let accepted = self.ingest.read().as_ref()?.status().accepted?;
+        Some(format!("{} {}", Source::instance_of(accepted.database, accepted.started_us), self.slot_prefix))
+    }
+
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
         self.call(move |source| async move { source.date().await.map(Some) }).boxed()
     }

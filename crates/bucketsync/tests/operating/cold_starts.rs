@@ -7,27 +7,27 @@ use tempfile::TempDir;
 use crate::support::*;
 use crate::upgrade::copy;
 
-async fn start_again(node: &Node) {
+pub async fn start_again(node: &Node) {
     node.start().unwrap();
     node.wait_ready().await.unwrap();
 }
 
 /// Leaves the node stopped.
-async fn back_up(node: &Node) -> TempDir {
+pub async fn back_up(node: &Node) -> TempDir {
     let disk = tempfile::tempdir().unwrap();
     node.stop().await.unwrap();
     copy(&node.data_dir(), disk.path());
     disk
 }
 
-async fn restore(node: &Node, disk: &TempDir) {
+pub async fn restore(node: &Node, disk: &TempDir) {
     node.stop().await.unwrap();
     node.wipe().unwrap();
     copy(disk.path(), &node.data_dir());
 }
 
 /// How many rows the tablet has ever been sent, once it has caught up.
-async fn rows_sent(device: &mut Device, node: &Node, postgres: &Postgres) -> u64 {
+pub async fn rows_sent(device: &mut Device, node: &Node, postgres: &Postgres) -> u64 {
     device.sync(node, postgres).await;
     device.tablet.counters().puts
 }
@@ -92,7 +92,7 @@ async fn known_issue_a_lost_checkpoint_resets_buckets_that_it_did_not_touch() {
 }
 
 /// Makes the record say that it was written in this run of Postgres, as a snapshot of its memory would.
-fn hide_restart(postgres: &Postgres) {
+pub fn hide_restart(postgres: &Postgres) {
     let started = "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint";
     let edit = format!(
         r#"CREATE TEMP TABLE edited AS SELECT oid AS id, convert_to(regexp_replace(convert_from(lo_get(oid), 'UTF8'),

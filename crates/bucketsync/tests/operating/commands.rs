@@ -9,7 +9,10 @@ use crate::support::*;
 
 #[tokio::test]
 async fn status_and_metrics_show_the_cluster_and_then_what_is_wrong_with_it() {
-    let (cluster, mut postgres) = start(3).await;
+    let (mut postgres, archive) = (postgres(), tempfile::tempdir().unwrap());
+    let url = format!("file://{}", archive.path().display());
+    let cluster = builder(&postgres, 3).configure(|config| config["archive"]["url"] = url.into());
+    let cluster = cluster.start().await.unwrap();
     let leader = cluster.leader().await.unwrap();
     let [node, other] = [1, 2].map(|step| cluster.node((leader.index() + step) % 3));
     let _stream = Device::new(&cluster).sync(node, &postgres).await;

@@ -103,6 +103,18 @@ pub(crate) fn decode_entry(bytes: &[u8]) -> Result<(LogEntry, usize), Unreadable
     Ok((record.into_entry().map_err(|error| Unreadable::Undecodable(error.to_string()))?, size))
 }
 
+/// Adds an entry to `out`, as the log's files hold it.
+pub fn append_entry(entry: &LogEntry, out: &mut Vec<u8>) -> io::Result<()> {
+    encode(&EntryRecord::of(entry)?, out)
+}
+
+/// The inverse of [`append_entry`].
+pub fn take_entry(bytes: &mut &[u8]) -> io::Result<LogEntry> {
+    let (entry, size) = decode_entry(bytes)?;
+    *bytes = &bytes[size..];
+    Ok(entry)
+}
+
 impl From<types::LogId> for LogId {
     fn from(id: types::LogId) -> Self {
         Self { term: types::term_of(&id), index: id.index }

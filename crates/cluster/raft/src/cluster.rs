@@ -20,11 +20,15 @@ use crate::service::within_limit;
 use crate::start::{self, Parts};
 use crate::types::named;
 use crate::{
-    Error, Failure, Handler, Leader, Load, MAX_LOAD_BYTES, Machine, Member, NodeStatus, Options, Tuning,
+    ArchiveStatus, Error, Failure, Handler, Leader, Load, MAX_LOAD_BYTES, Machine, Member, NodeStatus,
+    Options, Tuning,
 };
 
 /// How long a request waits for there to be a leader.
 const LEADER_WAIT: Duration = Duration::from_secs(3);
+/// How long the archive may stand still while a stop or a deploy waits for it, and while an operator does.
+const ARCHIVE_WAIT: Duration = Duration::from_secs(1);
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(40);
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
 /// One node's handle on the cluster. Cheap to clone, and usable from any runtime. Dropping the last
@@ -294,11 +298,41 @@ impl Cluster {
         let node = self.node.clone();
         let discard = async move {
             node.service.exporter.end_all();
+            node.uploader.iter().for_each(|uploader| uploader.release_log_if_failing());
             node.importer.discard_staged().await.map_err(Error::unavailable)?;
             node.trimmer.discard_before(end).await;
             Ok(())
         };
         self.node.tasks.run(discard).await
+    }
+
+    /// `None` unless this node leads, and has an archive.
+    pub fn archive_status(&self) -> Option<ArchiveStatus> {
+        self.node.uploader.as_ref()?.status()
+    }
+
+    /// For the leader: the indexes of the entries that have been applied here, and that the archive lacks. `None` if there is
+    /// no archive that this cluster may write.
+    pub fn unarchived(&self) -> Option<std::ops::Range<u64>> {
+        Some(self.node.uploader.as_ref()?.end()?..self.node.storage.applier().end())
+    }
+
+    /// For the leader: returns once the archive, if there is one, has all that was committed before the call.
+    pub async fn sync_archive(&self) -> Result<(), Error> {
+        let Some(uploader) = &self.node.uploader else { return Ok(()) };
+        let late = |_| Err(Error::unavailable("it is behind"));
+        timeout(2 * ARCHIVE_WAIT, uploader.sync(ARCHIVE_WAIT)).await.unwrap_or_else(late)
+    }
+
+    /// For the leader: returns once the archive holds nothing that the machine had dropped before the call, and says whether its
+    /// store may keep old versions. With `is_reset`, all is uploaded afresh, even over another cluster's.
+    pub async fn renew_archive(&self, is_reset: bool) -> Result<bool, Error> {
+        let uploader = self
+            .node
+            .uploader
+            .as_ref()
+            .ok_or_else(|| Error::refused("the leader has no `archive` setting"))?;
+        uploader.renew(is_reset, ARCHIVE_PATIENCE).await.map(|()| uploader.may_keep_versions())
     }
 
     /// Makes the running read replica at `name` (`host:port`) a voter, once it has been given a voter's
@@ -373,6 +407,7 @@ impl Cluster {
     /// Stops the node, flushes the machine, and frees the port and the directory.
     pub async fn shutdown(&self) {
         let node = &self.node;
+        let _ = self.sync_archive().await;
         node.tasks.stop();
         node.tasks.ended().await;
         let _paused = node.storage.applier().pause().await;

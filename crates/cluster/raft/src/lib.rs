@@ -16,12 +16,13 @@
 //! | `supervisor`, `service` | Moves the node between phases, and answers peers |
 //! | `recovery`, `replica`, `health` | Rejoins after a restart, follows as a read replica, and checks that the node keeps up |
 //! | `membership` | Reports, surveys, gossip and changes of voters |
-//! | `feeding`, `copying` | Moves entries outside Raft, and whole machines |
+//! | `feeding`, `copying`, `archiving` | Moves entries outside Raft, and whole machines, to and from peers and object storage |
 //! | `retention` | Trims the log and its backlog |
 //! | `consensus` | Raft, elections and read barriers |
 //! | `storage` | The log and the machine together |
 //! | `peer`, `identity`, `witness`, `tasks` and the rest | Messages, this node's name, the record in the source, and plain types |
 
+mod archiving;
 mod cluster;
 mod consensus;
 mod copying;
@@ -47,6 +48,8 @@ mod tasks;
 mod types;
 mod witness;
 
+pub use archiving::{ArchiveStatus, Archiving, Rehearsal, rehearse_restore};
+pub use bucketsync_archive::Archive;
 use bucketsync_log::{self as log, packed};
 pub use bucketsync_recovery::{AdmissionPoint, Owner, Standing};
 pub use bucketsync_transfer::Export;

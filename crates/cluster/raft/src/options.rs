@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{MemoryWitness, Witness};
+use crate::{Archiving, MemoryWitness, Witness};
 
 /// The settings of one node.
 #[derive(Clone)]
@@ -19,12 +19,19 @@ pub struct Options {
     pub refill: bool,
     /// Every node of a cluster must be given the same record.
     pub witness: Arc<dyn Witness>,
+    pub archiving: Option<Archiving>,
 }
 
 impl Options {
     /// A cluster of one that keeps its log in `dir`.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), peering: None, refill: false, witness: Arc::new(MemoryWitness::default()) }
+        Self {
+            dir: dir.into(),
+            peering: None,
+            refill: false,
+            witness: Arc::new(MemoryWitness::default()),
+            archiving: None,
+        }
     }
 }
 

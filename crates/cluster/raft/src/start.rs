@@ -7,6 +7,8 @@ use bucketsync_recovery::LOCAL;
 use bucketsync_transport::failure_detector::FailureDetector;
 use tokio::runtime::Handle;
 
+use crate::archiving::restore::Restorer;
+use crate::archiving::upload::Uploader;
 use crate::consensus::barrier::Barrier;
 use crate::consensus::phase::Lifecycle;
 use crate::copying::{Exporter, Importer};
@@ -24,7 +26,7 @@ use crate::membership::gossip::Gossip;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
-use crate::peer::{self, Credentials, Endpoint, Peers};
+use crate::peer::{self, Credentials, Endpoint, Peers, TrafficClass};
 use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::Discovery;
 use crate::recovery::rejoin::Rejoiner;
@@ -62,6 +64,7 @@ pub struct Parts {
     pub importer: Arc<Importer>,
     pub trimmer: Arc<Trimmer>,
     pub service: Arc<Service>,
+    pub uploader: Option<Arc<Uploader>>,
 }
 
 /// The first voters.
@@ -179,6 +182,29 @@ pub fn start(
         unwanted: Default::default(),
     });
 
+    let uploader = options.archiving.clone().map(|archiving| {
+        let (storage, pins, witness) = (storage.clone(), trimmer.pins.clone(), options.witness.clone());
+        Arc::new(Uploader::new(
+            archiving,
+            storage,
+            pins,
+            workers.clone(),
+            witness,
+            wall_clock.clone(),
+            tuning.retain_bytes,
+        ))
+    });
+    let restorer = options.archiving.clone().map(|archiving| Restorer {
+        archiving,
+        lifecycle: lifecycle.clone(),
+        storage: storage.clone(),
+        trimmer: trimmer.clone(),
+        workers: workers.clone(),
+        attempts: Default::default(),
+        is_unfinished: Default::default(),
+        failure: Default::default(),
+    });
+
     let reporter = Arc::new(Reporter::new(
         identity.clone(),
         lifecycle.clone(),
@@ -217,7 +243,13 @@ pub fn start(
         peers: peers.clone(),
         discovery: discovery.clone(),
         known_replicas: known_replicas.clone(),
-        coordinator: Coordinator::new(lifecycle.clone(), storage.clone(), witness.clone(), tasks.clone()),
+        coordinator: Coordinator::new(
+            lifecycle.clone(),
+            storage.clone(),
+            witness.clone(),
+            restorer,
+            tasks.clone(),
+        ),
         tasks: tasks.clone(),
     };
     let supervisor = Arc::new(Supervisor {
@@ -272,6 +304,9 @@ pub fn start(
     tasks.spawn(importer.clone().discard_staged_when_in_sync());
     tasks.spawn(watchdog::run(storage.clone(), lifecycle.clone(), sync_state.clone()));
     tasks.spawn(witness.run());
+    if let Some(uploader) = uploader.clone() {
+        tasks.spawner()(TrafficClass::Copy, Box::pin(uploader.run(leadership.watch())));
+    }
     tasks.spawn(barrier.clone().run_confirmations());
     let prober = Prober {
         barrier: barrier.clone(),
@@ -300,6 +335,7 @@ pub fn start(
         importer,
         trimmer,
         service,
+        uploader,
     })
 }
 

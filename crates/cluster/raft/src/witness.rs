@@ -37,6 +37,11 @@ pub trait Witness: Send + Sync + 'static {
         ready(Ok(Standing::Source)).boxed()
     }
 
+    /// While this node leads: names the run of the database that it has accepted as its source. No copy of that database has the same name.
+    fn accepted_instance(&self) -> Option<String> {
+        Some(String::new())
+    }
+
     /// The source's clock, since 1970. It settles which of two voters' clocks is wrong.
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
         ready(Ok(None)).boxed()

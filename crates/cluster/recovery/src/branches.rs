@@ -61,7 +61,7 @@ impl<N: Name> Report<N> {
     }
 
     /// Whether both logs have entries of a cold start that the other did not go on from.
-    pub(crate) fn diverges_from(&self, other: &Self) -> bool {
+    pub fn diverges_from(&self, other: &Self) -> bool {
         let is_outside = |it: &Self, other: &Self| {
             it.branch().is_some() && !other.descends_from(it) && other.lineage.remembers(it.rank().0)
         };

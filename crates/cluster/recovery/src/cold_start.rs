@@ -48,6 +48,12 @@ impl<N: Name> ColdStart<N> {
         Self { generation: self.generation.max(now.as_millis() as u64), ..self.clone() }
     }
 
+    /// For a founder that has since been given a log with this lineage, as from an archive. No other voter holds anything, so
+    /// any log is the most advanced.
+    pub fn above(&self, lineage: &Lineage) -> Self {
+        Self { generation: self.generation.max(lineage.generation() + 1), ..self.clone() }
+    }
+
     /// `id` is random, and `own` is the coordinator's report.
     pub fn opening(&self, id: u64, own: &Report<N>) -> Opening<N> {
         let lineage: Lineage = own.lineage.extended(id, self.generation, own.last);

@@ -38,6 +38,8 @@ pub enum Obstacle<N = String> {
     Branches(N, N, Option<String>),
     /// No voter could lead, and perhaps this one still holds data.
     NoUsableLog(Option<N>),
+    /// The archive holds more than any voter, or may, and cannot be restored. Says where it is, and why not.
+    Archive(String, String),
 }
 
 fn list<N: Name>(names: &BTreeSet<N>) -> String {
@@ -91,6 +93,11 @@ impl<N: Name> fmt::Display for Obstacle<N> {
                 silent
                     .as_ref()
                     .map_or("an operator".into(), |why| format!("every voter ({why}), or an operator"))
+            ),
+            Self::Archive(url, why) => write!(
+                f,
+                "the archive {url}, which cannot be restored: {why}. To start without it, take `archive` out of \
+                 service.yaml; tablets then download everything"
             ),
             Self::NoUsableLog(None) => write!(f, "an operator: no voter has a usable log"),
             Self::NoUsableLog(Some(holder)) => write!(

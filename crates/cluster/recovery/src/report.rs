@@ -85,7 +85,7 @@ impl<N: Name> Report<N> {
         matches!(self.state, State::Voting { is_connected: true, is_leader: true, .. })
     }
 
-    pub(crate) fn is_blank(&self) -> bool {
+    pub fn is_blank(&self) -> bool {
         self.last.is_none() && self.machine_end == 0
     }
 

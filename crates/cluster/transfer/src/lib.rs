@@ -27,7 +27,7 @@ pub use relay::Relay;
 const MAX_PIECE_BYTES: u32 = 16 << 20;
 
 /// One file of an export.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Listed {
     /// Says which directory it belongs in.
     pub part: String,

@@ -72,6 +72,10 @@ impl SharedStatus {
         figures.status.heartbeat_latency_ms = Some(sent.elapsed().as_secs_f64() * 1000.0);
     }
 
+    pub fn safe_wal_bytes(&self) -> Option<u64> {
+        self.0.lock().status.safe_wal_bytes
+    }
+
     pub fn slot(&self, slot: Option<&SlotStatus>) {
         let mut figures = self.0.lock();
         figures.source_lsn = slot.map(|slot| slot.current.0);

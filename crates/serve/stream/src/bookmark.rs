@@ -13,9 +13,10 @@
 use std::sync::Arc;
 
 use bucketsync_model::{Branch, Checksum, Era, OpId, WireId, WireOp};
-use bucketsync_store::CheckpointGuard;
+use bucketsync_store::Store;
 use bucketsync_wire::{Body, BucketEntry, BucketPosition, DEFAULT_PRIORITY, Line, Span};
 
+use crate::Error;
 use crate::provenance::{History, Provenance, id_of};
 
 /// A bookmark's position.
@@ -67,16 +68,17 @@ impl Bookmark {
     pub fn take_from(
         positions: &mut Vec<BucketPosition>,
         history: Arc<History>,
-        snapshot: &CheckpointGuard,
+        store: &Store,
         is_terse: bool,
-    ) -> Self {
+    ) -> Result<Self, Error> {
+        let (mut verdicts, snapshot) = (history.judge(positions, store)?.into_iter(), &store.snapshot());
         let (provenance, mut handover) = (Provenance::of(positions, &history.ancestry), Handover::default());
         let newest = positions.iter().map(id_of).max().unwrap_or_default();
         positions.retain_mut(|BucketPosition { name, after }| {
+            let counts = verdicts.next() == Some(true);
             if Branch::of_bookmark(name).is_some() {
                 return false;
             }
-            let counts = provenance.vouches_for(*after, snapshot);
             handover.doubted.extend((!counts).then(|| (std::mem::take(name), *after)));
             counts
         });
@@ -87,7 +89,7 @@ impl Bookmark {
         let place = known.filter(is_current).map(|(_, place)| place).unwrap_or_default();
         handover.old_bookmark = provenance.bookmark.filter(|it| !is_current(it)).map(|(it, _)| it.bookmark());
         let is_needed = handover.old_bookmark.is_some() || !handover.doubted.is_empty();
-        Self {
+        Ok(Self {
             place,
             count: place.unfinished_count.max((place != Place::default()).into()),
             told_count: 0,
@@ -97,7 +99,7 @@ impl Bookmark {
             aimed_at: is_aim_known.then_some(newest),
             handover: is_needed.then(|| Box::new(handover)),
             history,
-        }
+        })
     }
 
     /// No checkpoint below this may be served from the request's positions. `None` if they are another service's, or a

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_model::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Era, OpId, WireId};
+use bucketsync_model::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Era, OpId, Replay, WireId};
 use bucketsync_store::{BucketKey, CheckpointGuard, Store, View};
 use bucketsync_wire::BucketPosition;
 use parking_lot::Mutex;
@@ -40,6 +40,32 @@ impl History {
         let mut begun = positions.iter().filter(|it| it.after != WireId(0));
         branches.all(|branch| self.ancestry.shared_through(branch).is_some())
             && begun.all(|it| provenance.bookmark.is_some() && provenance.shares(id_of(it), snapshot))
+    }
+
+    /// For each position, whether it counts. One from a lost history may need the disk, so no snapshot may be held.
+    pub(crate) fn judge(&self, positions: &[BucketPosition], store: &Store) -> Result<Vec<bool>, Error> {
+        let (provenance, snapshot) = (Provenance::of(positions, &self.ancestry), store.snapshot());
+        let mut verdicts: Vec<_> =
+            positions.iter().map(|it| provenance.vouches_for(it.after, &snapshot)).collect();
+        let doubted = positions.iter().zip(&mut verdicts).filter(|(_, counts)| !**counts);
+        let replayed: Vec<_> = doubted
+            .filter_map(|(it, counts)| {
+                Some((it, counts, provenance.replay_of(it.after, &self.ancestry, &snapshot)?))
+            })
+            .collect();
+        if !replayed.is_empty() {
+            let view = snapshot.view();
+            drop(snapshot);
+            for (position, counts, Replay { touched_after, touched_through, .. }) in replayed {
+                *counts = !view.may_have_ops(
+                    store,
+                    &BucketKey::new(position.name.as_str()),
+                    touched_after,
+                    touched_through,
+                )?;
+            }
+        }
+        Ok(verdicts)
     }
 
     /// The highest of these positions that is from a history which was lost.
@@ -115,6 +141,15 @@ impl Provenance {
     /// Whether both histories have published this id, with the same meaning.
     pub fn shares(&self, id: OpId, snapshot: &CheckpointGuard) -> bool {
         id <= self.shared_through && snapshot.has_published(id)
+    }
+
+    /// For a position that it does not vouch for: the replay by which it counts after all, unless that touched its bucket.
+    fn replay_of(&self, position: WireId, ancestry: &Ancestry, snapshot: &CheckpointGuard) -> Option<Replay> {
+        let (_, place) = self.bookmark?;
+        if position.tag() == Era(0) {
+            return ancestry.replay_of(position.op(), self.shared_through);
+        }
+        ancestry.replay_of(place.aim, self.shared_through).filter(|_| self.shares(position.op(), snapshot))
     }
 
     /// Whether a tablet at this position holds what this history would have sent it.

@@ -72,8 +72,7 @@ impl Session {
             other => write_checkpoint_bucket(&other.to_string(), &request.client_id),
         };
         let (history, is_terse) = (following.hub.history()?, request.streams.is_given);
-        let bookmark =
-            Bookmark::take_from(&mut request.buckets, history, &following.hub.store().snapshot(), is_terse);
+        let bookmark = Bookmark::take_from(&mut request.buckets, history, following.hub.store(), is_terse)?;
         let mut session = Self {
             following,
             bookmark,

@@ -4,13 +4,17 @@ metadata:
   name: {{ include "bucketsync.name" . }}
   labels: {{- include "bucketsync.labels" . | nindent 4 }}
 data:
-  {{- if .Values.syncConfig }}
   {{- $config := fromYaml .Values.config }}
+  {{- $text := .Values.config }}
+  {{- with (.Values.archive).url }}
+  {{- if hasKey $config "archive" }}{{ fail "with archive.url set, remove archive from config" }}{{ end }}
+  {{- $text = printf "%s\narchive: {url: %s}\n" $text (toJson .) }}
+  {{- end }}
+  {{- if .Values.syncConfig }}
   {{- if or (hasKey $config "sync_config") (hasKey $config "sync_rules") }}
   {{- fail "with syncConfig set, remove sync_config or sync_rules from config" }}
   {{- end }}
-  service.yaml: {{ printf "%s\nsync_config: {path: sync.yaml}\n" .Values.config | toJson }}
+  {{- $text = printf "%s\nsync_config: {path: sync.yaml}\n" $text }}
   sync.yaml: {{ toJson .Values.syncConfig }}
-  {{- else }}
-  service.yaml: {{ toJson .Values.config }}
   {{- end }}
+  service.yaml: {{ toJson $text }}

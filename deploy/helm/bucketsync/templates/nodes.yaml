@@ -34,11 +34,14 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
       annotations:
-        checksum/config: {{ list .Values.config .Values.syncConfig | toJson | sha256sum | quote }}
+        checksum/config: {{ list .Values.config .Values.syncConfig (.Values.archive).url | toJson | sha256sum | quote }}
         {{- with .Values.podAnnotations }}{{ toYaml . | nindent 8 }}{{ end }}
     spec:
       # The drain, and then the last flush.
       terminationGracePeriodSeconds: {{ add (atoi $drain) 30 }}
+      {{- with and (eq $role "voter") (.Values.archive).serviceAccount }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       imagePullSecrets: {{- toYaml .Values.image.pullSecrets | nindent 8 }}
@@ -87,6 +90,9 @@ spec:
             - name: BUCKETSYNC_ADMIN_TOKEN
               valueFrom: { secretKeyRef: { name: {{ .Values.secret | quote }}, key: admin-token } }
             {{- with .Values.env }}{{ toYaml . | nindent 12 }}{{ end }}
+          {{- with and (eq $role "voter") (.Values.archive).secret }}
+          envFrom: [secretRef: { name: {{ quote . }} }]
+          {{- end }}
           ports:
             - { name: sync, containerPort: 8080 }
             - { name: admin, containerPort: 8081 }

@@ -49,9 +49,7 @@ impl VoterCatchUp {
     /// Goes on until it has all that the source had at first, or the source fails.
     async fn pull_from(&self, name: &str, source: &str) -> io::Result<bool> {
         let log = self.storage.log();
-        let is_held = |entry: &LogEntry| {
-            log.position(entry.log_id.index + 1).is_some_and(|own| own.last_log_id == Some(entry.log_id))
-        };
+        let is_held = |entry: &LogEntry| self.storage.holds(entry);
         // The logs are known to agree before this. They also do before any entry that both hold.
         let mut agreed = log.progress().committed.min(log.range().end);
         let mut from = agreed.max(log.range().end.saturating_sub(1));

@@ -2,17 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Opening};
+use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Opening, Owner, Report, View};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::archiving::restore::Restorer;
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::membership::survey::Answers;
 use crate::storage::Storage;
 use crate::tasks::Tasks;
-use crate::types::{LogEntry, Payload, log_id, numbered};
+use crate::types::{LogEntry, Payload, log_id, named, numbered, plain};
 use crate::witness::WitnessClient;
 
 /// Another cluster that was reading the source may only be restarting, or changing its leader.
@@ -22,6 +24,7 @@ pub struct Coordinator {
     lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     witness: Arc<WitnessClient>,
+    restorer: Option<Restorer>,
     tasks: Tasks,
     /// The last reader of another history that was seen, and when.
     other_reader: Mutex<Option<(String, Instant)>>,
@@ -32,9 +35,10 @@ impl Coordinator {
         lifecycle: Arc<Lifecycle>,
         storage: Arc<Storage>,
         witness: Arc<WitnessClient>,
+        restorer: Option<Restorer>,
         tasks: Tasks,
     ) -> Self {
-        Self { lifecycle, storage, witness, tasks, other_reader: Mutex::default() }
+        Self { lifecycle, storage, witness, restorer, tasks, other_reader: Mutex::default() }
     }
 
     /// The record cannot tell apart two deployments whose voters have the same names. Each would take the source
@@ -54,7 +58,34 @@ impl Coordinator {
         }
     }
 
-    /// If there is an obstacle, the log has not changed.
+    /// How many restores from the archive have begun. Each spends the node's nonce.
+    pub fn restores(&self) -> u64 {
+        self.restorer.as_ref().map_or(0, |restorer| restorer.attempts.load(Ordering::SeqCst))
+    }
+
+    /// Returns whether it has taken the archive's log.
+    async fn restore(&self, own: &Report, record: Option<&Owner>) -> io::Result<Result<bool, Obstacle>> {
+        let Some(restorer) = &self.restorer else { return Ok(Ok(false)) };
+        Ok(match restorer.consult(own, record).await {
+            Ok(Some(head)) => restorer.restore(&head).await?.map(|()| true),
+            other => other.map(|_| false),
+        })
+    }
+
+    /// For when no voter has a usable log. One whose own is spoilt, as by a restore that was cut short, turns to the archive.
+    pub async fn salvage(&self, view: &View<'_>) -> io::Result<Result<bool, Obstacle>> {
+        let record = view
+            .record
+            .ok()
+            .flatten()
+            .filter(|record| view.name.is_some_and(|it| record.voters.contains(it)));
+        if view.own.can_lead() || view.own.is_whole && view.own.is_blank() {
+            return Ok(Ok(false));
+        }
+        self.restore(view.own, record).await
+    }
+
+    /// If there is an obstacle, only a restore from the archive can have changed the log.
     pub async fn open(
         &self,
         start: &ColdStart,
@@ -64,6 +95,19 @@ impl Coordinator {
         if let Err(obstacle) = self.check_no_reader(start, is_forced).await {
             return Ok(Err(obstacle));
         }
+        let mut own = answers.own.clone();
+        let is_restored = match self.restore(&own, start.record.as_ref()).await? {
+            // A founder goes on with the voters that it has found, since the archive's may be gone for good.
+            Ok(true) if !own.is_blank() => return Ok(Err(Obstacle::Election)),
+            Ok(is_restored) => is_restored,
+            Err(obstacle) => return Ok(Err(obstacle)),
+        };
+        if is_restored {
+            let log = self.storage.log();
+            (own.lineage, own.last) = (log.manifest().lineage, log.last_id().map(plain));
+            own.membership = named(&log.membership());
+        }
+        let start = start.above(&own.lineage);
         let source_date = match self.witness.date().await {
             Ok(date) => date,
             Err(why) => return Ok(Err(Obstacle::Witness(why))),
@@ -74,7 +118,6 @@ impl Coordinator {
         // Whoever reads the new record must not then find this node recovering, with its log as it was.
         self.lifecycle.enter(Phase::Preparing(None));
         let paused = self.storage.applier().pause().await;
-        let mut own = answers.own.clone();
         let terms = answers.survey.reports.values().filter_map(|report| Some(report.last?.term));
         let term = terms.max().unwrap_or(0);
         let base = self.storage.machine_beyond_log(&paused).await?.map(|index| LogId { term, index });

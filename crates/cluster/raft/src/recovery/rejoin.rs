@@ -54,6 +54,7 @@ impl Rejoiner {
     /// Stays outside Raft under one nonce. Absent voters have had `head_start` to answer already.
     pub async fn recover(&self, head_start: Duration) -> io::Result<Outcome> {
         let (nonce, began) = (self.tasks.random(), Instant::now());
+        let restores = self.coordinator.restores();
         let mut polling = WitnessPolling::new();
         let mut candidacy: Option<(Candidacy, Instant)> = None;
         let credit = || if began.elapsed() < 2 * GRACE { head_start } else { Duration::ZERO };
@@ -104,10 +105,11 @@ impl Rejoiner {
                                 Some(invitation),
                             ));
                         }
-                        // The log is as it was, so the nonce still holds, and the winner's invitation with it.
-                        Err(obstacle) => {
-                            (Some(obstacle.to_string()), matches!(obstacle, Obstacle::ActiveReader(_)))
-                        }
+                        // If the log is as it was, the nonce still holds, and the winner's invitation with it.
+                        Err(obstacle) => (
+                            Some(obstacle.to_string()),
+                            matches!(obstacle, Obstacle::ActiveReader(_) | Obstacle::Archive(..)),
+                        ),
                     }
                 }
                 // Every start would otherwise log that it waits for the source.
@@ -116,8 +118,15 @@ impl Rejoiner {
                 {
                     (None, false)
                 }
+                Step::Wait { obstacle: obstacle @ Obstacle::NoUsableLog(_), is_candidate } => {
+                    let obstacle = self.coordinator.salvage(&view).await?.err().unwrap_or(obstacle);
+                    (Some(obstacle.to_string()), is_candidate)
+                }
                 Step::Wait { obstacle, is_candidate } => (Some(obstacle.to_string()), is_candidate),
             };
+            if self.coordinator.restores() != restores {
+                break;
+            }
             if reason.is_some() {
                 self.lifecycle.wait_for(reason);
             }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bucketsync_recovery::{Lineage, LogId};
 use tokio::sync::watch;
 
+use crate::host::Workers;
 use crate::log::{Contents, Fault, Log, Manifest};
 use crate::storage::apply::{Applier, Paused};
 use crate::storage::sync_state::SyncState;
@@ -90,6 +91,11 @@ impl Storage {
         Ok(())
     }
 
+    /// Whether the log has this entry, and so all before it.
+    pub fn holds(&self, entry: &LogEntry) -> bool {
+        self.log.position(entry.log_id.index + 1).is_some_and(|own| own.last_log_id == Some(entry.log_id))
+    }
+
     /// Durably writes committed entries, in the place of any uncommitted ones from the first one's index on.
     pub async fn overwrite_tail(&self, entries: Vec<LogEntry>) -> io::Result<()> {
         let Some(start) = entries.first().map(|first| first.log_id.index) else { return Ok(()) };
@@ -115,6 +121,22 @@ impl Storage {
             tracing::warn!(%error, "cannot delete this node's old data");
         }
         Ok(())
+    }
+
+    /// Replaces the machine with what has been staged and checked. The outer error is a failure of the log.
+    pub async fn import(&self, workers: &Arc<dyn Workers>, manifest: Manifest) -> io::Result<io::Result<()>> {
+        let (applier, with_voter_part) = (self.applier.clone(), manifest.contents == Contents::Whole);
+        let paused = applier.pause().await;
+        self.discard(&paused).await?;
+        let import = move || {
+            let imported = applier.machine().import(with_voter_part);
+            applier.locate_machine();
+            Ok((imported, paused))
+        };
+        match workers.run(import).await? {
+            (Ok(()), paused) => self.adopt_copy(&paused, manifest).await.map(Ok),
+            (Err(error), _) => Ok(Err(error)),
+        }
     }
 
     /// Starts the log again after a copy that the machine has imported.

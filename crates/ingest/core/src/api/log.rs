@@ -28,4 +28,9 @@ pub trait Log: Send + Sync + 'static {
 
     /// The random id of the cluster's latest cold start.
     fn incarnation(&self) -> u64;
+
+    /// The indexes of the entries that have been applied here, and that an archive has yet to get. `None` if none will.
+    fn unarchived(&self) -> Option<std::ops::Range<u64>> {
+        None
+    }
 }

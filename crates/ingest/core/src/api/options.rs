@@ -29,6 +29,8 @@ pub struct Options {
     pub first_reservation: u64,
     /// How long a replaced config's buckets are kept up, for a rollback.
     pub standby_time: Duration,
+    /// If there is an archive: the most WAL that the source keeps for what is [not yet in it](crate::Log::unarchived).
+    pub archive_wal_bytes: Option<u64>,
 }
 
 /// A chunk of rows, and the most that rules may make of it.
@@ -67,6 +69,7 @@ impl Default for Options {
             era_length: Duration::from_secs(3600),
             first_reservation: 1 << 20,
             standby_time: Duration::from_secs(3600),
+            archive_wal_bytes: None,
         }
     }
 }

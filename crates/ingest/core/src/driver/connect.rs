@@ -51,6 +51,7 @@ impl Driver {
             let position = self.serve_during(create).await??;
             let origin = SlotOrigin { wal_id: server.wal_id, publication: publication.oid };
             self.pipeline.note_new_slot(origin, position);
+            self.acknowledgements.begin_session(position);
         }
         let (wal_id, Progress { position, last_commit, .. }) = self.pipeline.resume_point(&publication)?;
         if let Continuity::Broken(why) =
@@ -99,6 +100,7 @@ impl Driver {
             watermarks: record::watermarks(&record)?,
             era_mark: era_mark.map(Era),
         };
+        self.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
         let origin = self.pipeline.judge_source(&facts).inspect_err(|_| connection.pass_over())?;
         self.claim(connection, &record).await?;
 

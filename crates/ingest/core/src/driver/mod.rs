@@ -9,8 +9,10 @@
 //! | `teardown` | Leaving the source |
 //! | `monitor` | Watches the source for operators |
 //! | `appender` | Hands entries to the log |
+//! | `acknowledgement` | Keeps the slot behind the archive |
 //! | `host` | Blocking work, the wall clock and randomness |
 
+mod acknowledgement;
 mod appender;
 mod arrivals;
 mod connect;
@@ -32,6 +34,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::acknowledgement::Acknowledgements;
 use self::appender::Oversized;
 pub use self::host::{Host, System};
 use self::link::SourceLink;
@@ -62,6 +65,8 @@ pub struct Surroundings {
 pub struct Driver {
     pipeline: Pipeline,
     source: Arc<dyn Source>,
+    log: Arc<dyn Log>,
+    acknowledgements: Acknowledgements,
     host: Arc<dyn Host>,
     index: Arc<RowIndex>,
     status: Arc<SharedStatus>,
@@ -115,6 +120,8 @@ impl Driver {
         Ok(Self {
             pipeline,
             source: source.clone(),
+            log: log.clone(),
+            acknowledgements: Acknowledgements::new(options.archive_wal_bytes.unwrap_or(0)),
             host: host.clone(),
             index: index.clone(),
             status,
@@ -184,6 +191,12 @@ impl Driver {
         for action in self.pipeline.take_actions() {
             match (action, &mut link) {
                 (Action::Append(entry), _) => self.entries.send(entry).map_err(|_| Deposed)?,
+                (Action::Acknowledge(position), Some(link)) => {
+                    let (unarchived, safe_bytes) = (self.log.unarchived(), self.status.safe_wal_bytes());
+                    link.perform(Action::Acknowledge(
+                        self.acknowledgements.allow(position, unarchived, safe_bytes),
+                    ))
+                }
                 (action, Some(link)) => link.perform(action),
                 (_, None) => {}
             }

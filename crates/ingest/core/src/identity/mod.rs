@@ -8,6 +8,7 @@
 //! | Is this the database that the log came from? | `source` | Wait for an operator to adopt it |
 //! | Which op ids has no tablet seen? | `watermarks` | Believe only tablets that have a bookmark |
 //! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
+//! | Which buckets did those change? | `replay` | All of them |
 //! | Has a later config been deployed? | `watermarks` | Serve nobody until one is deployed again |
 //!
 //! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the
@@ -15,6 +16,7 @@
 
 mod limits;
 mod loss;
+mod replay;
 mod source;
 mod watermarks;
 
@@ -23,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
+pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
 pub use self::source::{Database, Found, Known, Origin, judge};
 pub use self::watermarks::{ConfigMark, Succession, Successor, Watermarks};
 use crate::stop::{Result, Stop};
@@ -71,6 +74,8 @@ pub struct Recorded {
     /// ceiling with it.
     pub is_unproven: bool,
     pub loss: Loss,
+    #[serde(skip_serializing_if = "LostStretches::is_empty")]
+    pub lost_stretches: LostStretches,
     /// The addresses at which we have read the source, latest last.
     pub addresses: Vec<String>,
     /// When the server at those addresses had started. After another start, some of them may lead to a copy that we have left.

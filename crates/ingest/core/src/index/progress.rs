@@ -5,6 +5,7 @@ use bucketsync_postgres_api::{CommitId, Position};
 use bucketsync_row_index::Key;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Trail;
 use crate::index::json::load;
 use crate::{IndexError, RowIndex};
 
@@ -25,6 +26,8 @@ pub struct Progress {
     /// The source's time by which rows are placed, in microseconds since 1970. Raising it has those placed again that are then due.
     #[serde(default)]
     pub clock: i64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trail: Option<Trail>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,7 @@ impl Progress {
             transaction: None,
             last_commit: None,
             clock: 0,
+            trail: None,
         }))
     }
 }

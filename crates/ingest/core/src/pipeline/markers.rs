@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
+use bucketsync_postgres_api::Position;
 use tokio::time::Instant;
 
+use crate::identity::TrailMark;
 use crate::recorder::Recorder;
 use crate::shared_status::SharedStatus;
 use crate::stop::Result;
@@ -20,6 +22,9 @@ use crate::writer::Writer;
 pub const MARKER_PREFIX: &str = "bucketsync";
 /// Each marker is a commit on the source, so it gets 200 a second at most.
 const SPACING: Duration = Duration::from_millis(5);
+/// Beside an archive, checkpoints are marked this often. A tablet that has a later one than the last to be marked downloads everything
+/// after a restore.
+const TRAIL_SPACING: Duration = Duration::from_millis(15);
 const MAX_WAITING: usize = 100_000;
 
 enum Waiter {
@@ -35,19 +40,31 @@ struct Content {
     sent: Duration,
     /// A history, and the last op id that its log had committed.
     committed: Option<(u64, OpId)>,
+    /// With the incarnation.
+    trail: Option<(u64, TrailMark)>,
 }
 
 impl Content {
     fn encode(&self) -> String {
         let committed = self.committed.map(|(history, id)| format!(" {history} {}", id.0));
-        format!("{} {} {}{}", self.nonce, self.number, self.sent.as_micros(), committed.unwrap_or_default())
+        let trail =
+            self.trail.map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
+        let rest: String = committed.into_iter().chain(trail).collect();
+        format!("{} {} {}{rest}", self.nonce, self.number, self.sent.as_micros())
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let mut words = str::from_utf8(bytes).ok()?.split(' ').map(|word| word.parse::<u64>().ok());
         let mut next = || words.next().flatten();
         let (nonce, number, sent) = (next()?, next()?, Duration::from_micros(next()?));
-        Some(Self { nonce, number, sent, committed: next().zip(next().map(OpId)) })
+        let committed = next().zip(next().map(OpId));
+        let mut trail = || {
+            Some((
+                next()?,
+                TrailMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()? },
+            ))
+        };
+        Some(Self { nonce, number, sent, committed, trail: trail() })
     }
 }
 
@@ -65,6 +82,9 @@ pub struct Markers {
     is_wanted: bool,
     /// The op id that the last marker names.
     named: OpId,
+    /// The same of its checkpoint, and whether there is a later one.
+    marked: Option<TrailMark>,
+    has_unmarked: bool,
     /// The waiters, each with the number of the first marker that will do, in rising order.
     waiting: VecDeque<(u64, Waiter)>,
 }
@@ -81,6 +101,8 @@ impl Markers {
             is_sending: false,
             is_wanted: false,
             named: OpId::ZERO,
+            marked: None,
+            has_unmarked: false,
             waiting: VecDeque::new(),
         }
     }
@@ -104,19 +126,23 @@ impl Markers {
     }
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
-        let interval = if self.is_wanted { SPACING } else { self.heartbeat_interval };
+        let usual = if self.has_unmarked { TRAIL_SPACING } else { self.heartbeat_interval };
+        let interval = if self.is_wanted { SPACING } else { usual };
         (!self.is_sending).then(|| self.sent_at.map_or(now, |sent_at| sent_at + interval))
     }
 
     /// Returns the content of a marker to send, if one is due. One is due soon if none has named `id_to_mark` yet.
-    pub fn tend(&mut self, writer: &Writer, id_to_mark: OpId) -> Option<Vec<u8>> {
+    pub fn tend(&mut self, writer: &Writer, incarnation: u64, id_to_mark: OpId) -> Option<Vec<u8>> {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
+        self.has_unmarked = self.marked != writer.trail_mark();
         self.alarm(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
-        self.named = committed;
+        (self.named, self.marked, self.has_unmarked) = (committed, writer.trail_mark(), false);
+        let trail = self.marked.map(|mark| (incarnation, mark));
         let committed = Some((writer.state().identity.history, committed));
-        let content = Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed };
+        let content =
+            Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
         Some(content.encode().into())
     }
 
@@ -127,7 +153,7 @@ impl Markers {
     }
 
     pub fn end_session(&mut self) {
-        (self.sent_at, self.is_sending, self.named) = (None, false, OpId::ZERO);
+        (self.sent_at, self.is_sending, self.named, self.marked) = (None, false, OpId::ZERO, None);
     }
 
     /// Does what was waiting for this marker, as part of its transaction. Returns false if it must be offered again,
@@ -139,11 +165,14 @@ impl Markers {
         write_checkpoints: &mut WriteCheckpoints,
         content: &[u8],
     ) -> Result<bool> {
-        let Some(Content { nonce, number, sent, committed }) = Content::decode(content) else {
+        let Some(Content { nonce, number, sent, committed, trail }) = Content::decode(content) else {
             return Ok(true);
         };
         if let Some((history, id)) = committed {
             recorder.note_marker(writer, history, id);
+        }
+        if let Some((incarnation, mark)) = trail {
+            writer.compare_trail(incarnation, mark);
         }
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
             return Ok(true);

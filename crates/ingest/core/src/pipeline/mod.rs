@@ -317,10 +317,15 @@ impl Pipeline {
                 markers.request();
             }
             session.catalog.tend(writer, copies, actions);
-            actions.extend(markers.tend(writer, copies.id_to_mark()).map(Action::SendMarker));
             self.show_status();
         }
         self.writer.seal_if_due();
+        if self.session.is_some() {
+            // A checkpoint's marker is committed while the log commits the checkpoint.
+            let marker =
+                self.markers.tend(&self.writer, self.recorder.incarnation(), self.copies.id_to_mark());
+            self.actions.extend(marker.map(Action::SendMarker));
+        }
         Ok(())
     }
 

@@ -113,6 +113,7 @@ impl StreamReader {
                 let outcome = match &*message {
                     _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
                     &Message::Begin { xid, commit_lsn, .. } => {
+                        writer.note_waypoint(commit_lsn);
                         let messages =
                             std::iter::once(&*message).chain(rest.iter().map(|(message, _)| message));
                         match copies.arrive_at(writer, commit_lsn.min(catalog.replicated()))?

@@ -4,7 +4,7 @@ mod branches;
 mod eras;
 mod schema;
 
-use bucketsync_model::{Branch, Era, Event, OpId, fenced_incarnation};
+use bucketsync_model::{AncestryEntry, Branch, Era, Event, OpId, fenced_incarnation};
 use bucketsync_postgres_api::{ObjectId, Position, Server};
 
 use self::branches::Branches;
@@ -109,6 +109,12 @@ impl Recorder {
         state.identity.confirmed_incarnation = Some(self.incarnation);
         let lost_before = state.identity.recorded.loss.decide();
         let needs_bookmarks = state.identity.recorded.logged_watermarks().doubts > 0;
+        for replay in state.identity.recorded.lost_stretches.take_proven() {
+            tracing::info!(
+                "the lost changes have been read again, so tablets keep the buckets that had none"
+            );
+            writer.extend_ancestry(AncestryEntry::Replay(replay));
+        }
         let incarnation =
             if needs_bookmarks { fenced_incarnation(self.incarnation) } else { self.incarnation };
         writer.event(Event::ConfirmIncarnation { incarnation, lost_before });
@@ -268,6 +274,7 @@ impl Recorder {
         let (origin, logged) = (watermarks.origin, writer.state().identity.recorded.watermarks.as_ref());
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
+        let lost = logged.map(|logged| logged.incarnation).zip(writer.progress.trail);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
         let last_id = writer.progress.last_id;
         self.is_new_term = false;
@@ -276,7 +283,11 @@ impl Recorder {
         }
         if is_cold_start && !is_founding {
             let next_id = writer.progress.last_id;
-            writer.state_mut().identity.recorded.loss.note_cold_start(last_id, next_id);
+            let recorded = &mut writer.state_mut().identity.recorded;
+            recorded.loss.note_cold_start(last_id, next_id);
+            if let Some((incarnation, trail)) = lost {
+                recorded.lost_stretches.note_cold_start(incarnation, trail.committed, last_id, next_id);
+            }
         }
         let state = writer.state_mut();
         state.configs.files.note_earlier(&watermarks.files);

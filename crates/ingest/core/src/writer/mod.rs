@@ -7,6 +7,7 @@
 mod backlog;
 mod drafts;
 mod rows;
+mod trail;
 mod window;
 
 use std::sync::{Arc, OnceLock, Weak};
@@ -24,7 +25,7 @@ pub use self::rows::NewRow;
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::clock::Now;
-use crate::identity::SPARE_IDS;
+use crate::identity::{SPARE_IDS, TrailMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
 use crate::index::progress::Progress;
@@ -59,6 +60,8 @@ pub struct Writer {
     summary: OnceLock<Summary>,
     sealed_progress: Progress,
     committed_id: OpId,
+    trail_mark: Option<TrailMark>,
+    waypoints: Waypoints,
     sealed_at: Instant,
     checkpoint_interval: Duration,
     batch: BatchBuilder,
@@ -102,7 +105,7 @@ impl Writer {
         status.holds(state.iter().flat_map(State::hold_kinds).collect(), now.instant);
         status.problems(state.iter().flat_map(State::problems).collect());
         Ok(Self {
-            progress,
+            progress: trail::resumed(progress, options, rng),
             counters: Counters::default(),
             is_reviewed: false,
             takeover_watch: Watch::default(),
@@ -113,6 +116,8 @@ impl Writer {
             summary: OnceLock::new(),
             sealed_progress: progress,
             committed_id: progress.last_id,
+            trail_mark: None,
+            waypoints: Waypoints::default(),
             sealed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
             batch: BatchBuilder::new(progress.last_id),
@@ -364,6 +369,7 @@ impl Writer {
         }
         let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes);
+        self.extend_trail(publishes);
         let batch = std::mem::replace(&mut self.batch, BatchBuilder::new(OpId::ZERO));
         self.counters.ops += u64::from(batch.op_count());
         let (shared, last_id) =

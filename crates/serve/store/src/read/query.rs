@@ -133,6 +133,17 @@ impl View {
         Ok(())
     }
 
+    /// Whether the bucket has an op above `after` and through `through`, or a fold has made that unknown.
+    pub fn may_have_ops(&self, store: &Store, key: &BucketKey, after: OpId, through: OpId) -> Result<bool> {
+        let head = self.head(store, key)?;
+        if head.last_op <= through {
+            return Ok(head.last_op > after);
+        }
+        let nothing = Prefetched::default();
+        let point = BucketLog::whole(&self.layers, key, &nothing).and_then(|log| log.point_at(through, head));
+        Ok(store.note(point)?.is_none_or(|point| point.id > after))
+    }
+
     /// `past` is a checkpoint that this history has published.
     pub(crate) fn checksum_at(&self, key: &BucketKey, past: OpId) -> Result<PastChecksum> {
         let (head, nothing) = (self.layers.heads(key, self.checkpoint)?.settled, Prefetched::default());

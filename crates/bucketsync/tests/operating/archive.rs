@@ -1,0 +1,407 @@
+//! The archive: what it saves tablets after a disaster, and what it refuses.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Output};
+
+use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, S3, wait_for};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::cold_starts::{back_up, hide_restart, restore, rows_sent, start_again};
+use crate::support::*;
+use crate::upgrade::copy;
+
+enum Bucket {
+    /// Nodes reach `objects` through a link.
+    Folder(TempDir),
+    S3(Box<S3>),
+}
+
+impl Bucket {
+    fn folder() -> Self {
+        let bucket = Self::Folder(tempfile::tempdir().unwrap());
+        fs::create_dir(bucket.path("objects")).unwrap();
+        fs::write(bucket.path("no-folder"), "").unwrap();
+        bucket.set_away(false);
+        bucket
+    }
+
+    async fn s3() -> Self {
+        Self::S3(S3::start().await.unwrap().into())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        let Self::Folder(dir) = self else { panic!("only a folder has paths") };
+        dir.path().join(name)
+    }
+
+    /// In order, with their contents.
+    fn objects(&self, folder: &str) -> Vec<(PathBuf, Vec<u8>)> {
+        let paths = fs::read_dir(self.path("objects").join(folder)).unwrap().map(|it| it.unwrap().path());
+        let whole = paths.filter(|path| !path.to_string_lossy().contains('#'));
+        let mut objects: Vec<_> =
+            whole.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect();
+        objects.sort();
+        objects
+    }
+
+    fn set_away(&self, is_away: bool) {
+        if let Self::S3(s3) = self {
+            s3.link.refuse(is_away);
+            return s3.link.cut();
+        }
+        let target = self.path(if is_away { "no-folder" } else { "objects" });
+        std::os::unix::fs::symlink(target, self.path("next")).unwrap();
+        fs::rename(self.path("next"), self.path("link")).unwrap();
+    }
+
+    fn variables(&self) -> Vec<(&'static str, String)> {
+        if let Self::S3(s3) = self { s3.variables() } else { Vec::new() }
+    }
+
+    fn builder(&self, postgres: &Postgres, voters: usize) -> ClusterBuilder {
+        let url = match self {
+            Self::Folder(_) => format!("file://{}", self.path("link").display()),
+            Self::S3(s3) => s3.url("some/prefix"),
+        };
+        let builder = Cluster::builder(BINARY, postgres, &rules_with_notices()).voters(voters);
+        let builder = builder.configure(|config| config["archive"] = json!({ "url": url }));
+        self.variables().iter().fold(builder, |builder, (name, value)| builder.env(name, value))
+    }
+
+    async fn start(&self, voters: usize) -> (Cluster, Postgres) {
+        let postgres = postgres();
+        let cluster = self.builder(&postgres, voters).start().await.unwrap();
+        await_archive(&cluster).await;
+        (cluster, postgres)
+    }
+
+    fn verify(&self, cluster: &Cluster) -> Output {
+        let mut command = Command::new(BINARY);
+        command.args(["archive", "verify", "--config"]).arg(cluster.config_path()).envs(self.variables());
+        tokio::task::block_in_place(|| command.output().unwrap())
+    }
+
+    #[track_caller]
+    fn assert_sound(&self, cluster: &Cluster) {
+        let output = self.verify(cluster);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+/// Returns once the archive has all that was committed before the call.
+async fn await_archive(cluster: &Cluster) {
+    let (leader, began) = (cluster.leader().await.unwrap(), std::time::Instant::now());
+    let has_caught_up = async || {
+        let waited = began.elapsed().as_secs_f64();
+        leader.metric("bucketsync_archive_lag_seconds").await.ok().filter(|lag| *lag < waited)
+    };
+    wait_for("the archive", has_caught_up).await.unwrap();
+}
+
+async fn await_problem(node: &Node, words: &str) {
+    let is_shown = async || node.status().await.ok()?["problems"].to_string().contains(words).then_some(());
+    wait_for(&format!("`status` to say {words:?}"), is_shown).await.unwrap();
+}
+
+/// Returns once a marker has been sent since the call, and has come back.
+async fn await_marker(cluster: &Cluster) {
+    let (leader, began) = (cluster.leader().await.unwrap(), std::time::Instant::now());
+    let is_back = async || {
+        let waited = began.elapsed().as_millis() as u64;
+        leader.status().await.ok()?["source"]["staleness_ms"].as_u64().filter(|age| age + 1 < waited)
+    };
+    wait_for("a marker", is_back).await.unwrap();
+}
+
+fn assert_no_fault(device: &Device) {
+    let counters = device.tablet.counters();
+    assert_eq!((counters.mismatches, counters.regressions), (0, 0));
+}
+
+async fn lose_every_disk(bucket: Bucket) {
+    let (cluster, postgres) = bucket.start(3).await;
+    let (node, mut device) = (cluster.node(1), Device::new(&cluster));
+    node.deploy(
+        &(rules_with_notices() + "  crews:\n    data: ['SELECT user_id AS id, crew FROM members']\n"),
+    )
+    .await
+    .unwrap();
+    let history = node.admin(&["config", "--history", "--json"]).await.unwrap();
+    await_archive(&cluster).await;
+
+    bucket.set_away(true);
+    postgres.sql("UPDATE notices SET title = 'for a moment' WHERE id = 1").unwrap();
+    await_marker(&cluster).await;
+    let before = rows_sent(&mut device, node, &postgres).await;
+    assert_eq!(device.titles("notices")["1"], "for a moment");
+    await_marker(&cluster).await;
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+    // Neither was written in the lost stretch.
+    postgres
+        .sql("UPDATE notices SET title = 'one' WHERE id = 1; UPDATE jobs SET title = 'later' WHERE id = 2")
+        .unwrap();
+
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    let is_waiting = async || cluster.nodes().iter().find(|it| it.log().contains("cannot be restored"));
+    wait_for("a node to miss the archive", is_waiting).await.unwrap();
+    bucket.set_away(false);
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, node, &postgres).await - before, 3 + 1);
+    assert_eq!(device.titles("notices")["1"], "one");
+    assert_no_fault(&device);
+    assert_eq!(node.admin(&["config", "--history", "--json"]).await.unwrap(), history);
+    node.admin(&["verify"]).await.unwrap();
+
+    cluster.leader().await.unwrap().kill();
+    await_archive(&cluster).await;
+    bucket.assert_sound(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn losing_every_disk_costs_only_the_buckets_of_the_last_writes() {
+    lose_every_disk(Bucket::folder()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MinIO"]
+async fn losing_every_disk_costs_only_the_buckets_of_the_last_writes_on_s3() {
+    lose_every_disk(Bucket::s3().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_catches_up_from_the_log_or_from_an_image() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let disk = back_up(node).await;
+    start_again(node).await;
+    for needs_image in [false, true] {
+        postgres.sql("UPDATE jobs SET title = md5(title) WHERE id <= 10").unwrap();
+        let before = rows_sent(&mut device, node, &postgres).await;
+        if needs_image {
+            node.admin(&["archive", "reset", "--yes"]).await.unwrap();
+        }
+        await_archive(&cluster).await;
+        restore(node, &disk).await;
+        start_again(node).await;
+        assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
+        assert_eq!(node.status().await.unwrap()["cluster"]["snapshots_received"], u64::from(needs_image));
+    }
+    assert_no_fault(&device);
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_outlasts_a_restore_of_postgres_and_the_disks() {
+    let bucket = Bucket::folder();
+    let (cluster, mut postgres) = bucket.start(1).await;
+    let node = cluster.node(0);
+    let (disk, mut snapshot) = (back_up(node).await, postgres.snapshot().unwrap());
+    start_again(node).await;
+    node.deploy(RULES).await.unwrap();
+    await_archive(&cluster).await;
+
+    restore(node, &disk).await;
+    snapshot.take_address_of(postgres).unwrap();
+    start_again(node).await;
+    let mut device = Device::new(&cluster);
+    device.sync(node, &snapshot).await;
+    assert!(device.titles("notices").is_empty(), "the earlier config is served again");
+    await_archive(&cluster).await;
+}
+
+/// As when one machine has all three, and is resumed from a snapshot. The slot is where it should be, and replays nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_bucket_is_kept_if_postgres_has_lost_the_same_commits_without_a_trace() {
+    let bucket = Bucket::folder();
+    let (cluster, mut postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    bucket.set_away(true);
+    node.pause().unwrap();
+    let disk = tempfile::tempdir().unwrap();
+    copy(&node.data_dir(), disk.path());
+    node.resume().unwrap();
+    let mut snapshot = postgres.snapshot().unwrap();
+    postgres.sql("UPDATE jobs SET title = 'lost' WHERE id = 2").unwrap();
+    device.sync(node, &postgres).await;
+    await_marker(&cluster).await;
+
+    restore(node, &disk).await;
+    snapshot.take_address_of(postgres).unwrap();
+    hide_restart(&snapshot);
+    bucket.set_away(false);
+    start_again(node).await;
+    device.sync(node, &snapshot).await;
+    assert_no_fault(&device);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_bucket_is_kept_if_the_lost_log_had_ops_that_are_in_no_commit() {
+    let (bucket, postgres) = (Bucket::folder(), postgres());
+    postgres
+        .sql("DROP PUBLICATION powersync; CREATE PUBLICATION powersync FOR TABLE jobs, members, notices")
+        .unwrap();
+    let cluster = bucket.builder(&postgres, 1).start().await.unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    await_archive(&cluster).await;
+    bucket.set_away(true);
+    let write_unseen = |title: &str| {
+        let publish = "ALTER PUBLICATION powersync SET (publish = 'insert, delete, truncate";
+        let write = format!("UPDATE jobs SET title = '{title}' WHERE id = 2");
+        postgres.sql(&format!("{publish}'); {write}; {publish}, update')")).unwrap();
+    };
+    write_unseen("for a moment");
+    device.sync(node, &postgres).await;
+    await_marker(&cluster).await;
+
+    node.wipe().unwrap();
+    write_unseen("confidential 2");
+    bucket.set_away(false);
+    start_again(node).await;
+    device.sync(node, &postgres).await;
+    assert_has(&node.log(), "restored from the archive");
+    assert_no_fault(&device);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_archive_holds_wal_only_up_to_its_bound() {
+    let (bucket, postgres) = (Bucket::folder(), postgres());
+    let builder = bucket.builder(&postgres, 1).configure(|config| config["archive"]["max_wal_mb"] = 4.into());
+    let cluster = builder.start().await.unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    await_archive(&cluster).await;
+    bucket.set_away(true);
+    postgres.sql("UPDATE jobs SET title = 'not archived' WHERE id = 2").unwrap();
+    let written = postgres.sql("SELECT pg_current_wal_lsn()").unwrap();
+    let is_acknowledged = || {
+        postgres.sql(&format!("SELECT confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).unwrap()
+            == "t"
+    };
+    device.sync(node, &postgres).await;
+    await_problem(node, "s behind").await;
+    assert!(!is_acknowledged());
+    assert_has(&refused(node, &["erase"]).await, "link: NOT erased");
+
+    postgres
+        .sql("INSERT INTO jobs SELECT n, 'south', md5(n::text) FROM generate_series(401, 50000) n")
+        .unwrap();
+    wait_for("the slot to move", async || is_acknowledged().then_some(())).await.unwrap();
+    bucket.set_away(false);
+    await_archive(&cluster).await;
+    bucket.assert_sound(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_archive_is_refused_and_left_alone() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let before = rows_sent(&mut device, node, &postgres).await;
+    await_marker(&cluster).await;
+    await_archive(&cluster).await;
+    node.wipe().unwrap();
+    let (chunks, segments) = (bucket.objects("data"), bucket.objects("log"));
+    for (path, bytes) in chunks.iter().chain(&segments) {
+        let mut flipped = bytes.clone();
+        flipped[bytes.len() / 2] ^= 1;
+        for damaged in [&flipped, &bytes[..bytes.len() - 1]] {
+            fs::write(path, damaged).unwrap();
+            assert_has(&failure(bucket.verify(&cluster)), &path.file_name().unwrap().to_string_lossy());
+        }
+        fs::write(path, bytes).unwrap();
+    }
+
+    fs::remove_file(&chunks[0].0).unwrap();
+    node.start().unwrap();
+    await_problem(node, "it is damaged").await;
+    assert!(
+        !node.is_ready().await && bucket.objects("log") == segments && bucket.objects("data") == chunks[1..]
+    );
+    fs::write(&chunks[0].0, &chunks[0].1).unwrap();
+    node.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
+}
+
+async fn share_a_prefix(bucket: Bucket) {
+    let (first, _postgres) = bucket.start(1).await;
+    let other = postgres();
+    let second = bucket.builder(&other, 1).start().await.unwrap();
+    await_problem(second.node(0), "it is that of another cluster").await;
+    let source = || String::from_utf8(bucket.verify(&first).stdout).unwrap();
+    assert!(source().contains("can be restored") && !source().contains(&other.address().to_string()));
+
+    first.node(0).pause().unwrap();
+    second.node(0).admin(&["archive", "reset", "--yes"]).await.unwrap();
+    first.node(0).resume().unwrap();
+    await_problem(first.node(0), "it is that of another cluster").await;
+    assert_has(&source(), &other.address().to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_cluster_on_the_prefix_is_refused_until_it_resets_it() {
+    share_a_prefix(Bucket::folder()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MinIO"]
+async fn a_second_cluster_on_the_prefix_is_refused_until_it_resets_it_on_s3() {
+    share_a_prefix(Bucket::s3().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staging_on_a_clone_writes_nothing_even_while_production_is_down() {
+    let bucket = Bucket::folder();
+    let (production, mut postgres) = bucket.start(1).await;
+    production.node(0).stop().await.unwrap();
+    let mut clone = postgres.snapshot().unwrap();
+    clone.restart().unwrap();
+    let contents = || [bucket.objects("data"), bucket.objects("log")];
+    let before = contents();
+    let staging = bucket.builder(&clone, 1).start().await.unwrap();
+    await_problem(staging.node(0), "may be a copy").await;
+    assert_has(&refused(staging.node(0), &["erase"]).await, "link: NOT erased");
+    assert!(contents() == before);
+
+    start_again(production.node(0)).await;
+    await_archive(&production).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_leaves_no_object_from_before_it() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(3).await;
+    let node = cluster.node(2);
+    node.admin(&["archive", "reset", "--yes"]).await.unwrap();
+    let (chunks, segments) = (bucket.objects("data"), bucket.objects("log"));
+    postgres.sql("DELETE FROM jobs WHERE id > 2").unwrap();
+    assert_has(&node.admin(&["erase"]).await.unwrap(), "link: erased\n");
+
+    let leader = cluster.leader().await.unwrap().data_dir();
+    let files =
+        ["store/current", "index"].into_iter().flat_map(|part| fs::read_dir(leader.join(part)).unwrap());
+    let files: Vec<_> = files.filter_map(|file| fs::read(file.unwrap().path()).ok()).collect();
+    let (kept, gone): (Vec<_>, Vec<_>) = chunks.iter().chain(&segments).partition(|(path, _)| path.exists());
+    assert!(gone.len() > segments.len());
+    for (path, bytes) in kept {
+        assert!(files.contains(bytes), "{} is not among the erased node's files", path.display());
+    }
+    bucket.assert_sound(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_node_with_no_peer_repairs_itself() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let before = rows_sent(&mut device, node, &postgres).await;
+    await_archive(&cluster).await;
+    node.stop().await.unwrap();
+    fs::write(node.data_dir().join("store/current/root"), "damaged").unwrap();
+    start_again(node).await;
+    assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
+    node.admin(&["verify"]).await.unwrap();
+}

@@ -1,0 +1,148 @@
+//! The object store, and the four calls that are made of it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+
+use crate::{Error, Result};
+
+/// One prefix of an object store. Cheap to clone.
+#[derive(Clone)]
+pub struct Archive(Arc<Inner>);
+
+struct Inner {
+    url: String,
+    store: Box<dyn ObjectStore>,
+    uploaded_bytes: AtomicU64,
+    has_versions: AtomicBool,
+}
+
+impl Archive {
+    /// Makes no connection. Credentials and endpoints come from the provider's usual environment variables.
+    pub fn open(url: &str) -> Result<Self> {
+        let invalid =
+            |why: &dyn std::fmt::Display| Error::Refused(format!("cannot use the archive {url}: {why}"));
+        let (scheme, rest) = url.split_once("://").unwrap_or_default();
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        // Callers try again, and say why meanwhile.
+        let retry =
+            RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(5), ..Default::default() };
+        fn boxed(store: impl ObjectStore) -> Box<dyn ObjectStore> {
+            Box::new(store)
+        }
+        let store = match (scheme, bucket.is_empty()) {
+            ("s3", false) => {
+                AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build().map(boxed)
+            }
+            ("gs", false) => GoogleCloudStorageBuilder::from_env()
+                .with_bucket_name(bucket)
+                .with_retry(retry)
+                .build()
+                .map(boxed),
+            ("az", false) => MicrosoftAzureBuilder::from_env()
+                .with_container_name(bucket)
+                .with_retry(retry)
+                .build()
+                .map(boxed),
+            ("file", true) => Ok(boxed(LocalFileSystem::new().with_fsync(true))),
+            _ => return Err(invalid(&"it must start with s3://, gs://, az:// or file:///")),
+        };
+        let (store, prefix) =
+            (store.map_err(|why| invalid(&why))?, Path::parse(prefix).map_err(|why| invalid(&why))?);
+        Ok(Self::on(url, PrefixStore::new(store, prefix)))
+    }
+
+    pub(crate) fn on(url: &str, store: impl ObjectStore) -> Self {
+        let (uploaded_bytes, has_versions) = Default::default();
+        Self(Arc::new(Inner { url: url.to_owned(), store: Box::new(store), uploaded_bytes, has_versions }))
+    }
+
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
+    /// By this process.
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.0.uploaded_bytes.load(Relaxed)
+    }
+
+    /// Whether the last object that this process wrote got a version, so that deleting it may not remove it. Google's always do.
+    pub fn may_keep_versions(&self) -> bool {
+        self.0.has_versions.load(Relaxed)
+    }
+
+    /// Returns false if there is such an object already.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let size = bytes.len() as u64;
+        match self.0.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Ok(created) => {
+                self.0.uploaded_bytes.fetch_add(size, Relaxed);
+                self.0.has_versions.store(created.version.is_some(), Relaxed);
+                Ok(true)
+            }
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
+        match self.0.store.get(&name.into()).await {
+            Ok(found) => found.bytes().await.map_err(unavailable),
+            Err(object_store::Error::NotFound { .. }) => Err(missing(name)),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    /// What `parse` makes of each object's name and size. It passes over the objects that are not ours.
+    pub(crate) async fn list<T: Send, C: Default + Extend<T>>(
+        &self,
+        folder: &str,
+        parse: fn(&str, u64) -> Option<T>,
+    ) -> Result<C> {
+        let (mut objects, mut found) = (self.0.store.list(Some(&folder.into())), C::default());
+        while let Some(object) = objects.try_next().await.map_err(unavailable)? {
+            found.extend(parse(object.location.as_ref(), object.size));
+        }
+        Ok(found)
+    }
+
+    pub(crate) async fn delete(&self, names: Vec<String>) -> Result<()> {
+        let mut outcomes =
+            self.0.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(unavailable(error)),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn missing(name: &str) -> Error {
+    Error::Damaged(format!("{name} is missing"))
+}
+
+/// Keeps the root cause. The outer messages add timings, which would make each failure look like a new one.
+fn unavailable(error: object_store::Error) -> Error {
+    const MOST_CHARS: usize = 300;
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    let root = causes.last().expect("it has the error itself").to_string();
+    let element =
+        |name: &str| Some(root.split_once(&format!("<{name}>"))?.1.split(['<', '\n']).next()?.to_owned());
+    let reply = element("Code").zip(element("Message")).map(|(code, message)| format!("{code}: {message}"));
+    Error::Unavailable(
+        reply.as_ref().unwrap_or(&root).chars().filter(|it| !it.is_control()).take(MOST_CHARS).collect(),
+    )
+}

@@ -1,0 +1,81 @@
+//! Which cluster may write to an archive, and which may start from it. Nothing here does I/O.
+//!
+//! A deployment that runs on a clone of another's database, with its config, may have restored that one's archive. It then
+//! has the same history, and looks like the original after a failover. Only the source tells them apart.
+
+use bucketsync_recovery::{Lineage, Owner, Report};
+
+use crate::Header;
+
+/// A leader that would write.
+pub struct Claimant<'a> {
+    pub lineage: &'a Lineage,
+    pub term: u64,
+    pub address: &'a str,
+    /// `None` until it has accepted a database as its source.
+    pub instance: Option<&'a str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// The last writer can commit nothing more.
+    Granted,
+    /// Granted if the head then stands still, as it never does while its writer runs.
+    OnceQuiet,
+    /// The source has yet to be reached.
+    Unknown,
+    Refused(String),
+}
+
+impl Claimant<'_> {
+    pub fn right_to(&self, head: &Header) -> Right {
+        let refused = |why: &str| Right::Refused(why.to_owned());
+        if head.lineage.history() != self.lineage.history() {
+            return Right::Refused(format!(
+                "it is that of another cluster, which read {}",
+                head.source.address
+            ));
+        } else if head.lineage.incarnation() == self.lineage.incarnation() {
+            return if head.term <= self.term { Right::Granted } else { refused("a later leader writes it") };
+        }
+        match self.instance {
+            None => Right::Unknown,
+            // Both starts went through one record, which ranked them and shut the earlier out.
+            Some(instance) if instance == head.source.instance => {
+                let is_later = self.lineage.generation() > head.lineage.generation();
+                if is_later { Right::Granted } else { refused("a later start of this cluster wrote it") }
+            }
+            Some(_) if self.address != head.source.address => Right::Refused(format!(
+                "its writer read {}, and this cluster reads {}, which may be a copy",
+                head.source.address, self.address
+            )),
+            Some(_) if self.continues(head) => Right::OnceQuiet,
+            Some(_) => {
+                refused("it has changes that this cluster lacks, so another deployment may be writing it")
+            }
+        }
+    }
+
+    /// Whether the claimant's log has, or had, every entry in the archive.
+    pub fn continues(&self, head: &Header) -> bool {
+        head.lineage.fork(self.lineage).is_none_or(|fork| head.last.is_some_and(|last| fork.keeps(last)))
+    }
+}
+
+/// Whether a voter should take the archive's log before a cold start. `address` is that of its source.
+pub fn is_worth_restoring(head: &Header, own: &Report, record: Option<&Owner>, address: &str) -> bool {
+    let history = head.lineage.history();
+    let is_recorded = record.map(|record| Some(record.history) == history);
+    if !own.can_lead() {
+        return is_recorded == Some(true) && !own.is_foreign_to(&head.lineage);
+    }
+    // An operator may have given the archive to a deployment that was cloned from this one.
+    let is_ours = head.source.address == address
+        || [own.lineage.incarnation(), record.map(|it| it.incarnation)].contains(&head.lineage.incarnation());
+    let archived = Report { lineage: head.lineage.clone(), last: head.last, ..own.clone() };
+    is_recorded != Some(false)
+        && own.lineage.history() == history
+        && is_ours
+        && archived.rank() > own.rank()
+        && !archived.diverges_from(own)
+}

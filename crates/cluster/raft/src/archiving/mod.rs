@@ -1,0 +1,18 @@
+//! Keeps the archive up while this node leads, and fills the node from it before a cold start. `bucketsync_archive` has the
+//! layout, and the rules of who may do either.
+
+mod rehearsal;
+pub mod restore;
+mod status;
+pub mod upload;
+
+pub use rehearsal::{Rehearsal, rehearse_restore};
+pub use status::ArchiveStatus;
+
+/// Where a cluster is archived.
+#[derive(Clone)]
+pub struct Archiving {
+    pub archive: bucketsync_archive::Archive,
+    /// The source, as the settings name it. It tells a clone of a deployment from the original.
+    pub source_address: String,
+}

@@ -1,0 +1,150 @@
+//! Fills a voter from the archive, when it is about to begin a cold start with less.
+//!
+//! The node ends with a log of committed entries, as if it had been given the disk of a voter that stopped there. Recovery
+//! already allows for any such disk. The other voters then copy this one.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use bucketsync_archive::ownership::is_worth_restoring;
+use bucketsync_archive::{Error, Header, Result};
+use bucketsync_recovery::{Obstacle, Owner, Report};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::Archiving;
+use crate::consensus::phase::{Lifecycle, Phase};
+use crate::host::Workers;
+use crate::log::{Contents, Manifest};
+use crate::retention::trim::Trimmer;
+use crate::storage::Storage;
+
+/// How long voters that have a log wait to hear whether the archive has more.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Between attempts. It is longer after damage, which a whole download may be needed to find.
+const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
+
+pub struct Restorer {
+    pub archiving: Archiving,
+    pub lifecycle: Arc<Lifecycle>,
+    pub storage: Arc<Storage>,
+    pub trimmer: Arc<Trimmer>,
+    pub workers: Arc<dyn Workers>,
+    pub attempts: AtomicU64,
+    /// Whether a restore has begun and not ended. The node then waits for the archive, whatever it holds.
+    pub is_unfinished: AtomicBool,
+    /// The last failure, and when to try again.
+    pub failure: Mutex<Option<(Obstacle, Instant)>>,
+}
+
+impl Restorer {
+    /// The archive's head, if the node should restore from it.
+    pub async fn consult(
+        &self,
+        own: &Report,
+        record: Option<&Owner>,
+    ) -> std::result::Result<Option<Header>, Obstacle> {
+        if !own.can_lead() && record.is_none() {
+            return Ok(None);
+        } else if let Some((obstacle, _)) =
+            self.failure.lock().clone().filter(|(_, until)| Instant::now() < *until)
+        {
+            return Err(obstacle);
+        }
+        let Archiving { archive, source_address } = &self.archiving;
+        let head = if own.can_lead() && !self.is_unfinished.load(SeqCst) {
+            let late = |_| Err(Error::Unavailable("it does not answer".into()));
+            let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
+            head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
+                .ok()
+                .flatten()
+        } else {
+            if self.failure.lock().is_none() {
+                self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
+            }
+            archive.restorable().await.map_err(|error| self.note_failure(error))?
+        };
+        Ok(head.filter(|head| is_worth_restoring(head, own, record, source_address)))
+    }
+
+    /// The node's nonce is spent, whatever the outcome. An outer error is a failure of the local log.
+    pub async fn restore(&self, head: &Header) -> io::Result<std::result::Result<(), Obstacle>> {
+        self.lifecycle.enter(Phase::Preparing(None));
+        self.attempts.fetch_add(1, SeqCst);
+        self.is_unfinished.store(true, SeqCst);
+        let began = Instant::now();
+        if let Err(error) = self.take(head).await? {
+            return Ok(Err(self.note_failure(error)));
+        }
+        self.is_unfinished.store(false, SeqCst);
+        tracing::info!(index = head.end(), took = ?began.elapsed(), "restored from the archive");
+        Ok(Ok(()))
+    }
+
+    fn note_failure(&self, error: Error) -> Obstacle {
+        let pause = if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 };
+        let obstacle = Obstacle::Archive(self.archiving.archive.url().into(), error.to_string());
+        self.lifecycle.wait_for(obstacle.to_string());
+        self.failure.lock().insert((obstacle, Instant::now() + pause)).0.clone()
+    }
+
+    async fn take(&self, head: &Header) -> io::Result<Result<()>> {
+        let (archive, log, applier) = (&self.archiving.archive, self.storage.log(), self.storage.applier());
+        self.lifecycle.wait_for(format!("the data from the archive {}", archive.url()));
+        // What the machine holds was committed.
+        let agreed = || log.progress().committed.max(applier.machine_end()).min(log.range().end);
+        let can_follow = log.history().is_some()
+            && applier.machine_end() <= head.end()
+            && self.storage.conform(&head.lineage, Contents::Whole).await?
+            && agreed() >= head.image.first_entry;
+        if !can_follow && let Err(error) = self.take_image(head).await? {
+            return Ok(Err(error));
+        }
+        let mut segments = pin!(archive.entries(head, agreed()));
+        while let Some(entries) = segments.next().await {
+            let mut entries = match entries {
+                Ok(entries) => entries,
+                Err(error) => return Ok(Err(error)),
+            };
+            let Some((start, end)) =
+                entries.first().map(|it| (it.log_id.index, it.log_id.index + entries.len() as u64))
+            else {
+                continue;
+            };
+            self.lifecycle.set_progress(format!("{} entries to go", head.end() - start));
+            entries.retain(|entry| !self.storage.holds(entry));
+            self.storage.overwrite_tail(entries).await?;
+            log.commit(end);
+            // One segment is applied while the next is written, and no more pile up.
+            applier.reach(start).await;
+            self.trimmer.trim_while_catching_up().await?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// The node's own data is given up only once the whole image has arrived and been checked.
+    async fn take_image(&self, head: &Header) -> io::Result<Result<()>> {
+        let (archive, machine) = (&self.archiving.archive, self.storage.applier().machine());
+        let staged = async {
+            let image = archive.whole_image(head).await?;
+            let (done, total) = (AtomicU64::new(0), image.bytes());
+            let on_piece = |bytes: u32| {
+                let done = done.fetch_add(bytes.into(), SeqCst);
+                self.lifecycle.set_progress(format!("{} of {} MB", done >> 20, total >> 20));
+            };
+            super::rehearsal::stage(archive, &self.workers, &image, machine, on_piece).await?;
+            Ok(image.base.try_into()?)
+        };
+        match staged.await {
+            Ok(base) => {
+                let manifest = Manifest { base, lineage: head.lineage.clone(), contents: Contents::Whole };
+                Ok(self.storage.import(&self.workers, manifest).await?.map_err(Error::Local))
+            }
+            Err(error) => Ok(Err(error)),
+        }
+    }
+}

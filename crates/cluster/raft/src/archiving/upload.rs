@@ -1,0 +1,458 @@
+//! The leader's side. It ships the log every second, and now and then an image of its machine, after which the earlier log can go.
+//!
+//! Nothing else waits for this. If the archive falls behind the start of the log, it starts again from a new image.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, UNIX_EPOCH};
+
+use bucketsync_archive::ownership::{Claimant, Right};
+use bucketsync_archive::{
+    Archive, Chunk, Error, Head, Header, ImageLink, KnownFiles, Result, Segment, Source, Uploaded,
+};
+use bucketsync_recovery::{LogId, end_after};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::status::Standing;
+use super::{ArchiveStatus, Archiving};
+use crate::host::{WallClock, Workers};
+use crate::leases::Pins;
+use crate::machine::end_of;
+use crate::storage::Storage;
+use crate::tasks::until;
+use crate::types::{LogEntry, Payload, plain};
+use crate::{Leader, Witness};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// With no entries, a segment still shows that the writer is alive. A rival waits for twice as long.
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_secs(1);
+const REFUSED_RETRY: Duration = Duration::from_secs(15);
+const SEGMENT_BYTES: u64 = 8 << 20;
+/// An hour's worth. A restore fetches them all.
+const MOST_SEGMENTS: u64 = 3600;
+const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
+/// After so long a gap, a rival may have written the next segment and deleted it again.
+const LONG_PAUSE: Duration = Duration::from_secs(10);
+/// The log is kept for an archive that has moved within this time. No node has this name, which lacks a port.
+const PIN: (&str, Duration) = ("the archive", Duration::from_secs(90));
+
+pub struct Uploader {
+    archive: Archive,
+    source_address: String,
+    storage: Arc<Storage>,
+    pins: Arc<Pins>,
+    workers: Arc<dyn Workers>,
+    witness: Arc<dyn Witness>,
+    wall_clock: WallClock,
+    /// The most log that may follow an image. It is less for a small machine.
+    most_log_bytes: u64,
+    /// `None` unless this node leads.
+    standing: watch::Sender<Option<Standing>>,
+    renewals: AtomicU64,
+    is_reset_ordered: AtomicBool,
+    hurry: Notify,
+    /// With the count of [copies](Storage::copies) that they are true of.
+    known: Mutex<(u64, KnownFiles)>,
+}
+
+/// An image that has been uploaded, and waits for the log to reach all of its parts.
+struct NewImage {
+    list: Chunk,
+    last: Option<LogId>,
+    machine_end: u64,
+    /// The head's count when it was taken.
+    log_bytes: u64,
+}
+
+/// One unbroken run of segments from this writer.
+struct Chain {
+    /// `None` until the first segment, if that follows no earlier one.
+    head: watch::Sender<Option<Header>>,
+    new_image: Mutex<Option<NewImage>>,
+}
+
+impl Uploader {
+    pub fn new(
+        Archiving { archive, source_address }: Archiving,
+        storage: Arc<Storage>,
+        pins: Arc<Pins>,
+        workers: Arc<dyn Workers>,
+        witness: Arc<dyn Witness>,
+        wall_clock: WallClock,
+        most_log_bytes: u64,
+    ) -> Self {
+        let (standing, renewals, is_reset_ordered, hurry, known) = Default::default();
+        Self {
+            archive,
+            source_address,
+            storage,
+            pins,
+            workers,
+            witness,
+            wall_clock,
+            most_log_bytes,
+            standing,
+            renewals,
+            is_reset_ordered,
+            hurry,
+            known,
+        }
+    }
+
+    pub fn status(&self) -> Option<ArchiveStatus> {
+        self.standing.borrow().as_ref().map(|standing| standing.status(&self.archive))
+    }
+
+    pub fn may_keep_versions(&self) -> bool {
+        self.archive.may_keep_versions()
+    }
+
+    /// The end of the entries that it holds. `None` if it is not going to get any more.
+    pub fn end(&self) -> Option<u64> {
+        self.standing.borrow().as_ref().map_or(Some(0), |it| it.refusal.is_none().then_some(it.end))
+    }
+
+    /// Returns once the archive has all that was committed before the call.
+    pub async fn sync(&self, limit: Duration) -> std::result::Result<(), crate::Error> {
+        let committed = self.storage.log().progress().committed;
+        self.hurry.notify_one();
+        self.wait(limit, |standing| standing.end >= committed).await
+    }
+
+    /// Returns once it holds nothing but an image that was taken after the call, and later entries. With `is_reset`, it is
+    /// uploaded afresh, whoever wrote it.
+    pub async fn renew(&self, is_reset: bool, limit: Duration) -> std::result::Result<(), crate::Error> {
+        if is_reset && self.standing.borrow().is_some() {
+            self.is_reset_ordered.store(true, SeqCst);
+            self.update(|standing| standing.refusal = None);
+            self.hurry.notify_one();
+            self.wait(limit, |_| !self.is_reset_ordered.load(SeqCst)).await?;
+        }
+        let applied = self.storage.applier().machine_end();
+        loop {
+            let renewal = self.renewals.fetch_add(1, SeqCst) + 1;
+            self.wait(limit, |standing| standing.purged.1 >= renewal).await?;
+            // The image may fall in the middle of a segment that began before the call.
+            if self.standing.borrow().as_ref().is_some_and(|standing| standing.purged.0 >= applied) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives up when nothing has changed for as long as the `limit`, or sooner if requests are failing.
+    async fn wait(
+        &self,
+        limit: Duration,
+        is_done: impl Fn(&Standing) -> bool,
+    ) -> std::result::Result<(), crate::Error> {
+        let (mut watched, mut seen, mut deadline) = (self.standing.subscribe(), None, Instant::now());
+        loop {
+            let standing = watched.borrow_and_update().clone().ok_or(crate::Error::NotLeader)?;
+            let progress =
+                (standing.upkeep_failure.is_none().then_some(standing.whole_at), standing.delay.clone());
+            if is_done(&standing) {
+                return Ok(());
+            } else if let Some(why) = standing.refusal {
+                return Err(crate::Error::refused(why));
+            } else if seen.replace(progress.clone()) != Some(progress) {
+                deadline = Instant::now() + if standing.is_failing { limit / 4 } else { limit };
+            }
+            if tokio::time::timeout_at(deadline, watched.changed()).await.is_err() {
+                return Err(crate::Error::unavailable(
+                    standing.trouble().map_or("its store does not answer", |it| it),
+                ));
+            }
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Standing)) {
+        self.standing.send_modify(|standing| _ = standing.as_mut().map(change));
+    }
+
+    pub async fn run(self: Arc<Self>, mut leadership: watch::Receiver<Option<Leader>>) {
+        loop {
+            let leader = until(&mut leadership, |it| it.clone().filter(|leader| !leader.is_ended())).await;
+            self.is_reset_ordered.store(false, SeqCst);
+            self.standing.send_replace(Some(Standing::new()));
+            tokio::select! {
+                biased;
+                () = leader.ended() => {}
+                never = self.keep_up(&leader) => match never {},
+            }
+            self.standing.send_replace(None);
+        }
+    }
+
+    async fn keep_up(&self, leader: &Leader) -> Infallible {
+        loop {
+            let Err(error) = self.write_chain(leader).await;
+            let is_refusal = matches!(error, Error::Refused(_) | Error::Fenced);
+            if !(is_refusal && self.is_reset_ordered.load(SeqCst)) {
+                self.update(|standing| standing.note_failure(&error));
+                let pause = if let Error::Refused(_) = error { REFUSED_RETRY } else { RETRY };
+                _ = timeout(pause, self.hurry.notified()).await;
+            }
+        }
+    }
+
+    async fn write_chain(&self, leader: &Leader) -> Result<Infallible> {
+        let is_reset = self.is_reset_ordered.load(SeqCst);
+        let (next, head, is_continued) = self.claim(leader, is_reset).await?;
+        self.archive.check_fencing().await?;
+        self.is_reset_ordered.fetch_and(!is_reset, SeqCst);
+        self.update(|standing| standing.refusal = None);
+        let new_image = match is_continued {
+            true => None,
+            false => Some(self.upload_image(head.as_ref(), next, true).await?),
+        };
+        let source = head.as_ref().map(|head| head.source.clone()).unwrap_or_default();
+        let chain =
+            Chain { head: watch::Sender::new(head.filter(|_| is_continued)), new_image: new_image.into() };
+        tokio::select! {
+            Err(error) = self.ship(leader, &chain, next, source) => match error {
+                Error::Fenced if is_reset && chain.head.borrow().is_none() => {
+                    Err(Error::Refused("another cluster is still writing it".into()))
+                }
+                error => Err(error),
+            },
+            never = self.renew_when_due(&chain, next) => match never {},
+        }
+    }
+
+    /// Returns the next sequence number, the head, and whether the log can go on from that.
+    async fn claim(&self, leader: &Leader, is_reset: bool) -> Result<(u64, Option<Header>, bool)> {
+        let (log, mut quiet_at) = (self.storage.log(), None);
+        loop {
+            let (Head { next, header }, instance) =
+                (self.archive.head().await?, self.witness.accepted_instance());
+            let (lineage, address) = (&log.manifest().lineage, &self.source_address);
+            let claimant = Claimant { lineage, term: leader.term(), address, instance: instance.as_deref() };
+            let head = if is_reset { None } else { header.map_err(|why| Error::Refused(why.to_string()))? };
+            let vacant = if instance.is_some() { Right::Granted } else { Right::Unknown };
+            let right = head.as_ref().map_or(vacant, |head| claimant.right_to(head));
+            let end = head.as_ref().filter(|head| claimant.continues(head)).map(Header::end);
+            let end = end.filter(|end| (log.first_retained()..=log.progress().committed).contains(end));
+            if let Right::Refused(why) = right {
+                return Err(Error::Refused(why));
+            }
+            end.inspect(|end| self.pin(*end));
+            match right {
+                Right::Unknown => {
+                    self.update(|standing| {
+                        standing.note_progress(Some("the leader has yet to reach its source".into()))
+                    });
+                    while self.witness.accepted_instance().is_none() {
+                        sleep(RETRY / 20).await;
+                    }
+                }
+                Right::OnceQuiet if quiet_at.replace(next) != Some(next) => sleep(2 * IDLE_INTERVAL).await,
+                _ => return Ok((next, head, end.is_some())),
+            }
+        }
+    }
+
+    /// An erasure does not wait for an archive that is failing.
+    pub fn release_log_if_failing(&self) {
+        if self.standing.borrow().as_ref().is_none_or(|standing| standing.is_failing) {
+            self.pins.remove(PIN.0);
+        }
+    }
+
+    fn pin(&self, from: u64) {
+        self.pins.renew(PIN.0, from, PIN.1);
+    }
+
+    async fn ship(
+        &self,
+        leader: &Leader,
+        chain: &Chain,
+        mut sequence: u64,
+        mut source: Source,
+    ) -> Result<Infallible> {
+        let (log, mut written_at) = (self.storage.log(), None::<Instant>);
+        // The sequence number and first index of each segment that an image might follow on from.
+        let mut starts = VecDeque::from_iter(
+            chain.head.borrow().iter().map(|it| (it.image.first_segment, it.image.first_entry)),
+        );
+        while !self.is_reset_ordered.load(SeqCst) {
+            let (head, began, committed) =
+                (chain.head.borrow().clone(), Instant::now(), log.progress().committed);
+            let (mut last, least_end) = match (&head, &*chain.new_image.lock()) {
+                (Some(head), _) => (head.last, 0),
+                (None, Some(image)) => (image.last, image.machine_end),
+                (None, None) => unreachable!("a chain begins with an image"),
+            };
+            let start = end_after(last);
+            let (entries, bytes) = self.read(start, least_end, committed).await?;
+            last = entries.last().map(|entry| plain(entry.log_id)).or(last);
+            let end = end_after(last);
+            let new_image = chain.new_image.lock().take_if(|image| image.machine_end <= end);
+            if end > start || new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= IDLE_INTERVAL)
+            {
+                starts.push_back((sequence, start));
+                let mut log_bytes = head.as_ref().map_or(0, |head| head.log_bytes) + bytes;
+                let image = new_image.as_ref().map(|image| {
+                    starts.drain(
+                        ..starts
+                            .partition_point(|(_, start)| *start <= end_after(image.last))
+                            .saturating_sub(1),
+                    );
+                    log_bytes = log_bytes.saturating_sub(image.log_bytes);
+                    ImageLink { list: image.list, first_segment: starts[0].0, first_entry: starts[0].1 }
+                });
+                let image =
+                    image.or(head.map(|head| head.image)).expect("the first segment reaches its image");
+                if let Some(instance) = self.witness.accepted_instance() {
+                    source = Source { address: self.source_address.clone(), instance };
+                }
+                let time_ms =
+                    (self.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+                let (lineage, term, source) = (log.manifest().lineage, leader.term(), source.clone());
+                let header =
+                    Header { sequence, lineage, term, source, time_ms, start, last, image, log_bytes };
+                self.append(leader, &Segment { header: header.clone(), entries }).await?;
+                if new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= LONG_PAUSE) {
+                    self.archive.check_head(sequence).await?;
+                }
+                chain.head.send_replace(Some(header));
+                (sequence, written_at) = (sequence + 1, Some(Instant::now()));
+            }
+            self.pin(end);
+            self.update(|standing| {
+                standing.note_progress(None);
+                standing.end = end;
+                standing.whole_at = if end == committed { began } else { standing.whole_at };
+            });
+            if end == committed {
+                _ = tokio::time::timeout_at(began + INTERVAL, self.hurry.notified()).await;
+            }
+        }
+        Err(Error::Fenced)
+    }
+
+    /// One segment's worth of entries, and their size.
+    async fn read(&self, start: u64, least_end: u64, committed: u64) -> io::Result<(Vec<LogEntry>, u64)> {
+        let (mut entries, mut bytes, mut end) = (Vec::new(), 0, start);
+        while end < committed && (bytes < SEGMENT_BYTES || end < least_end) {
+            let batch = self.storage.log().read_retained(end..committed).await?;
+            if batch.is_empty() {
+                return Err(io::Error::other("the log no longer reaches back far enough"));
+            }
+            let size = |entry: &LogEntry| {
+                if let Payload::Normal(data) = &entry.payload { data.size() as u64 } else { 0 }
+            };
+            (bytes, end) = (bytes + batch.iter().map(size).sum::<u64>(), end + batch.len() as u64);
+            entries.extend(batch);
+        }
+        Ok((entries, bytes))
+    }
+
+    async fn append(&self, leader: &Leader, segment: &Segment) -> Result<()> {
+        // The log may change hands once the leadership is over.
+        while !leader.is_ended() {
+            match self.archive.append(segment).await {
+                Err(error @ Error::Unavailable(_)) => self.update(|standing| standing.note_failure(&error)),
+                outcome => return outcome,
+            }
+            sleep(RETRY).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn renew_when_due(&self, chain: &Chain, first: u64) -> Infallible {
+        let (mut heads, mut audited_at, mut pause) = (chain.head.subscribe(), Instant::now(), RETRY);
+        let mut served = self.standing.borrow().as_ref().map_or(0, |standing| standing.purged.1);
+        let (mut is_damaged, mut has_garbage) = (false, true);
+        // Until then the last writer is not fenced, and may yet name chunks that look useless.
+        until(&mut heads, |head| head.as_ref().filter(|head| head.sequence >= first).map(drop)).await;
+        loop {
+            let (renewal, head) = (self.renewals.load(SeqCst), until(&mut heads, Clone::clone).await);
+            let upkeep = async {
+                if renewal != served || is_damaged || self.has_outgrown_image(&head).await? {
+                    let image = self.upload_image(Some(&head), head.sequence + 1, false).await?;
+                    let (list, after) =
+                        (image.list, heads.borrow().as_ref().map_or(0, |head| head.sequence + 1));
+                    *chain.new_image.lock() = Some(image);
+                    self.hurry.notify_one();
+                    // The list may be the same as the last, and one segment may be on its way without it.
+                    let has_it = |head: &&Header| {
+                        head.image.list == list && head.sequence > after && chain.new_image.lock().is_none()
+                    };
+                    until(&mut heads, |head| head.as_ref().filter(has_it).map(drop)).await;
+                    (served, is_damaged, has_garbage) = (renewal, false, true);
+                }
+                let head = until(&mut heads, Clone::clone).await;
+                if has_garbage {
+                    self.archive.collect(&head).await?;
+                    self.update(|standing| standing.purged = (head.image.first_entry, served));
+                    has_garbage = false;
+                }
+                if audited_at.elapsed() >= AUDIT_INTERVAL {
+                    audited_at = Instant::now();
+                    if let Err(Error::Damaged(why)) = self.archive.whole_image(&head).await {
+                        tracing::warn!("the archive is damaged, and will be mended: {why}");
+                        is_damaged = true;
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            let failure = upkeep.await.err().map(|error| error.to_string());
+            // Each attempt at an image flushes the machine.
+            pause = if failure.is_some() { AUDIT_INTERVAL.min(2 * pause) } else { INTERVAL / 4 };
+            self.update(|standing| standing.upkeep_failure = failure);
+            sleep(pause).await;
+        }
+    }
+
+    async fn has_outgrown_image(&self, head: &Header) -> io::Result<bool> {
+        let machine = self.storage.applier().machine();
+        let machine_bytes = self.workers.run(move || Ok(machine.disk_bytes())).await?;
+        Ok(head.log_bytes >= (machine_bytes / 2).clamp(self.most_log_bytes / 32, self.most_log_bytes)
+            || head.sequence - head.image.first_segment >= MOST_SEGMENTS)
+    }
+
+    /// With `is_first`, no segment can be written until it is done.
+    async fn upload_image(&self, head: Option<&Header>, generation: u64, is_first: bool) -> Result<NewImage> {
+        let (log, applier) = (self.storage.log(), self.storage.applier());
+        let gate = applier.proceed().await;
+        if is_first {
+            self.pin(applier.machine_end().saturating_sub(1).max(log.range().start));
+        }
+        let (machine, copies) = (applier.machine(), self.storage.copies());
+        let ((index, export), gate) = self.workers.run(move || Ok((machine.export(true)?, gate))).await?;
+        let (next, machine_end) = (end_of(index), applier.machine_end());
+        let base = log.position(next).ok_or_else(|| io::Error::other("the log has moved on"))?;
+        drop(gate);
+
+        let total_bytes: u64 = export.listing().iter().map(|file| file.bytes).sum();
+        let on_progress = |bytes: u64| {
+            if is_first {
+                self.pin(next);
+                let progress =
+                    format!("{} of {} MB of the data have been uploaded", bytes >> 20, total_bytes >> 20);
+                self.update(|standing| standing.note_progress(Some(progress)));
+            }
+        };
+        let known = Some(std::mem::take(&mut *self.known.lock()))
+            .filter(|(of, _)| *of == copies)
+            .unwrap_or_default()
+            .1;
+        let upload = self.archive.upload(
+            &self.workers,
+            ((&base).into(), export),
+            (head, &known),
+            generation,
+            on_progress,
+        );
+        let Uploaded { list, files } = upload.await?;
+        *self.known.lock() = (copies, files);
+        let log_bytes = head.map_or(0, |head| head.log_bytes);
+        Ok(NewImage { list, last: base.last_log_id.map(plain), machine_end, log_bytes })
+    }
+}
