@@ -103,7 +103,7 @@ impl SimMachine {
     pub fn open(dir: Dir) -> io::Result<Self> {
         let store = Store::open_in(
             dir.create_dir(STORE)?,
-            bucketsync_store::Options { seed: Some(1), ..Replica::tiny_pages() },
+            bucketsync_store::Options { seed: Some(1), tail_bytes: 32, ..Replica::tiny_pages() },
         )
         .map_err(io::Error::other)?;
         let options =
@@ -119,6 +119,15 @@ impl SimMachine {
             has_begun_import: false.into(),
         };
         machine.voters_chain().map(|_| machine)
+    }
+
+    /// The peer was lost during a fill, so the cluster is about to replace the store.
+    pub fn is_unfilled(&self) -> bool {
+        self.store.failure() == Some(bucketsync_store::Failure::Unfilled)
+    }
+
+    fn unless_unfilled(&self, error: bucketsync_store::Error) -> io::Result<()> {
+        if self.is_unfilled() { Ok(()) } else { Err(error.into()) }
     }
 
     pub fn shared_chain(&self) -> Chain {
@@ -179,7 +188,7 @@ impl Machine for SimMachine {
         let voters_link = (!entry.voters_only.is_empty()).then(|| decode(&entry.voters_only)).transpose()?;
         self.shared.lock().0.extend(index, Some(link))?;
         self.apply_to_index(index, voters_link)?;
-        self.store.apply(index, &batch).map_err(io::Error::other)
+        self.store.apply(index, &batch).or_else(|error| self.unless_unfilled(error))
     }
 
     fn applied(&self) -> u64 {
@@ -193,7 +202,7 @@ impl Machine for SimMachine {
     fn flush(&self) -> io::Result<()> {
         self.save_shared_chain()?;
         self.index.flush().map_err(io::Error::other)?;
-        self.store.flush().map_err(io::Error::other)
+        self.store.flush().or_else(|error| self.unless_unfilled(error))
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -233,7 +242,9 @@ impl Machine for SimMachine {
     }
 
     /// No bit flips in these files.
-    fn scrub(&self) {}
+    fn scrub(&self) -> bool {
+        true
+    }
 
     fn clear(&self) -> io::Result<()> {
         self.has_begun_import.store(true, Ordering::Relaxed);

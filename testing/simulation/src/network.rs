@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use bucketsync_cluster::host::{Network, Socket};
+use bucketsync_cluster::host::{DirectReads, Exports, Network, Socket};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -49,6 +49,7 @@ struct State {
     /// Pipes with something in flight, by id, each with its sender and receiver.
     busy: BTreeMap<u64, (usize, usize, SharedPipe)>,
     listeners: BTreeMap<usize, mpsc::UnboundedSender<Accepted>>,
+    exports: BTreeMap<usize, Exports>,
     weather: Weather,
 }
 
@@ -93,6 +94,7 @@ impl SimNetwork {
             rng,
             busy: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            exports: BTreeMap::new(),
             weather: Weather::default(),
         };
         Self(Arc::new(Mutex::new(state)))
@@ -106,6 +108,10 @@ impl SimNetwork {
         let (sender, accepted) = mpsc::unbounded_channel();
         self.0.lock().listeners.insert(node, sender);
         Arc::new(Port { network: self.clone(), node, accepted: accepted.into() })
+    }
+
+    pub fn direct_reads(&self, node: usize) -> Arc<dyn DirectReads> {
+        Arc::new(Shortcut { network: self.clone(), node })
     }
 
     /// Delivers what is due.
@@ -125,6 +131,25 @@ impl SimNetwork {
             }
             !pipe.in_flight.is_empty()
         });
+    }
+}
+
+struct Shortcut {
+    network: SimNetwork,
+    node: usize,
+}
+
+impl DirectReads for Shortcut {
+    fn offer(&self, own: Exports) {
+        self.network.0.lock().exports.insert(self.node, own);
+    }
+
+    fn reach(&self, peer: &str) -> Option<Exports> {
+        let (State { exports, weather, .. }, peer) = (&*self.network.0.lock(), node_named(peer));
+        exports
+            .get(&peer)
+            .filter(|_| weather.passes(self.node, peer) && weather.passes(peer, self.node))
+            .cloned()
     }
 }
 

@@ -127,6 +127,7 @@ impl Process {
             network: peers.is_some().then(|| around.network.listen(node)),
             workers: Arc::new(SimWorkers { rng: SmallRng::from_rng(rng).into(), delay: disk_delay.clone() }),
             seed: rng.random(),
+            direct_reads: Some(around.network.direct_reads(node)),
             wall_clock: Arc::new(move || date + began.elapsed()),
         };
         let peering = |peers| Peering { tls: false, ..Peering::new(address(node), peers, "simulated") };
@@ -158,7 +159,12 @@ impl Process {
         let of_cluster =
             self.failure.is_finished().then(|| (&mut self.failure).now_or_never()?.ok()).flatten();
         let SimMachine { store, index, .. } = &*self.workload.machine;
-        let of_store = || store.failure().map(|failure| Failure(failure.to_string()));
+        let of_store = || {
+            store
+                .failure()
+                .filter(|_| !self.workload.machine.is_unfilled())
+                .map(|failure| Failure(failure.to_string()))
+        };
         of_cluster.or_else(of_store).or_else(|| index.check().err().map(|error| Failure(error.to_string())))
     }
 

@@ -71,13 +71,23 @@ impl Tablet {
             self.leave();
             return Ok(());
         }
-        if visit.barrier.take().is_some() {
-            self.reader.connect(&process.hub)?;
-        }
+        let (is_new, workload) = (visit.barrier.take().is_some(), &process.workload);
+        let connected = if is_new { self.reader.connect(&process.hub) } else { Ok(()) };
         let lines = rng.random_range(1..12);
-        if self.reader.read(lines, &process.workload.database.lock().source)?.is_some() {
-            self.verified_at = now;
-            process.workload.judge.lock().count("checkpoints compared with the source");
+        match connected.and_then(|()| self.reader.read(lines, &workload.database.lock().source)) {
+            Err(Breach::Server(_)) if workload.machine.is_unfilled() => {
+                workload.judge.lock().count("reads that lost their peer");
+                self.leave();
+            }
+            Err(breach) => return Err(breach),
+            Ok(None) => {}
+            Ok(Some(_)) => {
+                self.verified_at = now;
+                workload.judge.lock().count("checkpoints compared with the source");
+                if workload.machine.store.is_filling() {
+                    workload.judge.lock().count("checkpoints from a node that was filling");
+                }
+            }
         }
         Ok(())
     }

@@ -101,6 +101,7 @@ impl Workload {
     pub fn is_ready(&self) -> bool {
         let confirmed_incarnation = self.machine.shared_chain().last.confirmed_incarnation;
         *self.cluster.in_sync().borrow()
+            && !self.machine.is_unfilled()
             && confirmed_incarnation.is_some()
             && confirmed_incarnation == self.cluster.incarnation()
     }
@@ -192,6 +193,7 @@ impl Workload {
             };
             if let Err(error) = result
                 && !self.has_met_disk_failure()
+                && !self.machine.is_unfilled()
             {
                 self.judge.lock().condemn(format!("node {}'s upkeep failed: {error}", self.node));
             }

@@ -87,6 +87,8 @@ impl World {
             cache_bytes: kilobytes(&[0, 32], &mut rng),
             batch_bytes: kilobytes(&[4, 64], &mut rng) as usize,
             copy_depth: Tuning::default().copy_depth,
+            fill_from_bytes: if seed.is_multiple_of(5) { u64::MAX } else { 0 },
+            chunk_bytes: 32,
             name_wait: Duration::from_secs(2),
         };
         let around = Surroundings {

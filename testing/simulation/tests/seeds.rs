@@ -17,6 +17,7 @@ fn every_promise_holds_and_the_hard_paths_are_reached() {
         "barriers passed",
         "changes of voters",
         "checkpoints compared with the source",
+        "checkpoints from a node that was filling",
         "compactions",
         "copies from a peer",
         "nodes stopped by their own disk",

@@ -1,6 +1,6 @@
 //! Removes what the source has deleted or overwritten from every file of every node.
 //!
-//! 1. Ingest reads all that the source had committed at the start, and clears away its leftovers.
+//! 1. Ingest reads all that the source had committed at the start, and clears away its leftovers. Fills end.
 //! 2. Each node applies that, lists its files, and closes its log's newest file.
 //! 3. A new era opens. That lets earlier REMOVEs be forgotten, and moves every machine past the closed files.
 //! 4. Each node [erases each part](crate::node::erasure) of its data directory, and checks the outcome against its list.
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+use bucketsync_cluster::Member;
 use bucketsync_ingest::{Problem, ProblemKind, Refusal, Reply, Request, Status};
 use bucketsync_model::{Era, OpId};
 use futures::future::join_all;
@@ -84,6 +85,7 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     }
     info!("an operator is erasing deleted data");
     let checkpoint = settle(&node).await?;
+    await_fills(&node).await;
     let absent = node.cluster.absent_replicas(&forget).await;
     let gone = node.cluster.absent(forget).await;
     let names = known_names(&node, &gone).await;
@@ -142,6 +144,20 @@ async fn erase_archive(node: &Arc<Node>, nodes: &[NodeErasure]) -> Option<Archiv
 impl NodeErasure {
     fn failed(name: String, why: impl ToString) -> Self {
         Self { name, problem: Some(why.to_string()), buckets: 0 }
+    }
+}
+
+/// Its source would otherwise end each of them, and the replica would have to begin again.
+async fn await_fills(node: &Node) {
+    let (started, mut has_said) = (Instant::now(), false);
+    let is_filling = |member: &Member| member.status.as_ref().is_some_and(|status| status.fill.is_some());
+    while started.elapsed() < ERASE_LIMIT
+        && let Some(member) = node.cluster.members().await.into_iter().find(is_filling)
+    {
+        if !std::mem::replace(&mut has_said, true) {
+            info!(node = member.name, "the erasure waits for a fill");
+        }
+        sleep(5 * POLL).await;
     }
 }
 

@@ -115,6 +115,10 @@ figures! {
     Counter applied_checkpoints: u64 = store.checkpoints;
     /// Whole copies taken from peers.
     Counter peer_copies: u64 = cluster.snapshots_received;
+    /// Bytes that this node has yet to fetch of the copy that it serves from.
+    Gauge fill_remaining_bytes: u64 = cluster.fill.as_ref().map_or(0, |it| it.total_bytes - it.filled_bytes);
+    /// 1 while that copy is not moving.
+    Gauge fill_stalled: bool = cluster.fill.as_ref().is_some_and(|it| it.stalled_by.is_some());
 
     /// 1 while the leader cannot publish what the source commits.
     Gauge source_stopped: Option<bool> = source.map(|source| source.stopped_because.is_some());

@@ -194,6 +194,9 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
                 "it has lost the majority, and serves its last checkpoint for {left:.0} s more"
             ));
         }
+        if let Some(fill) = cluster.fill.as_ref().filter(|fill| fill.stalled_by.is_some()) {
+            problem(&format!("it has fetched {fill}"));
+        }
         // A node hears of its own freshness only at its next poll.
         let is_known_fresh = source.is_some_and(|source| {
             *checkpoint >= source.checkpoint

@@ -41,6 +41,9 @@ fn describe(status @ Status { own, problems, warnings, source, nodes, .. }: &Sta
     lines.extend(warnings.iter().map(|warning| format!("Warning     {warning}")));
     lines.extend(source.iter().flat_map(describe_source));
     lines.extend(status.archive_lag_seconds().map(|lag| format!("Archive     {} behind", seconds(lag))));
+    let fills =
+        nodes.iter().filter_map(|node| Some((&node.name, node.report.as_ref()?.cluster.fill.as_ref()?)));
+    lines.extend(fills.map(|(name, fill)| format!("Filling     {name} has {fill}")));
     lines.push(format!("Checkpoint  {}, by sync config {}", own.checkpoint, figures.config_version));
     let (rows, size) = (count(figures.live_rows), bytes(figures.live_bytes));
     lines.push(format!("Buckets     {}, with {rows} rows in {size}\n", count(figures.buckets)));

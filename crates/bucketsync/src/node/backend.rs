@@ -33,7 +33,9 @@ pub struct Backend {
 
 /// The reason is shown to anyone who asks, so it names no host and no table.
 fn may_serve(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Result<(), Unavailable> {
-    let reason = if store.failure().is_some() {
+    let reason = if cluster.is_starved() || store.failure() == Some(bucketsync_store::Failure::Unfilled) {
+        "this node cannot fetch the data that it still lacks"
+    } else if store.failure().is_some() {
         "this node's storage has failed"
     } else if !*cluster.in_sync().borrow() && stale_time_left(cluster, serve_stale).is_none() {
         "this node is not in touch with its cluster"

@@ -103,7 +103,9 @@ impl Provenance {
     /// Once the node has caught up, so that no copy is under way.
     async fn of(node: &Node) -> Result<Self> {
         node.cluster.barrier().await?;
-        Ok(Self { process: node.nonce, copies: node.cluster.status().snapshots_received })
+        let status = node.cluster.status();
+        ensure!(status.fill.is_none(), "it is still fetching a peer's files");
+        Ok(Self { process: node.nonce, copies: status.snapshots_received })
     }
 }
 

@@ -145,10 +145,10 @@ impl bucketsync_cluster::Machine for Machine {
     }
 
     /// Each part keeps what it finds as its failure, which [`watch`](super::repair::watch) acts on.
-    fn scrub(&self) {
-        if self.index.scrub().is_ok() && self.store.scrub().is_ok() {
-            tracing::info!("a scrub found no damage");
-        }
+    fn scrub(&self) -> bool {
+        let outcome = self.parts(true).try_for_each(|(_, part)| part.scrub());
+        let outcome = outcome.inspect(|()| tracing::info!("a scrub found no damage"));
+        !outcome.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
     }
 
     fn clear(&self) -> io::Result<()> {

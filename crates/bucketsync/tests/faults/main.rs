@@ -5,6 +5,7 @@
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 mod disks;
+mod fills;
 mod holds;
 mod migrations;
 mod overload;

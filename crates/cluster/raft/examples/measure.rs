@@ -58,7 +58,9 @@ impl Machine for Sink {
         Ok(())
     }
 
-    fn scrub(&self) {}
+    fn scrub(&self) -> bool {
+        true
+    }
 
     fn clear(&self) -> io::Result<()> {
         Ok(())

@@ -108,6 +108,7 @@ impl Cluster {
             workers,
             seed: rand::random(),
             wall_clock: Arc::new(std::time::SystemTime::now),
+            direct_reads: None,
         };
         Ok(Self::own(
             start::start([handle, bulk], host, &options, tuning, machine)?,
@@ -170,6 +171,11 @@ impl Cluster {
     /// node has been in sync.
     pub fn incarnation(&self) -> Option<u64> {
         self.node.storage.log().incarnation().filter(|_| self.node.sync_state.has_caught_up())
+    }
+
+    /// Whether reads are waiting for the peer that this node fills from, and it has fallen silent.
+    pub fn is_starved(&self) -> bool {
+        self.node.lifecycle.fill().is_some_and(|fill| fill.is_starved)
     }
 
     /// Where this node was admitted as a voter, whether or not it has caught up.

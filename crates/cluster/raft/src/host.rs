@@ -29,7 +29,20 @@ pub struct Host {
     /// each start.
     pub seed: u64,
     pub wall_clock: WallClock,
+    /// `None` unless no thread may wait for the network.
+    pub direct_reads: Option<Arc<dyn DirectReads>>,
 }
+
+/// In a simulation, all nodes share one thread. A read of a block that has not arrived then goes straight to the peer.
+pub trait DirectReads: Send + Sync {
+    fn offer(&self, own: Exports);
+    /// `None` if the peer is down or cut off.
+    fn reach(&self, peer: &str) -> Option<Exports>;
+}
+
+/// The copies that one node is sending.
+#[derive(Clone)]
+pub struct Exports(pub(crate) std::sync::Weak<crate::copying::Exporter>);
 
 /// Only orders cold starts that know nothing of each other, and dates the log across a restart, so it may be wrong.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;

@@ -26,6 +26,11 @@ impl<T: Clone> Leases<T> {
         self.0.lock().remove(name).map(|(value, _)| value)
     }
 
+    /// Even if it has expired, until [`Leases::current`] notices that.
+    pub fn last(&self, name: &str) -> Option<T> {
+        self.0.lock().get(name).map(|(value, _)| value.clone())
+    }
+
     pub fn current(&self) -> BTreeMap<String, T> {
         let (mut leases, now) = (self.0.lock(), Instant::now());
         leases.retain(|_, (_, expiry)| *expiry > now);

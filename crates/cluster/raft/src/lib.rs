@@ -62,5 +62,5 @@ pub use membership::gossip::{Load, MAX_LOAD_BYTES};
 pub use options::{Options, Peering, Tuning};
 pub use peer::revision::REVISION;
 pub use service::Handler;
-pub use status::{Member, NodeStatus, Role};
+pub use status::{FillStatus, Member, NodeStatus, Role};
 pub use witness::{MemoryWitness, Witness};

@@ -34,7 +34,8 @@ pub trait Machine: Send + Sync + 'static {
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)>;
 
     /// The directory in which the files of that part of a peer's export are gathered. It keeps them across a
-    /// restart.
+    /// restart. They may be imported while a [`Fill`](bucketsync_disk::Fill) is under way, and so must always be reached
+    /// from the same parent [`Dir`].
     fn staging(&self, part: &str) -> io::Result<Dir>;
 
     /// Drops, durably, what only a voter keeps. Later entries will not keep it up. Never runs beside `apply`.
@@ -48,8 +49,8 @@ pub trait Machine: Send + Sync + 'static {
     /// Reads and checks all that has been staged. An error of kind `InvalidData` says that it is damaged. May run beside `apply`.
     fn scrub_staged(&self, with_voter_part: bool) -> io::Result<()>;
 
-    /// Reads and checks its own files, since a peer could not use them. The machine's owner deals with what it finds.
-    fn scrub(&self);
+    /// Reads and checks its own files. Returns false if they are damaged, which the machine's owner deals with.
+    fn scrub(&self) -> bool;
 
     /// Deletes the whole state, but not what is staged, to make room for a copy. It is called as `import` is.
     fn clear(&self) -> io::Result<()>;

@@ -78,6 +78,10 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// Pieces of a copy that are on their way at once.
     pub copy_depth: usize,
+    /// A read replica uses a copy of this size or more while it is still arriving. A smaller one is checked whole first.
+    pub fill_from_bytes: u64,
+    /// The least that it then fetches for a read.
+    pub chunk_bytes: u64,
     /// How long an empty node waits for a silent voter's name to lead to it, before it becomes a read replica.
     pub name_wait: Duration,
 }
@@ -99,6 +103,8 @@ impl Default for Tuning {
             cache_bytes: 32 << 20,
             batch_bytes: 2 << 20,
             copy_depth: 8,
+            fill_from_bytes: 4 << 20,
+            chunk_bytes: 16 << 10,
             // Kubernetes caches DNS records for 30 s.
             name_wait: Duration::from_secs(40),
         }

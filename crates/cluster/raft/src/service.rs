@@ -138,6 +138,9 @@ impl Connection {
             Request::Piece { caller, offer, wanted } => {
                 exporter.piece(&caller, offer, wanted).await.map(Reply::Piece)
             }
+            Request::Read { caller, offer, wanted } => {
+                exporter.read(&caller, offer, wanted).await.map(Reply::Read)
+            }
             Request::EndCopy { caller, is_damaged } => {
                 if is_damaged {
                     exporter.note_damage(&caller);
@@ -173,6 +176,7 @@ impl peer::Service for Connection {
                 Request::Admit { .. }
                 | Request::StartCopy { .. }
                 | Request::Piece { .. }
+                | Request::Read { .. }
                 | Request::EndCopy { .. } => {}
                 _ => return Err(Refusal::WrongNode("a node of another cluster".into())),
             }

@@ -16,7 +16,7 @@ use crate::feeding::catch_up::VoterCatchUp;
 use crate::feeding::feeder::Feeder;
 use crate::health::probe::Prober;
 use crate::health::watchdog;
-use crate::host::{AGE_FILE, Host, KNOWN_REPLICAS_FILE, Network};
+use crate::host::{AGE_FILE, Exports, Host, KNOWN_REPLICAS_FILE, Network};
 use crate::identity::{Given, NodeIdentity};
 use crate::leases::Pins;
 use crate::log::Log;
@@ -98,7 +98,7 @@ pub fn start(
         .as_ref()
         .map(|it| Credentials::new(&it.secret, it.previous_secret.as_deref(), it.tls));
     let credentials = credentials.transpose().map_err(Error::refused)?.map(Arc::new);
-    let Host { dir, network, workers, seed, wall_clock } = host;
+    let Host { dir, network, workers, seed, wall_clock, direct_reads } = host;
 
     let log = Log::open(
         dir.clone(),
@@ -148,6 +148,7 @@ pub fn start(
         workers.clone(),
         tasks.clone(),
     ));
+    direct_reads.iter().for_each(|reads| reads.offer(Exports(Arc::downgrade(&exporter))));
     let importer = Arc::new(Importer {
         exporter: exporter.clone(),
         identity: identity.clone(),
@@ -159,6 +160,9 @@ pub fn start(
         tuning,
         staging: Default::default(),
         backoff: Default::default(),
+        tasks: tasks.clone(),
+        direct_reads,
+        filling: Default::default(),
     });
     let backlog = Arc::new(BacklogRetention {
         identity: identity.clone(),

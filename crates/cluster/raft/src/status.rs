@@ -39,6 +39,33 @@ pub struct NodeStatus {
     pub waiting_for: Option<String>,
     /// Copies of the machine taken from peers since the process started.
     pub snapshots_received: u64,
+    #[serde(default)]
+    pub fill: Option<FillStatus>,
+}
+
+/// A copy that a read replica is using, and that has not all arrived and been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillStatus {
+    pub source: String,
+    pub filled_bytes: u64,
+    pub total_bytes: u64,
+    /// In words for an operator.
+    pub stalled_by: Option<String>,
+    /// Reads are waiting for a source that has fallen silent.
+    #[serde(rename = "starved")]
+    pub is_starved: bool,
+}
+
+impl std::fmt::Display for FillStatus {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [filled, total] = [self.filled_bytes, self.total_bytes].map(|bytes| bytes as f64 / 1e6);
+        write!(out, "{filled:.1} of {total:.1} MB from {}", self.source)?;
+        match &self.stalled_by {
+            Some(cause) => write!(out, ", stalled by {cause}"),
+            None if self.filled_bytes == self.total_bytes => write!(out, ", and is checking them"),
+            None => Ok(()),
+        }
+    }
 }
 
 /// One node, as the node that was asked sees it.

@@ -66,6 +66,9 @@ impl Supervisor {
         loop {
             if self.storage.is_damaged() {
                 self.lifecycle.enter(Phase::Preparing(None));
+                if self.storage.wants_refill() {
+                    self.importer.stop_fill(true).await?;
+                }
                 self.storage.repair().await?;
             }
             let outcome = self.rejoiner.recover(std::mem::take(&mut waited)).await?;

@@ -14,7 +14,6 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::peer::TrafficClass;
 use crate::types::Runtime;
 use crate::{Error, Failure};
 
@@ -71,9 +70,14 @@ impl Tasks {
         self.spawn(task.map(move |Err(error)| tasks.fail(format!("cannot {action}: {error}"))));
     }
 
+    /// The same, on the runtime for copies.
+    pub fn bulk(&self) -> Self {
+        Self { runtime: self.bulk.clone(), ..self.clone() }
+    }
+
     pub fn spawner(&self) -> bucketsync_transport::Spawner {
-        let (tasks, bulk) = (self.clone(), Self { runtime: self.bulk.clone(), ..self.clone() });
-        Arc::new(move |class, task| if class == TrafficClass::Copy { &bulk } else { &tasks }.spawn(task))
+        let (tasks, bulk) = (self.clone(), self.bulk());
+        Arc::new(move |class, task| if class.is_bulk() { &bulk } else { &tasks }.spawn(task))
     }
 
     /// Like `spawn`, for a task that watches for the stop itself.

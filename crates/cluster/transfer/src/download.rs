@@ -10,10 +10,9 @@ use bucketsync_log::Workers;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::{Listed, MAX_PIECE_BYTES, Piece, Relay, Wanted, checksum};
+use crate::{Listed, MAX_PIECE_BYTES, Piece, Wanted, checksum};
 
 /// A sync starts once this many pieces wait for one, so that the disk writes while the network reads.
 const PIECES_PER_SYNC: usize = 8;
@@ -51,13 +50,12 @@ type WriteGuard = Arc<RwLock<bool>>;
 
 /// The copying of one export.
 pub struct Download {
-    listing: Vec<Listed>,
     files: Vec<Staged>,
     pace: Pace,
     is_open: WriteGuard,
     /// The pieces that have been written, counted from the start with no gap.
     done: usize,
-    done_bytes: watch::Sender<u64>,
+    done_bytes: u64,
     disk_wait: Duration,
 }
 
@@ -97,12 +95,11 @@ impl Download {
         }
         files.sort_by_key(|(place, _)| *place);
         Ok(Self {
-            listing: listing.to_vec(),
             files: files.into_iter().map(|(_, file)| file).collect(),
             pace,
             is_open,
             done: 0,
-            done_bytes: watch::Sender::new(0),
+            done_bytes: 0,
             disk_wait: Duration::ZERO,
         })
     }
@@ -124,17 +121,12 @@ impl Download {
 
     /// The bytes that are in place, and the bytes in all.
     pub fn progress(&self) -> (u64, u64) {
-        (*self.done_bytes.borrow(), self.files.iter().map(|file| file.bytes).sum())
+        (self.done_bytes, self.files.iter().map(|file| file.bytes).sum())
     }
 
     /// For how long nothing was fetched because the disk was behind.
     pub fn disk_wait(&self) -> Duration {
         self.disk_wait
-    }
-
-    pub fn relay(&self) -> Relay {
-        let files = self.files.iter().map(|staged| staged.file.clone()).collect();
-        Relay::new(self.listing.clone(), files, self.done_bytes.subscribe())
     }
 
     /// Once this succeeds, the staged files equal the export's, durably.
@@ -176,7 +168,7 @@ impl Download {
                 piece = copied.next(), if wants_more => match piece {
                     Some(Ok(wanted)) => {
                         *done += 1;
-                        done_bytes.send_modify(|bytes| *bytes += u64::from(wanted.bytes));
+                        *done_bytes += u64::from(wanted.bytes);
                         unsynced.push(wanted.file as usize);
                     }
                     Some(Err(interruption)) => outcome = Some(Err(interruption)),

@@ -1,15 +1,17 @@
 //! The sending side.
 
 use std::io;
+use std::sync::OnceLock;
 
-use bucketsync_disk::{File, Pinned};
+use bucketsync_disk::Pinned;
 
-use crate::{Listed, MAX_PIECE_BYTES, Piece, Wanted, checksum};
+use crate::{Identity, Listed, MAX_PIECE_BYTES, Piece, Sealed, Wanted, checksum};
 
-/// Files as they were at one moment.
+/// Files as they were at one moment. The first is their root.
 #[derive(Default)]
 pub struct Export {
     files: Vec<(&'static str, Pinned)>,
+    identity: OnceLock<Identity>,
 }
 
 impl Export {
@@ -20,31 +22,40 @@ impl Export {
     }
 
     pub fn listing(&self) -> Vec<Listed> {
-        let list = |(part, file): &(&str, Pinned)| Listed {
-            part: (*part).to_owned(),
-            name: file.name.clone(),
-            bytes: file.len,
-        };
         self.files.iter().map(list).collect()
+    }
+
+    /// Blocks the first time.
+    pub fn identity(&self) -> io::Result<Identity> {
+        if let Some(identity) = self.identity.get() {
+            return Ok(*identity);
+        }
+        let root = self.files.first().map(|(_, root)| root.file.read_at(0, root.len as usize)).transpose()?;
+        Ok(*self.identity.get_or_init(|| Identity(checksum(&root.unwrap_or_default()))))
     }
 
     /// Blocks while it reads.
     pub fn piece(&self, wanted: Wanted) -> io::Result<Piece> {
-        let pinned = self.files.get(wanted.file as usize).map(|(_, pinned)| pinned);
-        check_range(wanted, pinned.map(|pinned| pinned.len))?;
-        read_piece(&pinned.expect("the range lies in it").file, wanted)
+        let end = wanted.offset.saturating_add(wanted.bytes.into());
+        let exists = |(_, file): &&(_, Pinned)| end <= file.len && wanted.bytes <= MAX_PIECE_BYTES;
+        let file = self.files.get(wanted.file as usize).filter(exists);
+        let (_, pinned) = file.ok_or_else(|| io::Error::other("the export has no such piece"))?;
+        let bytes = pinned.file.read_at(wanted.offset, wanted.bytes as usize)?;
+        let is_held = wanted.held.is_some_and(|held| held == checksum(&bytes));
+        Ok(if is_held { Piece::Same } else { Piece::Data(bytes.into()) })
+    }
+
+    /// The same, for a receiver that will use it at once.
+    pub fn sealed_piece(&self, wanted: Wanted) -> io::Result<Sealed> {
+        Ok(Sealed::new(
+            self.piece(wanted)?,
+            self.identity()?,
+            &list(&self.files[wanted.file as usize]),
+            wanted,
+        ))
     }
 }
 
-/// Returns where the piece ends, if it lies within a file of that size.
-pub(crate) fn check_range(wanted: Wanted, file_bytes: Option<u64>) -> io::Result<u64> {
-    let end = wanted.offset.saturating_add(wanted.bytes.into());
-    let exists = Some(end) <= file_bytes && wanted.bytes <= MAX_PIECE_BYTES;
-    exists.then_some(end).ok_or_else(|| io::Error::other("the export has no such piece"))
-}
-
-pub(crate) fn read_piece(file: &File, wanted: Wanted) -> io::Result<Piece> {
-    let bytes = file.read_at(wanted.offset, wanted.bytes as usize)?;
-    let is_held = wanted.held.is_some_and(|held| held == checksum(&bytes));
-    Ok(if is_held { Piece::Same } else { Piece::Data(bytes.into()) })
+fn list((part, file): &(&str, Pinned)) -> Listed {
+    Listed { part: (*part).to_owned(), name: file.name.clone(), bytes: file.len }
 }

@@ -90,7 +90,7 @@ impl<S: BlockSource> Filler<S> {
         let demands = self.demands.take().expect("it runs once");
         self.fill.demand_tails(TAIL_BYTES.min(self.fill.chunk_bytes()));
         let this = &self;
-        let serve = |gap| async move { this.fetch(gap, true).await.map(drop) };
+        let serve = |gap| async move { this.fetch(gap).await.map(drop) };
         tokio::select! {
             biased;
             Err(failure) = demands.try_for_each_concurrent(MOST_DEMANDS, serve) => return Err(failure),
@@ -110,7 +110,7 @@ impl<S: BlockSource> Filler<S> {
                 && let Some(gap) = gaps(window.piece_bytes())
             {
                 bytes_on_their_way += gap.size();
-                fetching.push(async move { (gap.size(), self.fetch(gap, false).await) });
+                fetching.push(async move { (gap.size(), self.fetch(gap).await) });
             }
             let Some((bytes, round_trip)) = fetching.next().await else { return Ok(()) };
             bytes_on_their_way -= bytes;
@@ -127,7 +127,7 @@ impl<S: BlockSource> Filler<S> {
     }
 
     /// Returns how long the source took.
-    async fn fetch(&self, gap: Gap, is_urgent: bool) -> Outcome<Duration> {
+    async fn fetch(&self, gap: Gap) -> Outcome<Duration> {
         let (mut sum, mut held) = (None, None);
         if gap.may_be_held() {
             let gap = gap.clone();
@@ -135,14 +135,14 @@ impl<S: BlockSource> Filler<S> {
         }
         let began = Instant::now();
         let piece = loop {
-            match self.source.read(gap.name(), gap.bytes(), sum, is_urgent).await {
+            match self.source.read(gap.name(), gap.bytes(), sum, gap.is_urgent).await {
                 Ok(piece) => break piece,
                 Err(SourceError::Unavailable(_)) => sleep(RETRY).await,
                 Err(SourceError::Gone(why)) => return Err(Interruption::Sender(why)),
             }
         };
         let (round_trip, data) = (began.elapsed(), data_of(piece, held)?);
-        self.on_disk(move || if is_urgent { gap.put(&data) } else { gap.put_bulk(&data) }).await?;
+        self.on_disk(move || if gap.is_urgent { gap.put(&data) } else { gap.put_bulk(&data) }).await?;
         Ok(round_trip)
     }
 

@@ -3,14 +3,14 @@
 //! The sender pins its files in an [`Export`]. The receiver runs a [`Download`] into staging directories, which
 //! outlive it. Where a staged file already has bytes, the receiver sends their checksum, and the piece travels only
 //! if it differs. So nothing that is staged is trusted, nor needs to be described on disk: it may be torn, or come
-//! from another sender's file of the same name. A [`Relay`] passes the pieces on to further receivers.
+//! from another sender's file of the same name.
 //!
 //! A [`Filler`] does the same for files that are already being read, from any [`BlockSource`].
 
 mod download;
 mod export;
 mod filler;
-mod relay;
+mod seal;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use download::{Download, Interruption, Pace};
 pub use export::Export;
 pub use filler::{BlockSource, Filler, SourceError};
-pub use relay::Relay;
+pub use seal::{Identity, Sealed};
 
 /// The most that one request may ask for.
 const MAX_PIECE_BYTES: u32 = 16 << 20;

@@ -66,30 +66,20 @@ fn two_files() -> Files {
 }
 
 #[test]
-fn a_relay_gives_only_what_has_arrived_and_nothing_once_it_is_closed() {
-    let (export, (_temp, staging)) = (export_of(&two_files()), dir_of(&Files::new()));
-    // What an earlier copy left must not be passed on.
-    staging.replace("b", &[9; 1000]).unwrap();
-    // Pieces that are read from the staged file first would be asked for in any order, and any of them be cut.
-    let in_order = Pace { depth: 1, ..PACE };
-    let mut download = Download::prepare(&export.listing(), in_order, |_| Ok(staging.clone())).unwrap();
-    let relay = download.relay();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    let workers: Arc<dyn Workers> = Arc::new(Threads(runtime.handle().clone()));
-    let wanted = |file, offset| Wanted { file, offset, bytes: 100, held: None };
-    let ask = |file, offset| runtime.block_on(relay.piece(&workers, wanted(file, offset))).ok();
-
-    assert!(!run(&mut download, &export, 12).0);
-    assert_eq!(ask(1, 100), export.piece(wanted(1, 100)).ok());
-    let mut early = Box::pin(relay.piece(&workers, wanted(1, 200)));
-    assert!(futures::FutureExt::now_or_never(&mut early).is_none());
-    assert!(!run(&mut download, &export, 1).0);
-    drop(download);
-    assert_eq!(runtime.block_on(early).ok(), export.piece(wanted(1, 200)).ok());
-    assert_eq!([ask(1, 300), ask(0, 950), ask(2, 0)], [None, None, None]);
-    assert!(ask(0, 0).is_some());
-    relay.close();
-    assert_eq!(ask(0, 0), None);
+fn a_piece_of_another_root_file_or_place_is_refused() {
+    let mut other_root = two_files();
+    other_root.get_mut("a").unwrap()[0] ^= 1;
+    let (export, other) = (export_of(&two_files()), export_of(&other_root));
+    for held in [None, Some(checksum(&two_files()["b"][..100]))] {
+        let wanted = Wanted { file: 1, offset: 0, bytes: 100, held };
+        let opens = |from: &Export, sent| {
+            from.sealed_piece(sent).unwrap().open(export.identity().unwrap(), &export.listing()[1], wanted)
+        };
+        assert_eq!(opens(&export, wanted), Some(export.piece(wanted).unwrap()));
+        assert_eq!(opens(&other, wanted), None);
+        assert_eq!(opens(&export, Wanted { file: 0, ..wanted }), None);
+        assert_eq!(opens(&export, Wanted { offset: 100, ..wanted }), None);
+    }
 }
 
 #[test]

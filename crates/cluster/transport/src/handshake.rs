@@ -21,8 +21,8 @@ const MAGIC: &[u8; 10] = b"bucketsync";
 /// The handshake's version. It changes only if a release cannot talk to the one before it. New fields and messages need
 /// no new version.
 const VERSION: u8 = 3;
-const CLASSES: [TrafficClass; 4] =
-    [TrafficClass::Control, TrafficClass::Log, TrafficClass::Ask, TrafficClass::Copy];
+const CLASSES: [TrafficClass; 5] =
+    [TrafficClass::Control, TrafficClass::Log, TrafficClass::Ask, TrafficClass::Copy, TrafficClass::Read];
 
 /// The magic, the version, whether TLS is on, the traffic class, and a nonce.
 type Greeting = [u8; MAGIC.len() + 3 + 32];

@@ -66,9 +66,16 @@ pub enum TrafficClass {
     /// The handlers' requests, and the operator's.
     Ask,
     Copy,
+    /// The pieces of a copy that readers wait for. Release 0.3 does not know it.
+    Read,
 }
 
 impl TrafficClass {
+    /// Whether it moves files, and so gives way to other work.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Copy | Self::Read)
+    }
+
     /// An idle connection sends an empty frame this often.
     fn keepalive(self) -> Duration {
         self.patience() * 3 / 10
@@ -79,7 +86,7 @@ impl TrafficClass {
         Duration::from_secs(match self {
             Self::Control | Self::Log => 1,
             Self::Ask => 3,
-            Self::Copy => 10,
+            Self::Copy | Self::Read => 10,
         })
     }
 }

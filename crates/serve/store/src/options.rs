@@ -31,6 +31,8 @@ pub struct Options {
     pub head_bytes: u64,
     /// For the runs' indexes and filters, and the table of groups. What does not fit is read from the page cache.
     pub index_bytes: u64,
+    /// The first read of a file. It holds the outline of the largest segment, and all the pages of a small one.
+    pub tail_bytes: u64,
     /// A smaller store is read whole in a second, so its buckets are not grouped.
     pub group_from_bytes: u64,
     /// Makes a new store's layout repeatable, for tests. Otherwise it is random.
@@ -54,6 +56,7 @@ impl Default for Options {
             cache_bytes: 32 << 20,
             head_bytes: 256 << 20,
             index_bytes: 256 << 20,
+            tail_bytes: 16 << 10,
             group_from_bytes: 32 << 20,
             seed: None,
             #[cfg(feature = "sabotage")]

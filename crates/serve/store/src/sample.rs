@@ -84,7 +84,11 @@ pub fn build(start: Point, items: &[Item]) -> PageBuilder {
 /// Any file, for records and pages that are in memory to name in their errors.
 pub fn file() -> Arc<DataFile> {
     let home = TempDir::new().unwrap();
-    Arc::new(Files::new(Dir::existing(&home), 0).write_whole("sample", |_| {}).unwrap())
+    Arc::new(
+        Files::new(Dir::existing(&home), &crate::Options { cache_bytes: 0, ..Default::default() })
+            .write_whole("sample", |_| {})
+            .unwrap(),
+    )
 }
 
 pub fn page(start: Point, items: &[Item]) -> Page {

@@ -65,7 +65,7 @@ impl Store {
 
     /// Like [`Store::open`], on any disk.
     pub fn open_in(home: Dir, options: Options) -> Result<Arc<Self>> {
-        let files = Files::new(transfer::settle(&home)?, options.cache_bytes);
+        let files = Files::new(transfer::settle(&home)?, &options);
         files.index_memory.set_limit(options.index_bytes);
         let tree = Tree::new(Version::load(&files, &options)?);
         let store = Arc::new(Self {
@@ -419,6 +419,11 @@ impl Store {
             failure.get_or_insert(Failure::Unfilled);
         }
         failure.clone()
+    }
+
+    /// Whether some of its files are still arriving.
+    pub fn is_filling(&self) -> bool {
+        self.files.dir.is_filling()
     }
 
     fn is_unfilled(&self) -> bool {

@@ -74,7 +74,10 @@ impl Store {
             return Err(io::Error::other("its files have not all arrived")).at(staged.path());
         }
         RootFile::read(&staged)?.ok_or(Malformed("a peer sent no root file")).at(staged.path())?;
-        Version::load(&Files::new(staged, 0), &self.options)
+        Version::load(
+            &Files::new(staged, &crate::Options { cache_bytes: 0, ..self.options.clone() }),
+            &self.options,
+        )
     }
 }
 

@@ -239,17 +239,21 @@ impl Recorder {
     }
 
     pub async fn wait_until_all_have(&self, tick: Tick) -> Result<()> {
-        self.wait_until_first_have(self.next_tablet, tick).await
+        self.wait_until_these_have(0..self.next_tablet, tick).await
     }
 
     /// Waits only for the tablet that stays with each node.
     pub async fn wait_until_residents_have(&self, tick: Tick) -> Result<()> {
-        self.wait_until_first_have(self.run.target.urls.len(), tick).await
+        self.wait_until_these_have(0..self.run.target.urls.len(), tick).await
     }
 
-    async fn wait_until_first_have(&self, tablets: usize, tick: Tick) -> Result<()> {
+    pub async fn wait_until_resident_has(&self, node: usize, tick: Tick) -> Result<()> {
+        self.wait_until_these_have(node..node + 1, tick).await
+    }
+
+    async fn wait_until_these_have(&self, tablets: std::ops::Range<usize>, tick: Tick) -> Result<()> {
         let has = |tablet| self.run.ticks.lock().get(&tablet).is_some_and(|theirs| *theirs >= tick);
-        wait_for("tablets to catch up", async || (0..tablets).all(has).then_some(())).await
+        wait_for("tablets to catch up", async || tablets.clone().all(has).then_some(())).await
     }
 
     /// Waits until a commit that has not begun yet has reached a tablet.

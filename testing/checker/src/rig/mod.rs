@@ -128,6 +128,11 @@ impl Rig {
         Ok(())
     }
 
+    /// Until [`heal`](Self::heal), copies between nodes move at 500 kB a second.
+    pub fn slow_copies(&self) -> Result<()> {
+        self.shim.slow_copies()
+    }
+
     /// Ends partitions, stale DNS, clock jumps and disk trouble, but starts no node.
     pub fn reconnect(&self) -> Result<()> {
         self.cluster.nodes().iter().try_for_each(|node| self.shim.publish_address(node))?;

@@ -3,6 +3,7 @@
 //   full, unsyncable   A symbolic link to a directory. Writes, or syncs, of files below it fail.
 //   hung               The same, but syncs wait while it exists.
 //   endless            The same, but only writes of the compaction thread wait. It says so on standard error.
+//   slow-copies        While it exists, each connection that carries a copy sends 500 kB a second.
 //   partition          While it exists, so may files named PID-IP:PORT: that process cannot reach that address.
 //   clock-PID          A symbolic link to a number. That process's wall clock is ahead by so many seconds.
 //
@@ -54,10 +55,18 @@ static int is_cut(const struct sockaddr *address) {
     return !access(switch_path(path, name), F_OK);
 }
 
+static void pace_copy(int fd) {
+    char path[PATH_MAX], thread[16];
+    if (prctl(PR_GET_NAME, thread) || strcmp(thread, "copies")) return;
+    unsigned rate = access(switch_path(path, "slow-copies"), F_OK) ? UINT_MAX : 500000;
+    setsockopt(fd, SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+}
+
 static int send_error(int fd) {
     char path[PATH_MAX];
     struct sockaddr_storage peer;
     socklen_t length = sizeof peer;
+    pace_copy(fd);
     if (access(switch_path(path, "partition"), F_OK) || getpeername(fd, (struct sockaddr *)&peer, &length)) return 0;
     return is_cut((struct sockaddr *)&peer) ? EHOSTUNREACH : 0;
 }

@@ -68,6 +68,10 @@ impl Shim {
         Ok(fs::write(self.switches.join("partition"), "")?)
     }
 
+    pub fn slow_copies(&self) -> Result<()> {
+        Ok(fs::write(self.switches.join("slow-copies"), "")?)
+    }
+
     pub fn shift_clock(&self, node: &Node, seconds: i64) -> Result<()> {
         let process = node.process_id().context("a node that is down has no clock")?;
         Ok(symlink(seconds.to_string(), self.switches.join(format!("clock-{process}")))?)

@@ -16,6 +16,9 @@ use crate::{File, FileHandle, Result};
 /// A longer read is asked for in parts, so that short ones can pass it.
 const MOST_DEMANDED_BYTES: u64 = 256 << 10;
 
+/// Scans read more than this at a time, and tablets less.
+const MOST_URGENT_BYTES: u64 = 384 << 10;
+
 /// The states of a chunk.
 const MISSING: u8 = 0;
 const DEMANDED: u8 = 1;
@@ -123,7 +126,7 @@ impl Partial {
         let first = chunks.find(|&chunk| taken(chunk))?;
         let more = (most_bytes / self.supply.chunk_bytes).saturating_sub(1) as usize;
         let end = first + 1 + chunks.take(more).take_while(|&chunk| taken(chunk)).count();
-        Some(Gap { file: self.clone(), bytes: self.offset_of(first)..self.offset_of(end) })
+        Some(Gap { file: self.clone(), bytes: self.offset_of(first)..self.offset_of(end), is_urgent: false })
     }
 
     pub fn gap_from(self: &Arc<Self>, offset: u64, most_bytes: u64) -> Option<Gap> {
@@ -135,9 +138,10 @@ impl Partial {
         let Some(fetch) = self.supply.fetch.get() else { return };
         let claim =
             |chunk: usize| self.chunks[chunk].compare_exchange(MISSING, DEMANDED, SeqCst, SeqCst).is_ok();
+        let is_urgent = bytes.end - bytes.start <= MOST_URGENT_BYTES;
         while let Some(gap) = self.take(bytes.clone(), MOST_DEMANDED_BYTES, claim) {
             bytes.start = gap.bytes.end;
-            fetch(gap);
+            fetch(Gap { is_urgent, ..gap });
         }
     }
 
@@ -216,6 +220,8 @@ impl FileHandle for Arc<Partial> {
 pub struct Gap {
     file: Arc<Partial>,
     bytes: Range<u64>,
+    /// Whether a short read is waiting for it.
+    pub is_urgent: bool,
 }
 
 impl Gap {

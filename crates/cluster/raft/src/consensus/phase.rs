@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bucketsync_recovery::AdmissionPoint;
 use parking_lot::Mutex;
 
+use crate::FillStatus;
 use crate::consensus::voter::Voter;
 
 #[derive(Clone)]
@@ -30,6 +31,7 @@ pub struct Lifecycle {
     phase: Mutex<Phase>,
     waiting_for: Mutex<Option<Wait>>,
     is_stalled: AtomicBool,
+    fill: Mutex<Option<FillStatus>>,
 }
 
 impl Default for Lifecycle {
@@ -38,6 +40,7 @@ impl Default for Lifecycle {
             phase: Mutex::new(Phase::Preparing(None)),
             waiting_for: Mutex::default(),
             is_stalled: false.into(),
+            fill: Mutex::default(),
         }
     }
 }
@@ -98,6 +101,14 @@ impl Lifecycle {
 
     pub fn set_stalled(&self, is_stalled: bool) {
         self.is_stalled.store(is_stalled, Relaxed);
+    }
+
+    pub fn fill(&self) -> Option<FillStatus> {
+        self.fill.lock().clone()
+    }
+
+    pub fn set_fill(&self, fill: Option<FillStatus>) {
+        *self.fill.lock() = fill;
     }
 
     pub fn waiting_for(&self) -> Option<String> {

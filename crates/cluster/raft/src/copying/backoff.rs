@@ -39,6 +39,10 @@ impl Backoff {
         self.shunned.renew(source, (), SHUN_TIME);
     }
 
+    pub fn pardon(&self, source: &str) {
+        self.shunned.remove(source);
+    }
+
     pub fn note_success(&self) {
         self.timeouts.store(0, Relaxed);
         *self.last_failure.lock() = None;

@@ -1,13 +1,12 @@
 //! The sending side. An export outlives its connection, so that a copy that is cut goes on from where it was.
-//! A read replica that is receiving a copy passes it on as it arrives, so many new replicas form a tree.
+//! A read replica that is still filling can send one too, so many new replicas form a tree.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_transfer::{Export, Piece, Relay, Wanted};
+use bucketsync_transfer::{Export, Piece, Sealed, Wanted};
 use openraft::LogIdOptionExt;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
@@ -30,14 +29,11 @@ const KEEP_TIME: Duration = Duration::from_secs(120);
 /// How long a voter's copy waits for this node to replay its log.
 const REPLAY_TIME: Duration = Duration::from_secs(10);
 
-enum Files {
-    Own(Arc<Export>),
-    Relayed(Arc<Relay>),
-}
+pub const EXPORT_ENDED: &str = "the peer no longer has that export";
 
 struct Offered {
     id: u64,
-    files: Files,
+    export: Export,
     /// The first entry that the receiver will need afterwards.
     next: u64,
 }
@@ -50,10 +46,6 @@ pub struct Exporter {
     tasks: Tasks,
     offered: Leases<Arc<Offered>>,
     active: Leases<()>,
-    /// The copy that this node is receiving, if it can be passed on.
-    arriving: Mutex<Option<(Arc<Relay>, Offer)>>,
-    /// Whoever has begun on it may finish, even after this node has.
-    last_relay: Mutex<Weak<Relay>>,
     /// Held while the machine checks its files, of which no copy is offered meanwhile.
     scrubbing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -74,20 +66,12 @@ impl Exporter {
             tasks,
             offered: Leases::default(),
             active: Leases::default(),
-            arriving: Mutex::default(),
-            last_relay: Mutex::default(),
             scrubbing: Arc::default(),
         }
     }
 
     /// Takes the place of any earlier export for `caller`.
     pub async fn start(&self, caller: &str, with_voter_part: bool) -> Result<Offer, Error> {
-        if let Some((relay, offer)) = self.arriving().filter(|_| !with_voter_part) {
-            self.make_room(caller)?;
-            let (id, next) = (self.tasks.random(), end_of_offer(&offer)?);
-            self.renew(caller, Arc::new(Offered { id, files: Files::Relayed(relay), next }));
-            return Ok(Offer { id, ..offer });
-        }
         if self.scrubbing.try_lock().is_err() {
             return Err(Error::unavailable("the peer is checking its files for damage"));
         }
@@ -111,13 +95,17 @@ impl Exporter {
         self.pins.renew(caller, held.max(log.range().start), KEEP_TIME);
 
         let machine = applier.machine();
-        let exported = self.workers.run(move || Ok((machine.export(with_voter_part)?, gate))).await;
-        let ((index, export), _gate) = exported.map_err(Error::unavailable)?;
+        let pin = move || {
+            let (index, export) = machine.export(with_voter_part)?;
+            Ok((index, export.identity()?, export, gate))
+        };
+        let (index, root, export, _gate) = self.workers.run(pin).await.map_err(Error::unavailable)?;
         let next = end_of(index).min(log.progress().committed);
         let base = log.position(next).ok_or_else(|| Error::unavailable("the peer's log has moved on"))?;
         let (id, files) = (self.tasks.random(), export.listing());
-        self.renew(caller, Arc::new(Offered { id, files: Files::Own(export.into()), next }));
-        Ok(Offer { id, files, base: (&base).into(), lineage: log.manifest().lineage })
+        self.renew(caller, Arc::new(Offered { id, export, next }));
+        self.pins.renew(caller, next, KEEP_TIME);
+        Ok(Offer { id, files, base: (&base).into(), lineage: log.manifest().lineage, root: Some(root) })
     }
 
     fn make_room(&self, caller: &str) -> Result<(), Error> {
@@ -133,68 +121,62 @@ impl Exporter {
         self.active.names()
     }
 
-    fn arriving(&self) -> Option<(Arc<Relay>, Offer)> {
-        self.arriving.lock().clone()
-    }
-
-    pub fn relayed_incarnation(&self) -> Option<u64> {
-        self.arriving.lock().as_ref().and_then(|(_, offer)| offer.lineage.incarnation())
-    }
-
-    /// Offers others the copy that this node is receiving, until the result is dropped.
-    pub fn relay(&self, relay: Relay, offer: Offer) -> impl Drop {
-        struct Withdrawal<'a>(&'a Exporter);
-        impl Drop for Withdrawal<'_> {
-            fn drop(&mut self) {
-                *self.0.arriving.lock() = None;
-            }
-        }
-        let relay = Arc::new(relay);
-        *self.last_relay.lock() = Arc::downgrade(&relay);
-        *self.arriving.lock() = Some((relay, offer));
-        Withdrawal(self)
-    }
-
-    /// Once this returns, the staged files may be written over.
-    pub async fn close_relay(&self) -> io::Result<()> {
-        let Some(relay) = self.last_relay.lock().upgrade() else { return Ok(()) };
-        let close = move || {
-            relay.close();
-            Ok(())
-        };
-        self.workers.run(close).await
-    }
-
     fn renew(&self, caller: &str, offered: Arc<Offered>) {
         self.active.renew(caller, (), IDLE_TIME);
-        self.pins.renew(caller, offered.next, KEEP_TIME);
         self.offered.renew(caller, offered, KEEP_TIME);
     }
 
     /// `Refused` means that this export will never give the piece.
     pub async fn piece(&self, caller: &str, id: u64, wanted: Wanted) -> Result<Piece, Error> {
-        let offered = self.offered.current().remove(caller).filter(|offered| offered.id == id);
-        let offered = offered.ok_or_else(|| Error::refused("the peer no longer has that export"))?;
-        self.renew(caller, offered.clone());
-        let piece = match &offered.files {
-            Files::Own(export) => {
-                let export = export.clone();
-                let piece = self.workers.run(move || export.piece(wanted)).await;
-                piece.inspect_err(|error| self.scrub(error))
-            }
-            Files::Relayed(relay) => relay.piece(&self.workers, wanted).await,
-        };
-        piece.map_err(Error::refused)
+        let offered = self.resume(caller, id)?;
+        self.pins.renew(caller, offered.next, KEEP_TIME);
+        self.serve(move || offered.export.piece(wanted)).await
     }
 
-    /// The receiver has found its copy damaged. One that was only passed on is checked here when it has arrived.
+    /// The same, but no log is kept for it.
+    pub async fn read(&self, caller: &str, id: u64, wanted: Wanted) -> Result<Sealed, Error> {
+        let offered = self.resume(caller, id)?;
+        self.serve(move || offered.export.sealed_piece(wanted)).await
+    }
+
+    /// For [`DirectReads`](crate::host::DirectReads). It runs on another node's clock, and so reads none.
+    pub fn read_in_place(&self, caller: &str, id: u64, wanted: Wanted) -> Result<Sealed, Error> {
+        self.find(caller, id)?.export.sealed_piece(wanted).map_err(Error::refused)
+    }
+
+    fn find(&self, caller: &str, id: u64) -> Result<Arc<Offered>, Error> {
+        self.offered
+            .last(caller)
+            .filter(|offered| offered.id == id)
+            .ok_or_else(|| Error::refused(EXPORT_ENDED))
+    }
+
+    fn resume(&self, caller: &str, id: u64) -> Result<Arc<Offered>, Error> {
+        self.find(caller, id).inspect(|offered| self.renew(caller, offered.clone()))
+    }
+
+    async fn serve<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.workers.run(read).await.map_err(|error| {
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+            if !cause.is_some_and(bucketsync_disk::Error::is_unfilled) {
+                self.scrub(&error);
+            }
+            Error::refused(error)
+        })
+    }
+
     pub fn note_damage(&self, caller: &str) {
-        if self.offered.current().get(caller).is_none_or(|offered| matches!(offered.files, Files::Own(_))) {
-            self.scrub(format!("{caller} found its copy damaged"));
-        }
+        self.scrub(format!("{caller} found its copy damaged"));
     }
 
     fn scrub(&self, reason: impl std::fmt::Display) {
+        if self.lifecycle.fill().is_some() {
+            // It ends with a scrub.
+            return;
+        }
         let Ok(scrubbing) = self.scrubbing.clone().try_lock_owned() else { return };
         tracing::warn!("checking this node's files, since a peer could not copy them: {reason}");
         let machine = self.storage.applier().machine();

@@ -1,5 +1,5 @@
 //! The receiving side. The machine is given up only once the whole copy is on this node's disk and has been checked,
-//! unless the disk cannot hold both.
+//! unless the disk cannot hold both, or the copy is a [fill](super::fill).
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -13,22 +13,23 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::backoff::Backoff;
 use super::export::Exporter;
+use super::fill::Filling;
 use super::progress::Progress;
 use crate::consensus::phase::Lifecycle;
-use crate::host::Workers;
+use crate::host::{DirectReads, Workers};
 use crate::identity::NodeIdentity;
 use crate::log::{Contents, Manifest};
 use crate::peer::{Offer, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::storage::Storage;
 use crate::storage::sync_state::SyncState;
-use crate::tasks::until;
+use crate::tasks::{Tasks, until};
 use crate::{Error, Tuning};
 
 const RETRY: Duration = Duration::from_millis(500);
 const DECLINED_RETRY: Duration = Duration::from_millis(100);
 /// A sender that is cut off is waited for as long as the copy has taken so far, since starting again from another
 /// would cost that much, but for no longer than this.
-const MAX_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const MAX_PATIENCE: Duration = Duration::from_secs(60);
 const REMINDER_GAP: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,14 +52,30 @@ pub struct Importer {
     /// Held while the staged files are in use.
     pub staging: Mutex<()>,
     pub backoff: Backoff,
+    pub tasks: Tasks,
+    pub direct_reads: Option<Arc<dyn DirectReads>>,
+    pub filling: parking_lot::Mutex<Option<Arc<Filling>>>,
 }
 
 /// Why a copy was not taken.
-enum Fault {
+pub(super) enum Fault {
     Sender(Error),
     /// The files are not what their writer wrote.
     Damage(io::Error),
     Local(io::Error),
+}
+
+impl Fault {
+    pub fn of<E>(interruption: Interruption<E>, convert: impl FnOnce(E) -> Error) -> Self {
+        match interruption {
+            Interruption::Sender(error) => Self::Sender(convert(error)),
+            Interruption::Local(error) => Self::Local(error),
+        }
+    }
+
+    pub fn of_check(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::InvalidData { Self::Damage(error) } else { Self::Local(error) }
+    }
 }
 
 impl fmt::Display for Fault {
@@ -77,25 +94,17 @@ impl Importer {
     /// Replaces the machine and the log with a copy from `source`, if its offer `is_wanted`. An error is a failure of the
     /// local log.
     pub async fn fetch(
-        &self,
+        self: &Arc<Self>,
         source: &str,
         contents: Contents,
         is_wanted: impl Fn(&Offer) -> bool,
     ) -> io::Result<Fetched> {
         self.sync_state.set(false);
+        self.stop_fill(false).await?;
         let (_staging, caller) = (self.staging.lock().await, self.identity.label());
         let copied =
             match timeout(self.backoff.patience(), self.ask_for_offer(source, &caller, contents)).await {
-                Ok(Ok(offer)) if is_wanted(&offer) => {
-                    self.lifecycle.wait_for(format!("a copy of the data from {source}"));
-                    let total_bytes = offer.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-                    let progress = parking_lot::Mutex::new(Progress::new(total_bytes));
-                    tokio::select! {
-                        biased;
-                        copied = self.take(source, &caller, offer, contents, &progress) => copied?,
-                        never = self.show(&progress) => match never {},
-                    }
-                }
+                Ok(Ok(offer)) if is_wanted(&offer) => self.take(source, &caller, offer, contents).await?,
                 Ok(Ok(_)) => {
                     Err(Fault::Sender(Error::unavailable("the peer is in another incarnation, or behind")))
                 }
@@ -108,21 +117,34 @@ impl Importer {
                 }
                 Err(_) => Err(Fault::Sender(self.give_up())),
             };
-        let end = Request::EndCopy { caller, is_damaged: matches!(copied, Err(Fault::Damage(_))) };
+        let Err(fault) = copied else { return Ok(Fetched::Copied) };
+        if matches!(fault, Fault::Local(_) | Fault::Damage(_)) {
+            // The disk may be full, and the machine needs the room.
+            let _ = self.remove_staged().await;
+        }
+        self.end_copy(source, &caller, matches!(fault, Fault::Damage(_))).await;
+        self.note_fault(source, &fault);
+        sleep(RETRY).await;
+        Ok(Fetched::Failed)
+    }
+
+    pub(super) async fn end_copy(&self, source: &str, caller: &str, is_damaged: bool) {
+        let end = Request::EndCopy { caller: caller.to_owned(), is_damaged };
         let _ = timeout(RETRY, self.peers.call(source, TrafficClass::Copy, end)).await;
         self.peers.hang_up(source, TrafficClass::Copy);
-        let Err(fault) = copied else {
-            tracing::info!(source, index = self.storage.applier().end(), "copied the data");
-            self.backoff.note_success();
-            return Ok(Fetched::Copied);
-        };
+        self.peers.hang_up(source, TrafficClass::Read);
+    }
+
+    pub(super) fn note_fault(&self, source: &str, fault: &Fault) {
         tracing::warn!(source, error = %fault, "could not copy the data; will try again");
         *self.backoff.last_failure.lock() = Some(fault.to_string());
         if !matches!(fault, Fault::Local(_)) {
             self.backoff.note_failure(source);
         }
-        sleep(RETRY).await;
-        Ok(Fetched::Failed)
+    }
+
+    pub(super) fn pace(&self) -> Pace {
+        Pace { piece_bytes: self.tuning.batch_bytes as u32, depth: self.tuning.copy_depth }
     }
 
     async fn show(&self, progress: &parking_lot::Mutex<Progress>) -> Infallible {
@@ -132,7 +154,7 @@ impl Importer {
         }
     }
 
-    fn give_up(&self) -> Error {
+    pub(super) fn give_up(&self) -> Error {
         self.backoff.note_timeout();
         Error::refused("the peer has sent nothing for too long")
     }
@@ -146,20 +168,54 @@ impl Importer {
         }
     }
 
-    /// Downloads, checks and imports one export.
     async fn take(
-        &self,
+        self: &Arc<Self>,
         source: &str,
         caller: &str,
         offer: Offer,
         contents: Contents,
-        progress: &parking_lot::Mutex<Progress>,
     ) -> io::Result<Result<(), Fault>> {
-        let Offer { id, files, base, lineage } = offer.clone();
-        let manifest = match base.try_into() {
-            Ok(base) => Manifest { base, lineage, contents },
+        let manifest = match offer.base.clone().try_into() {
+            Ok(base) => Manifest { base, lineage: offer.lineage.clone(), contents },
             Err(error) => return Ok(Err(Fault::Sender(Error::unavailable(error)))),
         };
+        self.lifecycle.wait_for(format!("a copy of the data from {source}"));
+        let total_bytes = offer.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+        self.make_room(&offer.files).await?;
+        let may_fill = contents == Contents::SharedOnly && total_bytes >= self.tuning.fill_from_bytes;
+        if let Some(root) = offer.root.filter(|_| may_fill) {
+            // The node would serve until the disk was full, and then begin again.
+            return match self.lacking_bytes(&offer.files).await {
+                0 => self.fill(source, caller, (&offer, root), manifest).await,
+                bytes => {
+                    let why = format!("this node's disk needs {} MB more room", bytes.div_ceil(1_000_000));
+                    Ok(Err(Fault::Local(io::Error::new(io::ErrorKind::StorageFull, why))))
+                }
+            };
+        }
+        let progress = parking_lot::Mutex::new(Progress::new(total_bytes));
+        let copied = tokio::select! {
+            biased;
+            copied = self.take_whole(source, caller, &offer, manifest, &progress) => copied?,
+            never = self.show(&progress) => match never {},
+        };
+        if copied.is_ok() {
+            self.end_copy(source, caller, false).await;
+            tracing::info!(source, index = self.storage.applier().end(), "copied the data");
+            self.backoff.note_success();
+        }
+        Ok(copied)
+    }
+
+    /// Downloads, checks and imports one export.
+    async fn take_whole(
+        &self,
+        source: &str,
+        caller: &str,
+        &Offer { id, ref files, .. }: &Offer,
+        manifest: Manifest,
+        progress: &parking_lot::Mutex<Progress>,
+    ) -> io::Result<Result<(), Fault>> {
         let fetch = async |wanted: Wanted| {
             progress.lock().awaited += 1;
             let request = Request::Piece { caller: caller.to_owned(), offer: id, wanted };
@@ -192,34 +248,32 @@ impl Importer {
             }
         };
 
-        self.make_room(&files).await?;
-        let downloaded = self.download(source, offer, contents, fetch).await;
-        progress.lock().has_arrived = downloaded.is_ok();
-        let outcome = match downloaded {
-            Ok(()) => tokio::select! {
-                biased;
-                outcome = self.check_and_import(manifest) => outcome?,
-                () = keep_asking => unreachable!("it loops"),
-            },
-            failure => failure,
-        };
-        if matches!(outcome, Err(Fault::Local(_) | Fault::Damage(_))) {
-            // The disk may be full, and the machine needs the room.
-            let _ = self.remove_staged().await;
+        if let Err(fault) = self.download(source, files, fetch).await {
+            return Ok(Err(fault));
         }
-        Ok(outcome)
+        progress.lock().has_arrived = true;
+        tokio::select! {
+            biased;
+            outcome = self.check_and_import(manifest) => outcome,
+            () = keep_asking => unreachable!("it loops"),
+        }
+    }
+
+    async fn lacking_bytes(&self, files: &[Listed]) -> u64 {
+        let (machine, files) = (self.storage.applier().machine(), files.to_vec());
+        self.workers
+            .run(move || Download::lacking_bytes(&files, |part| machine.staging(part)))
+            .await
+            .unwrap_or(0)
     }
 
     /// Deletes the backlog, and the machine too if the disk cannot hold the copy beside it. A voter's data goes only if that is enough.
     async fn make_room(&self, files: &[Listed]) -> io::Result<()> {
         self.storage.log().trim_backlog(|_, _| false).await?;
-        let (machine, files) = (self.storage.applier().machine(), files.to_vec());
+        let (machine, lacking) = (self.storage.applier().machine(), self.lacking_bytes(files).await);
         let is_dear =
             self.storage.log().contents() == Contents::Whole && self.storage.applier().machine_end() > 0;
-        let is_in_the_way = move || {
-            let lacking = Download::lacking_bytes(&files, |part| machine.staging(part))?;
-            Ok(lacking > 0 && (!is_dear || lacking <= machine.disk_bytes()))
-        };
+        let is_in_the_way = move || Ok(lacking > 0 && (!is_dear || lacking <= machine.disk_bytes()));
         if !self.workers.run(is_in_the_way).await.unwrap_or(false) {
             return Ok(());
         }
@@ -233,21 +287,13 @@ impl Importer {
     async fn download<F: Future<Output = Result<Piece, Error>>>(
         &self,
         source: &str,
-        offer: Offer,
-        contents: Contents,
+        files: &[Listed],
         fetch: impl Fn(Wanted) -> F,
     ) -> Result<(), Fault> {
-        let pace = Pace { piece_bytes: self.tuning.batch_bytes as u32, depth: self.tuning.copy_depth };
-        let (machine, files) = (self.storage.applier().machine(), offer.files.clone());
+        let (machine, files, pace) = (self.storage.applier().machine(), files.to_vec(), self.pace());
         let prepare = move || Download::prepare(&files, pace, |part| machine.staging(part));
-        self.exporter.close_relay().await.map_err(Fault::Local)?;
         let download = self.workers.run(prepare).await.map_err(Fault::Local)?;
-        let is_for_replicas = contents == Contents::SharedOnly;
-        let _relay = is_for_replicas.then(|| self.exporter.relay(download.relay(), offer));
-        self.persist(download, source, fetch).await.map_err(|interruption| match interruption {
-            Interruption::Sender(error) => Fault::Sender(error),
-            Interruption::Local(error) => Fault::Local(error),
-        })
+        self.persist(download, source, fetch).await.map_err(|it| Fault::of(it, |error| error))
     }
 
     /// Runs the download, and runs it again after a cut.
@@ -284,22 +330,10 @@ impl Importer {
         let (applier, with_voter_part) =
             (self.storage.applier().clone(), manifest.contents == Contents::Whole);
         let machine = applier.machine();
-        match self.workers.run(move || machine.scrub_staged(with_voter_part)).await {
-            Ok(()) => {}
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Err(Fault::Damage(error))),
-            Err(error) => return Ok(Err(Fault::Local(error))),
+        if let Err(error) = self.workers.run(move || machine.scrub_staged(with_voter_part)).await {
+            return Ok(Err(Fault::of_check(error)));
         }
-        let paused = self.storage.applier().pause().await;
-        self.storage.discard(&paused).await?;
-        let import = move || {
-            let imported = applier.machine().import(with_voter_part);
-            applier.locate_machine();
-            Ok((imported, paused))
-        };
-        match self.workers.run(import).await? {
-            (Ok(()), paused) => self.storage.adopt_copy(&paused, manifest).await.map(Ok),
-            (Err(error), _) => Ok(Err(Fault::Local(error))),
-        }
+        Ok(self.storage.import(&self.workers, manifest).await?.map_err(Fault::Local))
     }
 
     /// Removes what an unfinished copy has left. Waits for any copy that is under way.

@@ -2,7 +2,9 @@
 
 mod backoff;
 mod export;
+mod fill;
 mod import;
+mod peer_source;
 mod progress;
 
 pub use export::{Exporter, MAX_COPIES, end_of_offer};

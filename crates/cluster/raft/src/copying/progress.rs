@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A copy that has not moved for this long is called stalled.
-const STALLED: Duration = Duration::from_secs(3);
+pub const STALLED: Duration = Duration::from_secs(3);
 
 pub struct Progress {
     total_bytes: u64,

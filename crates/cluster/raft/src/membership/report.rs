@@ -92,6 +92,7 @@ impl Reporter {
     }
 
     pub fn details(&self) -> Details {
+        let status = self.status();
         Details {
             first: self.storage.log().first_retained(),
             is_in_sync: self.sync_state.is_in_sync(),
@@ -99,10 +100,11 @@ impl Reporter {
             callers: self.callers(),
             downstream: self.feeder.downstream(),
             receivers: self.exporter.receivers(),
-            relays: self.exporter.relayed_incarnation(),
+            log_bytes: status.log_bytes,
+            is_filling: status.fill.is_some(),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
             revision: REVISION,
-            status: Display::of(&self.status()),
+            status: Display::of(&status),
         }
     }
 
@@ -132,6 +134,7 @@ impl Reporter {
             upstream,
             waiting_for: self.lifecycle.waiting_for(),
             snapshots_received: self.storage.copies(),
+            fill: self.lifecycle.fill(),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bucketsync_log::format::{EntryRecord, Position};
 use bucketsync_recovery::{Admission, Lineage, Report};
-use bucketsync_transfer::{Listed, Piece, Wanted};
+use bucketsync_transfer::{Identity, Listed, Piece, Sealed, Wanted};
 use bucketsync_transport::codec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,12 @@ pub enum Request {
         offer: u64,
         wanted: Wanted,
     },
+    /// As `Piece`, from a receiver that already uses the files, and follows the log by itself.
+    Read {
+        caller: String,
+        offer: u64,
+        wanted: Wanted,
+    },
     EndCopy {
         caller: String,
         /// The files that arrived failed their checks.
@@ -127,6 +133,7 @@ impl Request {
             | Self::CatchUp(CatchUp { caller, .. })
             | Self::StartCopy { caller, .. }
             | Self::Piece { caller, .. }
+            | Self::Read { caller, .. }
             | Self::EndCopy { caller, .. }
             | Self::Gossip { caller, .. } => Some(caller),
             Self::Ask { .. } | Self::Change(_) | Self::Replicas { .. } => None,
@@ -157,6 +164,7 @@ pub enum Reply {
     },
     Offer(Box<Offer>),
     Piece(Piece),
+    Read(Sealed),
     Answer(Bytes),
     Done,
     Gossip(Vec<Rumour>),
@@ -184,9 +192,12 @@ pub struct Details {
     /// The nodes to which it is sending copies.
     #[serde(default)]
     pub receivers: Vec<String>,
-    /// The incarnation of a copy that it is receiving, and can pass on.
+    /// The size of its log and backlog.
     #[serde(default)]
-    pub relays: Option<u64>,
+    pub log_bytes: u64,
+    /// Its own files are still arriving.
+    #[serde(default)]
+    pub is_filling: bool,
     /// Its clock, since 1970.
     #[serde(default)]
     pub date: Option<Duration>,
@@ -253,6 +264,9 @@ pub struct Offer {
     pub files: Vec<Listed>,
     pub base: Position,
     pub lineage: Lineage,
+    /// Given by a sender that answers [`Request::Read`].
+    #[serde(default)]
+    pub root: Option<Identity>,
 }
 
 /// A change of voters.

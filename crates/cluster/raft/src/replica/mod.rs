@@ -8,7 +8,7 @@ mod peer_selection;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -57,8 +57,6 @@ pub struct Replica {
 /// What earlier attempts have taught.
 #[derive(Default)]
 pub struct FeederAttempts {
-    /// Two relays could otherwise keep trying each other.
-    relay_has_failed: AtomicBool,
     /// Surveys in a row whose good feeders all refused.
     refusals: AtomicU32,
     late_feeders: Leases<()>,
@@ -96,7 +94,11 @@ impl Replica {
         let conform = || self.storage.conform(&leader.lineage, Contents::SharedOnly);
         let late = self.attempts.late_feeders.names();
         let feeders = || peer_selection::feeders(&name, &peers, log.range().end, &late);
-        if !conform().await? || feeders().is_empty() {
+        // A log may reach back to the first entry, but only a fill lets an empty node serve at once.
+        let is_long =
+            |peer: &Peer| answers.details[peer.name].log_bytes > self.importer.tuning.fill_from_bytes;
+        let is_new = || log.range().end == 0 && self.storage.copies() == 0;
+        if !conform().await? || feeders().iter().all(|peer| is_new() && is_long(peer)) {
             // A copy takes long enough for the survey to go out of date.
             return self.copy(&name, &peers, leader.lineage.history()).await;
         }
@@ -159,8 +161,7 @@ impl Replica {
     }
 
     async fn copy(&self, name: &str, peers: &[Peer<'_>], history: Option<u64>) -> io::Result<()> {
-        let trusts_relays = !self.attempts.relay_has_failed.load(Relaxed);
-        let sources = peer_selection::sources(name, peers, trusts_relays, &self.importer.backoff.shunned());
+        let sources = peer_selection::sources(name, peers, &self.importer.backoff.shunned());
         if sources.is_empty() {
             self.lifecycle.wait_for("a peer with room to send a copy of the data".to_owned());
             sleep(4 * RETRY).await;
@@ -171,8 +172,6 @@ impl Replica {
                 .fetch(source.name, Contents::SharedOnly, |it| it.lineage.history() == history)
                 .await?;
             if outcome != Fetched::Declined {
-                let is_relay = source.path.is_none();
-                self.attempts.relay_has_failed.store(outcome == Fetched::Failed && is_relay, Relaxed);
                 break;
             }
         }

@@ -16,8 +16,10 @@ pub struct Peer<'a> {
     pub is_leader: bool,
     /// It is fed, but out of sync, as when its disk hangs.
     pub is_stalled: bool,
-    /// The nodes through which it is fed. `None` if it has only a copy that is still arriving.
-    pub path: Option<&'a [String]>,
+    /// Its own files are still arriving.
+    pub is_filling: bool,
+    /// The nodes through which it is fed.
+    pub path: &'a [String],
     /// The entries in its log.
     pub log: std::ops::Range<u64>,
     /// How many others it feeds, and how many it sends copies to.
@@ -32,11 +34,12 @@ pub fn peers<'a>(own: &str, answers: &'a Answers, incarnation: u64) -> Vec<Peer<
     for (name, report) in answers.survey.reports.iter().filter(|(_, it)| it.process != answers.own.process) {
         let details = &answers.details[name];
         let path = details.path.as_deref().filter(|_| report.lineage.incarnation() == Some(incarnation));
-        if path.map_or(details.relays == Some(incarnation), |path| others(path) == path.len()) {
+        if let Some(path) = path.filter(|path| others(path) == path.len()) {
             peers.push(Peer {
                 name,
                 is_leader: matches!(report.state, State::Voting { is_leader: true, .. }),
-                is_stalled: path.is_some() && !details.is_in_sync,
+                is_stalled: !details.is_in_sync,
+                is_filling: details.is_filling,
                 path,
                 log: details.first..report.last.map_or(0, |last| last.index + 1),
                 feeds: others(&details.downstream),
@@ -54,31 +57,25 @@ fn preference(own: &str, peer: &Peer) -> u64 {
 
 /// The nodes with room to send a copy, best first. The leader is spared while any other has the data, unless those are
 /// stalled or `shunned`.
-pub fn sources<'a>(
-    own: &str,
-    peers: &[Peer<'a>],
-    trusts_relays: bool,
-    shunned: &BTreeSet<String>,
-) -> Vec<Peer<'a>> {
+pub fn sources<'a>(own: &str, peers: &[Peer<'a>], shunned: &BTreeSet<String>) -> Vec<Peer<'a>> {
     let is_doubtful = |peer: &Peer| peer.is_stalled || shunned.contains(peer.name);
-    let spares_leader = peers.iter().any(|peer| peer.path.is_some() && !peer.is_leader && !is_doubtful(peer));
-    let has_sound_peer = peers.iter().any(|peer| peer.path.is_some() && !is_doubtful(peer));
+    let spares_leader = peers.iter().any(|peer| !peer.is_filling && !peer.is_leader && !is_doubtful(peer));
+    let has_sound_peer = peers.iter().any(|peer| !peer.is_filling && !is_doubtful(peer));
     let is_fit = |peer: &&Peer| {
         peer.copies < MAX_COPIES
             && !(peer.is_leader && spares_leader)
             && !(has_sound_peer && is_doubtful(peer))
-            && (trusts_relays || peer.path.is_some())
     };
     let mut sources: Vec<_> = peers.iter().filter(is_fit).cloned().collect();
     sources.sort_by_key(|peer| {
-        (peer.is_stalled, shunned.contains(peer.name), peer.path.is_none(), preference(own, peer))
+        (peer.is_stalled, shunned.contains(peer.name), peer.is_filling, preference(own, peer))
     });
     sources
 }
 
 impl Peer<'_> {
     fn is_fed_through(&self, names: &BTreeSet<String>) -> bool {
-        names.contains(self.name) || self.path.into_iter().flatten().any(|name| names.contains(name))
+        names.contains(self.name) || self.path.iter().any(|name| names.contains(name))
     }
 
     /// Whether it can take one more replica at no cost to the leader, and with none of the `late` feeders above it.
@@ -89,10 +86,10 @@ impl Peer<'_> {
 
 /// The nodes whose logs have the entry `next`, best first: with room, not the leader, not late, and near a voter.
 pub fn feeders<'a>(own: &str, peers: &[Peer<'a>], next: u64, late: &BTreeSet<String>) -> Vec<Peer<'a>> {
-    let can_feed = |peer: &&Peer| peer.path.is_some() && peer.log.start <= next;
+    let can_feed = |peer: &&Peer| peer.log.start <= next;
     let mut feeders: Vec<_> = peers.iter().filter(can_feed).cloned().collect();
     feeders.sort_by_key(|peer| {
-        let depth = peer.path.map(<[_]>::len);
+        let depth = peer.path.len();
         (peer.feeds >= FAN_OUT, peer.is_leader, peer.is_fed_through(late), depth, preference(own, peer))
     });
     feeders
@@ -103,7 +100,7 @@ mod tests {
     use super::*;
 
     fn whole(name: &str) -> Peer<'_> {
-        Peer { name, path: Some(&[]), log: 10..20, ..Peer::default() }
+        Peer { name, log: 10..20, ..Peer::default() }
     }
 
     fn names(peers: Vec<Peer>) -> String {
@@ -112,15 +109,15 @@ mod tests {
 
     #[test]
     fn a_copy_comes_from_a_node_with_room_and_from_the_leader_only_if_no_other_has_the_data() {
-        let sources = |own, peers, trusts_relays| sources(own, peers, trusts_relays, &BTreeSet::new());
+        let sources = |own, peers| sources(own, peers, &BTreeSet::new());
         let leader = Peer { is_leader: true, ..whole("l") };
-        let (busy, relay) = (Peer { copies: MAX_COPIES, ..whole("b") }, Peer { path: None, ..whole("r") });
-        let all = [relay.clone(), leader.clone(), busy, whole("w")];
-        assert_eq!(names(sources("me", &all, true)), "wr");
-        assert_eq!(names(sources("me", &all, false)), "w");
-        assert_eq!(names(sources("me", &all[..3], false)), "");
-        let two = [relay, leader];
-        assert_eq!(names(sources("me", &two, true)), "lr");
+        let (busy, filling) =
+            (Peer { copies: MAX_COPIES, ..whole("b") }, Peer { is_filling: true, ..whole("r") });
+        let all = [filling.clone(), leader.clone(), busy, whole("w")];
+        assert_eq!(names(sources("me", &all)), "wr");
+        assert_eq!(names(sources("me", &all[..3])), "r");
+        let two = [filling, leader];
+        assert_eq!(names(sources("me", &two)), "lr");
     }
 
     #[test]
@@ -128,8 +125,8 @@ mod tests {
         let all =
             [Peer { is_stalled: true, ..whole("s") }, whole("f"), Peer { is_leader: true, ..whole("l") }];
         let shunned = ["f".to_owned()].into();
-        assert_eq!(names(sources("me", &all, true, &shunned)), "l");
-        assert_eq!(names(sources("me", &all[..2], true, &shunned)), "fs");
+        assert_eq!(names(sources("me", &all, &shunned)), "l");
+        assert_eq!(names(sources("me", &all[..2], &shunned)), "fs");
     }
 
     #[test]
@@ -139,10 +136,9 @@ mod tests {
             Peer { feeds: FAN_OUT, ..whole("f") },
             Peer { is_leader: true, ..whole("l") },
             whole("s"),
-            Peer { path: Some(&paths[0]), ..whole("t") },
-            Peer { path: Some(&paths[1]), ..whole("g") },
+            Peer { path: &paths[0], ..whole("t") },
+            Peer { path: &paths[1], ..whole("g") },
             Peer { log: 16..20, ..whole("x") },
-            Peer { path: None, ..whole("r") },
         ];
         let late = ["s".to_owned()].into();
         assert_eq!(names(feeders("me", &all, 15, &late)), "gstlf");

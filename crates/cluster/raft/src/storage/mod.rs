@@ -55,6 +55,10 @@ impl Storage {
         }
     }
 
+    pub fn wants_refill(&self) -> bool {
+        *self.wants_refill.borrow()
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.log.fault().borrow().is_some() || *self.wants_refill.borrow()
     }

@@ -88,6 +88,8 @@ async fn a_copy_that_outlasts_the_log_is_taken_only_once() {
     backlog_is_gone(&nodes, 0).await;
 
     let bytes = nodes.nodes[0].list.export(false).unwrap().1.listing()[0].bytes;
+    // It is taken whole, as a voter's is.
+    nodes.tuning.fill_from_bytes = u64::MAX;
     nodes.nodes[1].list.scrub_hangs.store(true, SeqCst);
     nodes.routes(1).received.store(0, SeqCst);
     nodes.start(1);

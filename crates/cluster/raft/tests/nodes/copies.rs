@@ -48,33 +48,6 @@ async fn a_copy_goes_on_after_its_receiver_has_restarted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replicas_that_start_together_pass_a_copy_on_while_it_arrives() {
-    let mut nodes = Nodes::new(3, 9).routed();
-    (0..3).for_each(|at| nodes.start(at));
-    nodes.write(4000).await;
-    nodes.write_past_the_log().await;
-    let leader = nodes.leader().await.0;
-    // No copy can end, so those that the voters have no room for must come from other receivers.
-    let bytes = nodes.nodes[leader].list.export(false).unwrap().1.listing()[0].bytes;
-    for at in 3..12 {
-        nodes.routes(at).pauses_at.store(bytes / 2, SeqCst);
-        nodes.start(at);
-    }
-    let has_begun = |at| nodes.routes(at).received.load(SeqCst) > bytes / 4;
-    let source = |at| {
-        let reason = nodes.at(at).status().waiting_for?;
-        Some(reason.strip_prefix("a copy of the data from ")?.split_once(": ")?.0.to_owned())
-    };
-    let sources = || (3..12).map(|at| source(at).filter(|_| has_begun(at))).collect::<Option<Vec<_>>>();
-    let sources = eventually("every copy to begin", sources).await;
-    assert!(!sources.contains(&nodes.nodes[leader].name), "{sources:?}");
-    (3..12).for_each(|at| nodes.routes(at).pauses_at.store(0, SeqCst));
-    nodes.write(20).await;
-    nodes.agree().await;
-    assert!((3..12).all(|at| nodes.at(at).status().snapshots_received == 1));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn the_status_names_a_copy_that_has_stalled() {
     let (mut nodes, at, bytes) = emptied().await;
     nodes.routes(at).pauses_at.store(bytes / 2, SeqCst);

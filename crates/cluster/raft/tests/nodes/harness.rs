@@ -10,7 +10,7 @@ use std::time::Duration;
 use bucketsync_cluster::Export;
 use bucketsync_cluster::host::Host;
 use bucketsync_cluster::{Cluster, Entry, Leader, Machine, MemoryWitness, Options, Peering, Role, Tuning};
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, Staging};
 use bucketsync_log::Threads;
 use bucketsync_transport::Tcp;
 use bytes::Bytes;
@@ -28,7 +28,7 @@ type Items = Vec<(u64, Bytes, Bytes)>;
 pub struct List {
     items: Mutex<Items>,
     durable: Mutex<u64>,
-    staging: Arc<OnceLock<TempDir>>,
+    staging: Arc<OnceLock<(Dir, TempDir)>>,
     /// `apply` does not return while this is set.
     pub hangs: AtomicBool,
     /// Nor does `export` while this is.
@@ -52,6 +52,11 @@ impl List {
             size: self.size.clone(),
             ..Self::default()
         })
+    }
+
+    fn staged(&self) -> Staging {
+        let create = || TempDir::new().map(|temp| (Dir::existing(temp.path()), temp)).unwrap();
+        Staging::within(&self.staging.get_or_init(create).0)
     }
 
     pub fn entries(&self) -> Vec<Entry> {
@@ -105,12 +110,11 @@ impl Machine for List {
         if self.is_cramped.load(Ordering::SeqCst) && self.applied() > 0 {
             return Ok(Dir::on(Arc::new(FullDisk), "/full"));
         }
-        Ok(Dir::existing(self.staging.get_or_init(|| TempDir::new().unwrap()).path()))
+        Ok(self.staged().dir()?)
     }
 
     fn discard_staged(&self) -> io::Result<()> {
-        let staging = self.staging("list")?;
-        Ok(staging.list()?.iter().try_for_each(|name| staging.remove(name))?)
+        Ok(self.staged().discard()?)
     }
 
     fn scrub_staged(&self, _: bool) -> io::Result<()> {
@@ -121,7 +125,9 @@ impl Machine for List {
         Ok(())
     }
 
-    fn scrub(&self) {}
+    fn scrub(&self) -> bool {
+        true
+    }
 
     fn clear(&self) -> io::Result<()> {
         self.items.lock().clear();
@@ -144,6 +150,8 @@ pub const SMALL: Tuning = Tuning {
     cache_bytes: 4 << 10,
     batch_bytes: 4 << 10,
     copy_depth: 2,
+    fill_from_bytes: 8 << 10,
+    chunk_bytes: 1 << 10,
     name_wait: Duration::from_secs(1),
 };
 
@@ -251,6 +259,7 @@ impl Nodes {
                 let (dir, seed) = (Dir::create(&options.dir).unwrap(), rand::random());
                 Cluster::start_on(
                     Host {
+                        direct_reads: None,
                         dir,
                         network: Some(Arc::new(network)),
                         workers,

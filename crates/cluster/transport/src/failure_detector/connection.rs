@@ -37,7 +37,7 @@ impl ConnectionWatch {
         let mut signs = signs.lock();
         signs.heard = Some(now);
         // A copy gives way to other work, so its delays say little of the peer.
-        if now - since > self.class.keepalive() && self.class != TrafficClass::Copy {
+        if now - since > self.class.keepalive() && !self.class.is_bulk() {
             signs
                 .timing
                 .note_delay(self.detector.awake_since(since).saturating_sub(self.class.keepalive()), now);

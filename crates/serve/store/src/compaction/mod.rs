@@ -187,7 +187,10 @@ impl Compactor {
         let figures = std::array::from_fn(|at| {
             LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(parts, &version), &policy)
         });
-        if let Some(chosen) = next_merge(&figures, pressure.on(&version)) {
+        // Whatever reads the oldest runs would fetch them, only to write them again.
+        let is_filling = parts.files.dir.is_filling() && pressure != Pressure::ShortOfRoom;
+        let chosen = next_merge(&figures, pressure.on(&version));
+        if let Some(chosen) = chosen.filter(|chosen| !is_filling || chosen.first_run > 0) {
             let bytes: u64 = version.lanes[chosen.lane].runs[chosen.first_run..].iter().map(Run::bytes).sum();
             let mut merging = Merging::new(parts, &version, chosen, policy);
             if bytes <= parts.small_merge_bytes() {
@@ -203,10 +206,10 @@ impl Compactor {
             return Ok(if chosen.first_run == 0 { Work::FreedRoom } else { Work::Some });
         }
         drop(claims);
-        if heads::index_next(parts, &version)? {
+        if !is_filling && heads::index_next(parts, &version)? {
             return Ok(Work::Some);
         }
-        if is_paused || gives_way {
+        if is_paused || gives_way || is_filling {
             return Ok(Work::None);
         }
         if self.advance_sweep(parts, &version)? {

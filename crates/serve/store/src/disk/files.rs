@@ -13,6 +13,7 @@ use bytes::Bytes;
 use super::block::BlockCache;
 use super::paged::IndexMemory;
 use super::throttle::Throttle;
+use crate::Options;
 use crate::error::{At, Error, Result};
 use crate::read::KillCache;
 use crate::stats::Counters;
@@ -35,12 +36,13 @@ pub struct Files {
     /// Of the runs' head indexes, as of the last step of compaction.
     pub head_bytes: AtomicUsize,
     pub index_memory: IndexMemory,
+    pub tail_bytes: u64,
     last_number: AtomicU64,
     last_serial: AtomicU64,
 }
 
 impl Files {
-    pub fn new(dir: Dir, cache_bytes: u64) -> Arc<Self> {
+    pub fn new(dir: Dir, &Options { cache_bytes, tail_bytes, .. }: &Options) -> Arc<Self> {
         let (cache, kills) = (BlockCache::new(cache_bytes / 2), KillCache::new(cache_bytes / 2));
         let (counters, throttle, head_bytes, index_memory, last_number, last_serial) = Default::default();
         Arc::new(Self {
@@ -51,6 +53,7 @@ impl Files {
             throttle,
             head_bytes,
             index_memory,
+            tail_bytes,
             last_number,
             last_serial,
         })

@@ -26,8 +26,6 @@ pub const PAGE_WORDS: usize = 512;
 pub const PAGE_BYTES: usize = 8 * PAGE_WORDS;
 
 const MAGIC: [u8; 8] = *b"\xffoutline";
-/// The first read of a file. It holds the outline of a segment of the usual largest size, and all the pages of a small one.
-const TAIL_BYTES: u64 = 16 << 10;
 const READ_AHEAD_BYTES: u64 = 512 << 10;
 
 /// Some bytes of a file, and their CRC.
@@ -112,7 +110,7 @@ pub fn put_frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 }
 
 pub fn read_tail(file: &DataFile) -> Result<Bytes> {
-    let len = file.len.min(TAIL_BYTES);
+    let len = file.len.min(file.files.tail_bytes);
     file.read(file.len - len, len as usize, Urgency::Flush)
 }
 

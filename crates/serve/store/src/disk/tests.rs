@@ -170,7 +170,8 @@ fn a_damaged_record_is_refused_or_reads_within_its_bounds() {
 #[test]
 fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
     let home = TempDir::new().unwrap();
-    let files = Files::new(Dir::existing(&home), 1 << 20);
+    let files =
+        Files::new(Dir::existing(&home), &crate::Options { cache_bytes: 1 << 20, ..Default::default() });
     let mut writer = SegmentWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
     let keys = |group| (0..100).map(move |number| Key::new(Group(group), Affinity(2 * number)));
     let all: Vec<_> = [0, 16, 32].into_iter().flat_map(keys).collect();
@@ -198,7 +199,7 @@ fn a_group_shares_one_block_and_a_scan_begins_at_any_key() {
 
 /// A run of these buckets, opened with no cache.
 fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Segment {
-    let files = Files::new(Dir::existing(home), 0);
+    let files = Files::new(Dir::existing(home), &crate::Options { cache_bytes: 0, ..Default::default() });
     let mut writer = SegmentWriter::new(&files, Level::Bottom, Urgency::Flush).unwrap();
     for (key, name) in buckets {
         writer
