@@ -64,7 +64,8 @@ describe.each(CLIENTS)('$name', (client) => {
       const [{ user }, other] = [await source.user(6000), await source.user(1)];
       await syncedDevice(CLIENTS[0], other.user);
       const device = await newDevice(client, user);
-      await device.link.degrade({ cutAfter: 250_000 });
+      // An SDK discards what it has not stored when a link breaks, so the cut must not come with the first line.
+      await device.link.degrade({ cutAfter: 250_000, bytesPerSecond: 250_000 });
       await device.connect();
       // Each connection then aims at a later checkpoint, and so moves the bookmark.
       const hasSynced = async () => {
