@@ -9,6 +9,7 @@ mod id;
 mod op;
 mod period;
 mod sum;
+mod time;
 mod value;
 mod write_checkpoint;
 
@@ -19,6 +20,7 @@ pub use id::{Era, OpId, WireId};
 pub use op::{Change, Op, Replaced, Row, WireOp};
 pub use period::Period;
 pub use sum::{Checksum, Digest};
+pub use time::unix_micros;
 pub use value::Value;
 pub use write_checkpoint::{
     LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,

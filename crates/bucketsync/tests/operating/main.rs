@@ -26,6 +26,7 @@ mod stored_config;
 mod stored_mistakes;
 mod strays;
 mod support;
+mod time;
 mod trees_and_denials;
 mod upgrade;
 mod write_checkpoints;

@@ -26,6 +26,7 @@ pub struct Plan {
     /// What streams read from the token and the connection's parameters.
     pub(crate) inputs: Vec<Input>,
     pub(crate) queries: Queries,
+    pub(crate) reads_clock: bool,
 }
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
@@ -36,7 +37,7 @@ pub enum Revision {
     Original = 0,
     /// Follows PowerSync's editions.
     Editions = 1,
-    /// Adds joins at ingest, trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
+    /// Adds joins at ingest, time, trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
     /// as [`Revision::Editions`], which nodes of 0.3.0 can read.
     #[default]
     Current = 2,
@@ -75,6 +76,10 @@ impl Plan {
     /// The revision to store it with.
     pub fn revision(&self) -> Revision {
         self.revision
+    }
+
+    pub fn reads_clock(&self) -> bool {
+        self.reads_clock
     }
 
     pub fn warnings(&self) -> &[Diagnostic] {
@@ -135,6 +140,11 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// Whether its buckets can change with no write.
+    pub fn reads_clock(&self) -> bool {
+        self.selections.iter().any(Selection::reads_clock)
+    }
+
     /// Whether a denial reads it. A row that such a lookup lacks can give somebody more buckets.
     pub fn denies(&self) -> bool {
         self.selections.iter().any(|selection| selection.denies)

@@ -6,7 +6,7 @@ use bucketsync_model::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::Plan;
-use crate::expr::{Expr, Function, json};
+use crate::expr::{Clock, Expr, Function, json};
 use crate::plan::{Document, Input, Stream};
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
@@ -34,13 +34,18 @@ pub struct Asker {
 }
 
 impl Asker {
-    pub fn querier(&self, plan: &Plan) -> Querier {
+    /// `now` is as for [`Querier::set_time`].
+    pub fn querier(&self, plan: &Plan, now: i64) -> Querier {
         let subscriptions = self.subscriptions.iter().map(|(stream, parameters, priority)| Subscription {
             stream,
             parameters: Some(parameters),
             override_priority: priority.map(u32::from),
         });
-        plan.querier(&self.claims, Some(&self.parameters), self.defaults, &subscriptions.collect::<Vec<_>>())
+        let subscriptions = Vec::from_iter(subscriptions);
+        Querier {
+            now: Some(now),
+            ..plan.querier(&self.claims, Some(&self.parameters), self.defaults, &subscriptions)
+        }
     }
 }
 
@@ -52,6 +57,8 @@ pub struct Querier {
     pub(crate) connection_values: Box<[InputValue]>,
     /// The request's subscriptions, sorted by stream and then by index.
     subscriptions: Box<[Subscribed]>,
+    now: Option<i64>,
+    checks_grants: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -165,7 +172,13 @@ impl Plan {
         });
         let mut subscriptions: Box<[_]> = subscribed.collect();
         subscriptions.sort_by_key(|subscribed| subscribed.stream);
-        let mut querier = Querier { include_defaults, connection_values: Box::default(), subscriptions };
+        let mut querier = Querier {
+            include_defaults,
+            connection_values: Box::default(),
+            subscriptions,
+            now: None,
+            checks_grants: true,
+        };
 
         let (claims, parameters) = (LazyJson::new(Some(claims)), LazyJson::new(parameters));
         let document = |name| if name == Document::Claims { claims.text() } else { parameters.text() };
@@ -180,6 +193,22 @@ impl Plan {
 }
 
 impl Querier {
+    /// Sets what `now()` is, in microseconds since 1970. Without it, whatever reads the clock grants nothing.
+    pub fn set_time(&mut self, now: i64) {
+        self.now = Some(now);
+    }
+
+    /// For asking what rows would grant, if they were in their lookups although their time is over or has not come.
+    pub fn ignoring_times_of_grants(self) -> Self {
+        Self { checks_grants: false, ..self }
+    }
+
+    pub(crate) fn clock(&self) -> Option<Clock> {
+        let mut clock = Clock::at(self.now?);
+        clock.checks_grants = self.checks_grants;
+        Some(clock)
+    }
+
     /// About the memory that it holds.
     pub fn heap_bytes(&self) -> usize {
         let values = self.subscriptions.iter().flat_map(|each| &each.values).chain(&self.connection_values);

@@ -144,6 +144,15 @@ impl Selection {
             texts(&self.keys).join(", "),
         )
     }
+
+    pub fn reads_clock(&self) -> bool {
+        let is_timed = |member: &Member| matches!(member, Member::Named(_, value) if value.reads_clock());
+        self.filters.iter().chain(&self.keys).any(Expr::reads_clock)
+            || match &self.shape {
+                Shape::Object { members, .. } => members.iter().any(is_timed),
+                Shape::Tuple(values) => values.iter().any(Expr::reads_clock),
+            }
+    }
 }
 
 fn texts(exprs: &[Expr<Field>]) -> Vec<String> {

@@ -110,7 +110,7 @@ impl Querier {
         (definition, wanted): (usize, &BTreeSet<String>),
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Vec<String> {
-        let mut denials = BTreeSet::new();
+        let (mut denials, clock) = (BTreeSet::new(), self.clock());
         for (name, stream) in &plan.streams {
             let active = self.active(plan).find(|active| active.name == name);
             for grant in stream.grants.iter().filter(|grant| grant.definition == definition) {
@@ -121,7 +121,7 @@ impl Querier {
                 }
                 for instance in active.iter().flat_map(|active| active.instances()) {
                     let words = Words { plan, stream, route: &grant.route };
-                    let walk = self.walk(plan, name, grant, instance);
+                    let walk = self.walk(plan, name, grant, instance, clock.as_ref());
                     let trace = Trace {
                         words,
                         walk,
@@ -385,7 +385,7 @@ impl Trace<'_> {
     }
 
     fn eval<'a>(&'a self, expr: &'a Expr<Slot>, path: &'a Path) -> Outcome<'a> {
-        expr.eval(&|slot| {
+        expr.eval_at(self.walk.clock, &|slot| {
             let value = match *slot {
                 Slot::Connection(index) => self.connection[index].as_ref().ok(),
                 Slot::Subscription(index) => self.subscription[index].as_ref().ok(),

@@ -194,7 +194,7 @@ impl Buckets {
 
     fn change_paths(
         &mut self,
-        PathChanges { gained, lost }: PathChanges,
+        PathChanges { gained, lost, .. }: PathChanges,
         scope: Scope,
     ) -> Result<bool, Error> {
         let Scope { rules, querier, following, view, .. } = scope;

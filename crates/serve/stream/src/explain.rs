@@ -8,6 +8,7 @@ use bucketsync_rules::{Asker, Explanation, Reached};
 use bucketsync_store::{BucketKey, View};
 use serde::Serialize;
 
+use crate::alarms::now;
 use crate::rules::Rules;
 use crate::{Error, Hub};
 
@@ -24,7 +25,7 @@ impl Hub {
     /// The buckets that this request gets now, through lookup rows that were already there at checkpoint `since`.
     pub fn explain(&self, asker: &Asker, since: OpId) -> Result<Vec<Grant>, Error> {
         let rules = self.active_rules()?;
-        let querier = asker.querier(&rules.plan);
+        let querier = asker.querier(&rules.plan, now());
         let found = self.with_lookups(
             &rules,
             &self.store().view(),
@@ -49,7 +50,7 @@ impl Hub {
         {
             wanted.entry(definition).or_default().insert(rules.parameters(definition, bucket).to_owned());
         }
-        let querier = asker.querier(&rules.plan);
+        let querier = asker.querier(&rules.plan, now());
         self.with_lookups(
             &rules,
             &self.store().view(),
@@ -67,8 +68,8 @@ impl Hub {
     /// checkpoint since then, under the active config, holds just what it should.
     pub fn last_change(&self, asker: &Asker) -> Result<OpId, Error> {
         let rules = self.active_rules()?;
-        let querier = asker.querier(&rules.plan);
-        let Reached { buckets, lookups } = self.with_lookups(
+        let querier = asker.querier(&rules.plan, now());
+        let Reached { buckets, lookups, .. } = self.with_lookups(
             &rules,
             &self.store().view(),
             |_| OpId::MAX,

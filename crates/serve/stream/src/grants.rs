@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bucketsync_model::{Catalog, Holds};
-use bucketsync_rules::{Asker, JsonObject, Querier, StreamStatus};
+use bucketsync_rules::{Asker, JsonObject, Querier, Reached, StreamStatus};
 use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
 use bucketsync_wire::Streams;
 
+use crate::alarms::{self, Timer};
 use crate::buckets::Buckets;
 use crate::following::Following;
 use crate::lookup::{Lookup, LookupSet, Scope};
@@ -31,13 +32,16 @@ pub(crate) struct Grants {
     lookups: LookupSet,
     /// Whether the buckets must all be worked out again.
     is_stale: bool,
+    /// Only if the config reads the clock.
+    timer: Option<Box<Timer>>,
 }
 
 impl Grants {
     pub fn new(rules: Arc<Rules>, asker: &Asker) -> Self {
         let json = serde_json::to_string(asker).expect("a request is plain data");
-        let querier = asker.querier(&rules.plan);
-        Self { rules, querier, asker: json.into(), lookups: LookupSet::default(), is_stale: true }
+        let timer = rules.plan.reads_clock().then(|| Box::new(Timer::new()));
+        let querier = asker.querier(&rules.plan, timer.as_ref().map_or(0, |timer| timer.now));
+        Self { rules, querier, asker: json.into(), lookups: LookupSet::default(), is_stale: true, timer }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -67,7 +71,8 @@ impl Grants {
     }
 
     pub fn switch_to(&mut self, rules: Arc<Rules>) -> Result<(), Error> {
-        let Self { querier, rules, .. } = self.under(rules)?;
+        let Self { querier, rules, timer, .. } = self.under(rules)?;
+        self.timer = self.timer.take().or(timer);
         (self.querier, self.rules, self.is_stale) = (querier, rules, true);
         Ok(())
     }
@@ -87,15 +92,25 @@ impl Grants {
             lookup.refresh(snapshot, changes);
         }
         self.is_stale |= snapshot.holds().is_some_and(|holds| self.any_is_held(holds));
+        if let Some(timer) = &mut self.timer {
+            self.is_stale |= timer.advance();
+            self.querier.set_time(timer.now);
+        }
+    }
+
+    /// Has the session woken at this time, for the sake of lookups that it does not follow.
+    pub fn review_at(&mut self, following: &Following, until: Option<i64>) {
+        self.timer.iter_mut().for_each(|timer| timer.shorten(following, until));
     }
 
     pub fn any_is_held(&self, holds: &Holds) -> bool {
         self.lookups.iter().any(|lookup| holds.covers(&lookup.name()))
     }
 
-    /// Whether a lookup has changed after the session's checkpoint.
+    /// Whether a lookup has changed after the session's checkpoint, or one of its rows has run out.
     pub fn has_moved(&self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         self.lookups.iter().any(|lookup| lookup.has_moved(snapshot, changes))
+            || self.timer.as_ref().is_some_and(|timer| timer.ends_by(alarms::now()))
     }
 
     /// Whether [`Grants::update`] has anything to do.
@@ -105,6 +120,7 @@ impl Grants {
 
     pub fn has_changed_lookups(&self) -> bool {
         self.lookups.iter().any(Lookup::is_unread)
+            || self.timer.as_ref().is_some_and(|timer| timer.has_run_out)
     }
 
     /// Makes `buckets` those that the lookups grant in `view`. Returns false if one is held, whose rows grant nothing.
@@ -115,12 +131,18 @@ impl Grants {
         view: &View,
         holds: Option<&Holds>,
     ) -> Result<bool, Error> {
-        let Self { rules, querier, lookups, is_stale, .. } = self;
+        let Self { rules, querier, lookups, is_stale, timer, .. } = self;
         let scope = Scope { rules, querier, following, view, holds };
-        *is_stale = *is_stale || !apply_changes(lookups, buckets, scope)?;
-        if *is_stale
-            && let Some(granted) = lookups.resolve(scope).inspect_err(|it| rules.crowding.note_error(it))?
-        {
+        *is_stale = *is_stale || !apply_changes(lookups, buckets, timer.as_deref_mut(), scope)?;
+        if !*is_stale {
+            return Ok(true);
+        }
+        let reached = lookups.resolve(scope).inspect_err(|it| rules.crowding.note_error(it))?;
+        // What a held lookup has granted still ends when it was to.
+        if let Some(timer) = timer.as_mut().filter(|timer| reached.is_some() || timer.has_run_out) {
+            timer.set(following, reached.as_ref().and_then(|it| it.until));
+        }
+        if let Some(Reached { buckets: granted, .. }) = reached {
             rules.crowding.note_buckets(&granted);
             if granted.len() + lookups.len() <= QUICK_TO_RESOLVE {
                 lookups.iter_mut().for_each(Lookup::forget);
@@ -137,12 +159,19 @@ impl Grants {
 
     pub fn leave(&mut self, following: &Following) {
         self.lookups.leave(following);
+        self.timer.iter().for_each(|timer| timer.cancel(following));
     }
 }
 
 /// Follows only the results that came or went. Returns false if that will not do.
-fn apply_changes(lookups: &mut LookupSet, buckets: &mut Buckets, scope: Scope) -> Result<bool, Error> {
+fn apply_changes(
+    lookups: &mut LookupSet,
+    buckets: &mut Buckets,
+    timer: Option<&mut Timer>,
+    scope: Scope,
+) -> Result<bool, Error> {
     let Some(changes) = lookups.take_changes(scope)? else { return Ok(false) };
+    timer.into_iter().for_each(|timer| timer.shorten(scope.following, changes.until));
     let is_unchanged = changes.gained.is_empty() && changes.lost.is_empty();
     Ok(is_unchanged || buckets.adjust(changes, scope)? && buckets.is_within(scope.following.hub.limits))
 }

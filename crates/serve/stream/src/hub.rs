@@ -9,6 +9,7 @@ use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
 use parking_lot::RwLock;
 
+use crate::alarms::Alarms;
 use crate::hold::{Departures, HoldReport};
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
@@ -59,6 +60,7 @@ pub struct Hub {
     pub(crate) holds: RwLock<HoldReport>,
     pub(crate) histories: HistoryCache,
     pub(crate) withholds_bookmarks: AtomicBool,
+    pub(crate) alarms: Alarms,
     pub(crate) lookups: Arc<SharedLookups>,
 }
 
@@ -73,6 +75,7 @@ impl Hub {
             departures: Departures::default(),
             rules: RuleCache::default(),
             holds: RwLock::default(),
+            alarms: Alarms::default(),
             histories: HistoryCache::default(),
             withholds_bookmarks: false.into(),
         })

@@ -9,6 +9,7 @@
 //!
 //! The caller must have passed the read barrier before it opens a session.
 
+mod alarms;
 mod allowance;
 mod announcement;
 mod bookmark;

@@ -398,7 +398,9 @@ impl Session {
         // A connection begins with the last number that its client was given. That client shows nothing older anyway.
         let may_lack_write = announced.is_some() || review.is_overdue();
         let offer = offer.filter(|it| may_lack_write || !self.write_record.is_after(it.checkpoint));
-        let (Some(offer), view) = (offer, review.view) else { return Ok(None) };
+        let (view, until) = (review.view, review.until.get());
+        grants.review_at(following, until);
+        let Some(offer) = offer else { return Ok(None) };
         let then = self.write_record.carried_at(following, &view, (offer.checkpoint, offer.write_floor))?;
         if self.is_complete && !offer.is_news && then <= carried.flatten() {
             return Ok(None);

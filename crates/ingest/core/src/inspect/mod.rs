@@ -26,6 +26,7 @@ pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
+use crate::index::progress::Progress;
 use crate::rows::rules::{ReaderIndex, decode_row, value_options, views};
 use crate::state::State;
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
@@ -57,6 +58,11 @@ impl Inspector {
 
     pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
         self.read(|index| ConfigHistory::load(index, State::load(index)?.unwrap_or_default())).await
+    }
+
+    /// What `now()` is in the log.
+    async fn now(&self) -> Result<i64, Refusal> {
+        Ok(self.read(Progress::load).await?.clock)
     }
 
     async fn state(&self) -> Result<State, Refusal> {

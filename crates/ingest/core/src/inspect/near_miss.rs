@@ -65,6 +65,7 @@ struct Search<'a> {
     wanted: BTreeMap<usize, BTreeSet<&'a str>>,
     known: Lookups,
     rows: usize,
+    now: i64,
 }
 
 impl Inspector {
@@ -81,7 +82,8 @@ impl Inspector {
                 wanted.entry(definition).or_default().insert(parameters);
             }
         }
-        let mut search = Search { plan: &plan, request, wanted, known: Lookups::new(), rows: 0 };
+        let mut search =
+            Search { plan: &plan, request, wanted, known: Lookups::new(), rows: 0, now: self.now().await? };
         let (mut nearly, mut missed) = search.resolve(true)?;
         if missed.is_empty() {
             return Ok(Vec::new());
@@ -135,8 +137,11 @@ impl Search<'_> {
         }
         for asker in &self.request.askers {
             let is_wanted = |definition| wanted.contains_key(&definition);
-            let ways =
-                asker.querier(self.plan).explain_only(self.plan, LIMITS, is_wanted, |lookup, key, visit| {
+            let ways = asker.querier(self.plan, self.now).ignoring_times_of_grants().explain_only(
+                self.plan,
+                LIMITS,
+                is_wanted,
+                |lookup, key, visit| {
                     let lookup = (lookup, key.to_owned());
                     let Some(rows) = self.known.get(&lookup) else {
                         missed.insert(lookup);
@@ -146,7 +151,8 @@ impl Search<'_> {
                     rows.iter()
                         .filter(|(_, why)| with_passed_over || why.is_none())
                         .for_each(|(row, _)| visit(row));
-                });
+                },
+            );
             let ways = ways.map_err(|_| too_many_rows())?.into_iter();
             found.extend(ways.filter_map(|mut way| {
                 way.lookups.extend_from_slice(wanted[&way.definition].get(&way.parameters)?);
@@ -201,7 +207,7 @@ impl Search<'_> {
         let key_columns = table.identity.key().unwrap_or_default();
         let needed =
             (0..table.columns.len()).map(|it| queries.reads(it) || key_columns.contains(&it)).collect_vec();
-        let mut scratch = Scratch::default();
+        let mut scratch = Scratch::at(self.now);
         for keys in keys.chunks(KEYS_PER_READ) {
             let extent = RowScope::Matching(keys.iter().flat_map(|key| bound.columns_of_key(key)).collect());
             let mut chunks = snapshot.read(&Selection { table, needed: &needed, extent: &extent }, 1).await?;
@@ -212,7 +218,7 @@ impl Search<'_> {
                         table: table.name.to_string(),
                         key: printed_key(table, tuple),
                         conditions: bound
-                            .failed_conditions(&row)
+                            .failed_conditions(&row, self.now)
                             .into_iter()
                             .unique()
                             .map(Into::into)

@@ -61,6 +61,7 @@ struct Comparison<'a> {
     plans: Sides<'a>,
     publication: Publication,
     snapshot: Box<dyn Snapshot>,
+    now: i64,
 }
 
 type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
@@ -94,7 +95,7 @@ impl Inspector {
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
         let warnings = admission::admit(&state.configs, Some(&publication), new, if_missing)?;
         let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let mut comparison = Comparison { plans, publication, snapshot };
+        let mut comparison = Comparison { plans, publication, snapshot, now: self.now().await? };
 
         let (readers, refused) = match joined {
             None => comparison.resolve(&request).await?,
@@ -161,7 +162,7 @@ impl<'a> Comparison<'a> {
             for (nth, asker) in request.sample.iter().enumerate().chain([(SAMPLED_TABLETS, &stranger)]) {
                 for &(side, plan, _) in &self.plans {
                     let fingerprint = |definition: usize| plan.definitions()[definition].fingerprint;
-                    let resolved = asker.querier(plan).resolve(
+                    let resolved = asker.querier(plan, self.now).resolve(
                         plan,
                         request.limits,
                         |definition, key, visit| match known
@@ -260,7 +261,7 @@ impl<'a> Comparison<'a> {
         }
         let needed = (0..table.columns.len()).map(|it| sides.iter().any(|(.., queries)| queries.reads(it)));
         let selection = Selection { table, needed: &needed.collect_vec(), extent: &RowScope::Whole };
-        let (mut chunks, mut scratch) = (self.snapshot.read(&selection, 1).await?, Scratch::default());
+        let (mut chunks, mut scratch) = (self.snapshot.read(&selection, 1).await?, Scratch::at(self.now));
         while let Some(tuples) = chunks.try_next().await? {
             for tuple in &tuples {
                 for (side, plan, queries) in &sides {

@@ -122,7 +122,7 @@ impl Inspector {
         let unavailable = |why: &str| Refusal::Unavailable(why.into());
         let (plan, catalog) = active_plan(state)?;
         let (readers, extent) = (ReaderIndex::new(&plan), RowScope::Keys(vec![key.to_vec()]));
-        let _turn = self.reading_row.lock().await;
+        let (_turn, now) = (self.reading_row.lock().await, self.now().await?);
         let snapshot = self
             .source
             .connect(state.identity.history)
@@ -147,11 +147,11 @@ impl Inspector {
             let (mut buckets, mut rejections, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
             for bound in &queries.bound {
                 // A failure is among the rejections.
-                _ = bound.evaluate(&row, &mut Scratch::default(), |output| {
+                _ = bound.evaluate(&row, &mut Scratch::at(now), |output| {
                     let Output { definition, query, parameters, .. } = output;
                     unplaced.push(Unplaced { definition, query, parameters: parameters.into() });
                 });
-                rejections.extend(bound.rejections(&row).into_iter().map(|(definition, line, why)| {
+                rejections.extend(bound.rejections(&row, now).into_iter().map(|(definition, line, why)| {
                     format!("`{}`, line {line}, passes it over: {why}", plan.definitions()[definition].name)
                 }));
             }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::identity::TrailMark;
 use crate::recorder::Recorder;
+use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::Result;
 use crate::write_checkpoints::{Pending, WriteCheckpoints};
@@ -161,6 +162,7 @@ impl Markers {
     pub fn pass(
         &mut self,
         writer: &mut Writer,
+        rules: &Rules,
         recorder: &Recorder,
         write_checkpoints: &mut WriteCheckpoints,
         content: &[u8],
@@ -177,6 +179,7 @@ impl Markers {
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
             return Ok(true);
         };
+        super::time::check_clocks(writer, rules, writer.now.instant - sent);
         let due = || self.waiting.iter().take_while(|(first, _)| *first <= number).map(|(_, waiter)| waiter);
         let is_serving = recorder.is_serving(writer);
         let catches_up = !is_serving && due().any(|it| matches!(it, Waiter::CatchUp));

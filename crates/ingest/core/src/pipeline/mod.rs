@@ -32,6 +32,7 @@ mod replay;
 mod requests;
 mod row;
 mod stream;
+mod time;
 mod waits;
 
 use std::sync::Arc;
@@ -295,8 +296,9 @@ impl Pipeline {
                     .extend(session.tidy.tend(writer, deploys.rules()).map(|scan| Action::Scan(Some(scan))));
             }
             if writer.is_reviewed {
-                let pass_marker =
-                    |writer: &mut _, content: &_| markers.pass(writer, recorder, write_checkpoints, content);
+                let pass_marker = |writer: &mut _, content: &_| {
+                    markers.pass(writer, deploys.rules(), recorder, write_checkpoints, content)
+                };
                 session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
                 writer.place_unserved_rows()?;
                 actions.extend(write_checkpoints.take_raise().map(Action::RaiseWriteCeiling));
@@ -310,8 +312,10 @@ impl Pipeline {
                 }
                 // What the stream has just done may call for a copy, or for more ids.
                 tend_eras(recorder, writer, actions)?;
-                let started = copies.start_reconciliations(writer, deploys.postponed_tables());
-                actions.extend(started.into_iter().map(Action::StartReconciliation));
+                if !time::is_awaited(writer, deploys.rules()) {
+                    let started = copies.start_reconciliations(writer, deploys.postponed_tables());
+                    actions.extend(started.into_iter().map(Action::StartReconciliation));
+                }
             }
             if copies.take_marker_request() {
                 markers.request();

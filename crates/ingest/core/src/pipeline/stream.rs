@@ -185,7 +185,7 @@ impl StreamReader {
     ) -> Result<Outcome> {
         let progress = &mut writer.progress;
         match message {
-            &Message::Begin { xid, commit_lsn, .. } => {
+            &Message::Begin { xid, commit_lsn, committed_at } => {
                 let fresh = Transaction { commit_lsn, changes_done: 0, tables_done: Some(0) };
                 if progress.transaction.get_or_insert(fresh).commit_lsn != commit_lsn {
                     return Err(transaction_lost());
@@ -194,6 +194,7 @@ impl StreamReader {
                 self.tables_seen = 0;
                 self.relations.begin(xid);
                 copies.begin_transaction(xid);
+                super::time::begin_transaction(writer, committed_at);
             }
             &Message::Commit { commit_lsn, end_lsn } => {
                 let done = progress.transaction.map(|transaction| transaction.changes_done);

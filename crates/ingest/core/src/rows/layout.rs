@@ -416,7 +416,7 @@ impl Layout {
         });
         let row = decode_row(columns, *values);
         let (mut outcome, mut in_doubt) = (Ok(()), None);
-        let evaluated = table.evaluate_without(&row, unknown, scratch, |output| {
+        let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
             let Some(target) = &targets[output.definition] else { return };
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
             if output.data.len() > MAX_VALUE_BYTES || output.parameters.len() > MAX_PARAMETER_BYTES {
@@ -424,7 +424,7 @@ impl Layout {
             } else if !room.take(names, output.data) {
                 outcome = Err("its copies in all its buckets add up to over 30 MiB, or 4 MiB of names");
             } else {
-                return out.push(key, &self.name.name, target, output);
+                return out.push_during(period, key, &self.name.name, target, output);
             }
             // A denial must not take the row for absent. It knows by itself that a key may be too long.
             if table.denies(output.definition)

@@ -73,6 +73,17 @@ impl Outputs {
     }
 
     pub fn push(&mut self, key: Key, table: &str, target: &Target, output: bucketsync_rules::Output) {
+        self.push_during(Period::ALWAYS, key, table, target, output);
+    }
+
+    pub fn push_during(
+        &mut self,
+        period: Period,
+        key: Key,
+        table: &str,
+        target: &Target,
+        output: bucketsync_rules::Output,
+    ) {
         // A row that goes to several buckets usually has the same data in each.
         let data = match self.spans.last() {
             Some(last) if slice(&self.text, last.data.start, last.data.end) == output.data => {
@@ -91,7 +102,7 @@ impl Outputs {
             query: output.query as u32,
             is_contested: false,
             is_joined: output.is_joined,
-            period: Period::ALWAYS,
+            period,
             has_own_type: output.object_type != table,
             digest: Digest(0),
             cuts: [prefix.start, parameters.start, object_type.start, object_id.start, object_id.end, end],

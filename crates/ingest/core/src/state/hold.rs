@@ -28,6 +28,8 @@ pub enum Hold {
     UnrecordedMask,
     /// The stream may already follow DDL that the catalog does not show yet.
     Unsettled,
+    /// The definition reads the clock, and nothing tells what the time is.
+    Clocks,
 }
 
 /// Each hold, with the active definitions that it holds.
@@ -55,6 +57,9 @@ impl Hold {
             }
             Self::UnrecordedMask => {
                 "a masked column is noted in our record in Postgres; look for a lock or a missing standby"
+            }
+            Self::Clocks => {
+                "the clocks of Postgres and the leader are over a minute apart; set the one that is wrong"
             }
             Self::Unsettled => {
                 "a transaction that changes their tables' publication or types is open, or waits for a synchronous standby"
@@ -91,6 +96,9 @@ impl State {
         }
         if !self.schema.unrecorded_masks.is_empty() {
             hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());
+        }
+        if !self.held_for_clocks.is_empty() {
+            hold(Hold::Clocks, &mut self.held_for_clocks.iter());
         }
         let spread = |(hold, ids)| (hold, self.configs.with_dependents(self.configs.active.as_ref(), ids));
         held.into_iter().map(spread).collect()

@@ -18,6 +18,7 @@ impl State {
             identity: _,
             reported: _,
             left_out: _,
+            held_for_clocks: _,
         } = self;
         let is_held = !holds.is_empty()
             || !suspended.is_empty()

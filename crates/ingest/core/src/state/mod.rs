@@ -16,7 +16,7 @@ mod leftovers;
 mod storage;
 mod table_storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Holds;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,9 @@ pub struct State {
     /// Definitions that are held until a deploy retires them, each with the cause and the fix.
     #[serde(default)]
     pub suspended: BTreeMap<DefinitionId, String>,
+    /// Definitions that are held while the source's clock and the leader's are far apart.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub held_for_clocks: BTreeSet<DefinitionId>,
     #[serde(flatten, skip_deserializing)]
     pub tables: Tables,
     #[serde(flatten, skip_deserializing)]

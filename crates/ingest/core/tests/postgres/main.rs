@@ -34,5 +34,7 @@ mod silent_ddl;
 mod standbys;
 mod support;
 mod takeovers;
+mod time;
+mod time_expressions;
 mod verify;
 mod write_checkpoints;

@@ -90,6 +90,7 @@ fn attempt(
             Revision::Current if !report.needs_current_revision => Revision::Editions,
             revision => revision,
         },
+        reads_clock: report.reads_clock,
         queries,
         dialect: config.dialect,
         options: config.options,

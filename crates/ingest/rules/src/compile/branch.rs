@@ -165,6 +165,7 @@ impl Splitter<'_, '_> {
 
     fn test(&mut self, value: &Scalar, span: &Span, negated: bool) -> Checked<Vec<Branch>> {
         self.report.spend(value.weight(), span)?;
+        super::time::check_still(value, span)?;
         let mut sources = BTreeSet::new();
         let mut element_of = |all: &mut Sources, array: &Scalar| {
             let id = all.add_each(array.clone(), span.clone());

@@ -14,9 +14,6 @@ use crate::selection::Field;
 
 const AGGREGATES: [&str; 9] =
     ["array_agg", "avg", "count", "group_concat", "json_agg", "max", "min", "string_agg", "sum"];
-const CLOCKS: [&str; 6] =
-    ["now", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
-const NO_CLOCK: &str = "rules run only when a row changes: keep a column up to date, and filter on that";
 
 fn document(document: Document) -> Scalar {
     Expr::Leaf(Term::Document(document))
@@ -91,9 +88,7 @@ impl Lowerer<'_, '_, '_> {
     pub fn function(&mut self, call: &ast::Function) -> Checked<Scalar> {
         let path = self.path(&call.name)?;
         let name = match &path[..] {
-            [name] if CLOCKS.contains(&name.as_str()) => {
-                return refuse("rules cannot read the clock", NO_CLOCK);
-            }
+            [name] if let Some(lowered) = self.time_function(name, call)? => return Ok(lowered),
             [name] if AGGREGATES.contains(&name.as_str()) => {
                 return refuse("aggregates are not supported", "sync the rows and aggregate on the device");
             }
@@ -131,6 +126,11 @@ impl Lowerer<'_, '_, '_> {
             );
         };
         let mut arguments = self.arguments_of(call)?;
+        if name == "unixepoch"
+            && let Some(seconds) = self.unixepoch_of_clock(&arguments)?
+        {
+            return Ok(seconds);
+        }
         if let ("json_array_length", [json, path]) = (name, &arguments[..]) {
             check_constants("json_extract", &arguments)?;
             arguments = vec![self.build(self.json_value(), [json.clone(), path.clone()])?];
@@ -178,7 +178,7 @@ fn check_constants(function: &str, arguments: &[Scalar]) -> Checked<()> {
         |argument: &Scalar, texts: &[&str]| texts.iter().any(|text| *argument == Expr::text(text));
     match (function, arguments) {
         ("datetime" | "unixepoch", [time, ..]) if is_one_of(time, &["now"]) => {
-            refuse("rules cannot read the clock", NO_CLOCK)
+            refuse("the clock is read as in Postgres", "write `at > now() - interval '1 day'`")
         }
         ("datetime" | "unixepoch", [_, modifiers @ ..])
             if !modifiers

@@ -23,7 +23,9 @@ impl Lowerer<'_, '_, '_> {
                 let outer = std::mem::replace(&mut self.is_under_not, true);
                 let inner = self.condition(expr);
                 self.is_under_not = outer;
-                Some((inner?, true))
+                let mut inner = inner?;
+                inner.prepare_negation(self.context.dialect);
+                Some((inner, true))
             }
             ast::Expr::Exists { subquery, negated } => Some((
                 Condition::Subquery { parts: vec![self.query(subquery)?.1], is_membership: false },

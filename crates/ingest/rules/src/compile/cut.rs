@@ -61,6 +61,12 @@ impl Part {
         let mut rest = branch.tests.iter().map(|test| (&test.value, test.span.clone())).chain(arrays);
         match rest.find(|(value, _)| !is_apart(&sources.owners(value))) {
             None => Ok(part),
+            Some((value, span)) if value.reads_clock() => Err(Problem::new(
+                span,
+                "a synced row's time window must be the same for every user, and come from no other table",
+                "join the windows that there are with OR, as in `auth.parameter('plan') = 'pro' AND at > now() - interval \
+                 '1 year' OR at > now() - interval '30 days'`",
+            )),
             Some((_, span)) => Err(Problem::new(
                 span,
                 "a synced row can be compared with a parameter or another table only by =, IN or &&, without NOT",
@@ -122,6 +128,8 @@ pub fn as_key(
     let (row, other) =
         [(&sides[0], &sides[1]), (&sides[1], &sides[0])].into_iter().find(|(row, other)| {
             sources.sole_table(&sources.owners(row)) == Some(table) && is_known(&sources.owners(other))
+            // Nodes could not tell when such a key ends.
+            && !row.reads_clock_outside(Some(Function::AsFiled))
         })?;
     Some(Key { row: row.clone(), other: Test { value: other.clone(), span: test.span.clone() } })
 }

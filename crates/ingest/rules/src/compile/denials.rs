@@ -50,7 +50,7 @@ fn replace(value: &mut Scalar, is_outer: &impl Fn(&Term) -> bool, with: &mut imp
     if !value.any_leaf(is_outer) {
         return;
     }
-    match (value.any_leaf(|term| !is_outer(term)), value) {
+    match (value.any_leaf(|term| !is_outer(term)) || value.is_running(), value) {
         (true, Expr::Call(_, arguments)) => arguments.iter_mut().for_each(|it| replace(it, is_outer, with)),
         (_, value) => *value = with(value),
     }

@@ -114,6 +114,9 @@ impl Joined {
         if !part.expansions.is_empty() || key.iter().any(|&at| self.table_of(&self.ties[at]) != Some(table)) {
             return None;
         }
+        if super::time::ends_a_grant(&part.filters, is_share) {
+            return None;
+        }
         untie_denials(&part, &mut branch, &mut sources)?;
 
         let inner = Vec::from_iter(key.iter().map(|&at| part.on_row(&self.ties[at].other)));

@@ -62,7 +62,7 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         lowered = lowerer.whole_query()?;
     }
     let (Context { language, dialect, options, .. }, (items, condition)) = (context, lowered);
-    Ok(Query {
+    let query = Query {
         dialect,
         options,
         language,
@@ -72,7 +72,8 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         items,
         condition,
         span: sql.whole(),
-    })
+    };
+    super::time::check_values(&query).map(|()| query)
 }
 
 pub struct Lowerer<'a, 'r, 't> {

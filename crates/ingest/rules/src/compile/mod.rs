@@ -3,6 +3,7 @@
 //! ```text
 //! yaml, config, sql, grammar               entries, with their queries parsed
 //! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
+//! time                                     dates, intervals, and comparisons with the clock
 //! with                                     inline WITH, and the trees that recursive queries become
 //! branch                                   its ORs multiplied out
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
@@ -37,6 +38,7 @@ mod route;
 mod scalar;
 mod scope;
 mod sql;
+mod time;
 mod with;
 mod yaml;
 

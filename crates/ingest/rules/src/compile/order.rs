@@ -175,8 +175,9 @@ pub fn add_copy(
     let mut bridged = sources.clone();
     let originals = Vec::from_iter(std::iter::once(output.table).chain(output.expansions.iter().copied()));
     let copies = BTreeMap::from_iter(originals.iter().copied().zip(sources.0.len()..));
+    // The copy grants nothing of its own, so nodes need not time it.
     let copy = move |value: &Scalar| {
-        value.map_leaves(&mut |term| {
+        value.as_filed().map_leaves(&mut |term| {
             Expr::Leaf(match term {
                 Term::Field(id, field) => Term::Field(copies[id], field.clone()),
                 Term::Element(id) => Term::Element(copies[id]),

@@ -48,6 +48,7 @@ pub struct Report<'a> {
     pub is_stored: bool,
     /// Whether it has a form that only [`Revision::Current`](crate::Revision::Current) reads in this way.
     pub needs_current_revision: bool,
+    pub reads_clock: bool,
     line_starts: Vec<usize>,
     /// Sets, because a `with` entry is checked at each use.
     errors: IndexSet<Problem>,
@@ -65,6 +66,7 @@ impl<'a> Report<'a> {
             text,
             is_stored: false,
             needs_current_revision: false,
+            reads_clock: false,
             line_starts,
             errors: IndexSet::new(),
             warnings: IndexSet::new(),

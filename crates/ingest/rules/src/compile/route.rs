@@ -6,7 +6,7 @@ use super::branch::Branch;
 use super::cut::Part;
 use super::denials::{Untied, any_term, substitute};
 use super::order::Order;
-use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, is_null};
+use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, Test, is_null};
 use crate::Revision;
 use crate::expr::{Expr, Function};
 use crate::plan::{Denial, Document, Input, Route, Slot, Step, Tree};
@@ -29,7 +29,13 @@ pub fn route(
     // A NULL among the parameters gives no bucket in any case.
     let nulls = Vec::from_iter(parameters.iter().cloned().map(is_null));
     branch.denials.retain(|denial| !denial.tests.iter().any(|test| nulls.contains(&test.value)));
-    plan(branch, parameters, sources, Setting { revision, denies: false, is_given_claims: false }, registry)
+    plan(
+        branch,
+        parameters,
+        sources,
+        Setting { revision, denies: false, is_negated: false, is_given_claims: false },
+        registry,
+    )
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +43,8 @@ struct Setting {
     revision: Revision,
     /// Whether the route is within a denial.
     denies: bool,
+    /// Whether it is within an odd number of them, where more rows give fewer buckets.
+    is_negated: bool,
     /// Whether an argument may come from a claim.
     is_given_claims: bool,
 }
@@ -77,7 +85,9 @@ fn plan(
                 (Step::Tree(Tree { seeds, rounds }), None)
             }
             None => {
-                let part = Part::take(source, &mut branch, sources, |owners| owners.is_subset(&known));
+                let mut part = Part::take(source, &mut branch, sources, |owners| owners.is_subset(&known));
+                let checks = part.filters.iter_mut().filter_map(|it| node_check(it, setting.is_negated));
+                branch.tests.extend(checks.map(|value| Test { value, span: sources.span(source) }));
                 let key = part.keys.iter().map(|key| router.on_route(&key.other.value, false)).collect();
                 // The definition depends on what later steps read from it, so it is filled in last.
                 (Step::Lookup { definition: usize::MAX, key }, Some(part))
@@ -110,6 +120,20 @@ fn plan(
     Route { steps, parameters }
 }
 
+/// The source's clock stops while the source is away. So if a lookup's filter reads the clock, the route tests it again by the
+/// node's. A row grants only if both agree, and denies if either says so, for which it has to be filed ahead of its time.
+fn node_check(filter: &mut Scalar, is_negated: bool) -> Option<Scalar> {
+    let test = Some(&*filter).filter(|it| it.reads_clock_outside(Some(Function::AsFiled)))?.clone();
+    if !is_negated {
+        return Some(test.wrapped(Function::AboutNow));
+    }
+    *filter = test.clone().wrapped(Function::NowOrLater);
+    Some(Expr::Call(
+        Function::Or,
+        vec![test.clone().wrapped(Function::AsFiled), test.wrapped(Function::JustNow)],
+    ))
+}
+
 struct Router<'a, R> {
     sources: &'a Sources,
     setting: Setting,
@@ -132,8 +156,10 @@ struct Producer {
 impl<R: Registry> Router<'_, R> {
     /// A user's own deny list is read whole, in a few lookups. Any other is looked up anew for each outer value.
     fn denial(&mut self, denial: &Branch) -> Denial {
-        let (list, setting) =
-            (Untied::new(denial, self.sources, true), Setting { denies: true, ..self.setting });
+        let (list, setting) = (
+            Untied::new(denial, self.sources, true),
+            Setting { denies: true, is_negated: !self.setting.is_negated, ..self.setting },
+        );
         let is_personal = list.arguments.is_empty()
             && Order::new(&list.branch, &list.results, &list.sources, setting.revision)
                 .stays_personal(&list.branch);
@@ -198,7 +224,8 @@ impl<R: Registry> Router<'_, R> {
 
     /// Replaces the largest parts that need only a lookup's row, or only the request, by their stored values.
     fn with_slots(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
-        let owners = self.sources.owners(value);
+        let is_timed = value.reads_clock_outside(Some(Function::AsFiled));
+        let owners = if is_timed { Owners::new() } else { self.sources.owners(value) };
         let reads = |wanted: bool| {
             value.any_leaf(
                 |term| matches!(term, Term::Document(name) if (*name == Document::Subscription) == wanted),

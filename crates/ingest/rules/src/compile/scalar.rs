@@ -10,7 +10,7 @@ use super::grammar::needs_parentheses;
 use super::lower::{Context, Language, Lowerer};
 use super::query::{Form, Scalar, Test};
 use super::report::{Checked, Problem, Span};
-use super::sql;
+use super::{sql, time};
 use crate::expr::{Expr, Function, json};
 
 /// Evaluation recurses this deep on its caller's stack.
@@ -60,6 +60,14 @@ impl Lowerer<'_, '_, '_> {
     }
 
     pub fn call(&mut self, function: Function, arguments: Vec<Scalar>, span: &Span) -> Checked<Scalar> {
+        if function.is_of_time() {
+            return self.time_call(function, arguments);
+        }
+        if arguments.iter().any(time::is_temporal)
+            && let Some(lowered) = self.time_operator(function, &arguments, span)?
+        {
+            return Ok(lowered);
+        }
         let is_constant = arguments.iter().all(|argument| argument.as_literal().is_some());
         let fails = |reason| {
             Problem::new(span.clone(), format!("this always fails: {reason}"), "correct the constant")
@@ -139,7 +147,7 @@ impl Lowerer<'_, '_, '_> {
             let there = "under NOT, or as a value, it tries each element apart and gives a result for each";
             self.report.differs(&self.sql.span(expr), there, "write `x NOT IN array`, or `x IN ARRAY[a, b]`");
         }
-        let (value, negated) = match expr {
+        let (mut value, negated) = match expr {
             Sql::Nested(inner) | Sql::UnaryOp { op: ast::UnaryOperator::Plus, expr: inner } => {
                 return self.scalar(inner);
             }
@@ -265,7 +273,12 @@ impl Lowerer<'_, '_, '_> {
             }
             Sql::IsFalse(operand) | Sql::IsNotFalse(operand) => {
                 // NULL is neither true nor false.
-                let operand = self.truth_operand(operand)?;
+                let mut operand = self.truth_operand(operand)?;
+                if let Expr::Call(Function::Coalesce, shielded) = &mut operand
+                    && let [test] = &mut shielded[..]
+                {
+                    test.prepare_negation(dialect);
+                }
                 let known = self.build(Function::Coalesce, [operand, Expr::integer(1)])?;
                 (self.build(Function::Not, [known])?, matches!(expr, Sql::IsNotFalse(_)))
             }
@@ -279,6 +292,7 @@ impl Lowerer<'_, '_, '_> {
             Sql::Array(_) | Sql::Tuple(_) => {
                 return refuse("a list can only follow IN", "write a JSON array: `'[1, 2]'`");
             }
+            _ if let Some(lowered) = self.time_syntax(expr)? => return Ok(lowered),
             _ => {
                 return refuse(
                     "this kind of expression is not supported",
@@ -286,6 +300,9 @@ impl Lowerer<'_, '_, '_> {
                 );
             }
         };
+        if negated && matches!(expr, Sql::UnaryOp { .. } | Sql::Between { .. }) {
+            value.prepare_negation(dialect);
+        }
         if negated { self.build(not, [value]) } else { Ok(value) }
     }
 
@@ -293,7 +310,10 @@ impl Lowerer<'_, '_, '_> {
     fn truth_operand(&mut self, expr: &ast::Expr) -> Checked<Scalar> {
         let value = self.scalar(expr)?;
         self.note(Form::TruthTest, &value, expr)?;
-        Ok(value)
+        // The result is never unknown, so a `NOT` around it must leave the operand as it is.
+        let mut negated = value.clone();
+        negated.prepare_negation(self.context.dialect);
+        Ok(if negated == value { value } else { value.wrapped(Function::Coalesce) })
     }
 
     /// Keeps for the review what the lowered expression no longer shows.
@@ -369,7 +389,11 @@ impl Lowerer<'_, '_, '_> {
             Operator::Eq => Function::Equal,
             // So it holds for a NULL, in two-valued logic.
             Operator::NotEq if self.context.dialect == Dialect::Edition3 => {
-                let equal = self.apply(Function::Equal, [left, right])?;
+                let sides = self.all([left, right])?;
+                if sides.iter().any(time::is_temporal) {
+                    return self.build(Function::NotEqual, sides);
+                }
+                let equal = self.build(Function::Equal, sides)?;
                 return self.build(not, [equal]);
             }
             Operator::NotEq => Function::NotEqual,
@@ -390,6 +414,13 @@ impl Lowerer<'_, '_, '_> {
             Operator::Arrow if self.context.fixed_json_extract => Function::JsonField,
             Operator::Arrow => Function::LegacyJsonField,
             Operator::LongArrow => self.json_value(),
+            Operator::AtArrow | Operator::ArrowAt
+                if [left, right].into_iter().any(|it| self.scalar(it).is_ok_and(|it| it.is_running())) =>
+            {
+                let fix = "compare its ends, as in `during ->> 'lower' <= now() AND \
+                           coalesce(during ->> 'upper', 'infinity') > now()`";
+                return refuse("a range cannot be searched", fix);
+            }
             Operator::AtArrow | Operator::ArrowAt | Operator::Question => {
                 return refuse(format!("the operator `{op}` is not supported"), "write `value IN array`");
             }
@@ -480,8 +511,10 @@ fn cast(data_type: &ast::DataType) -> Checked<Function> {
         "real" | "float" | "float8" | "double precision" => Function::CastReal,
         "numeric" => Function::CastNumeric,
         "blob" => Function::CastBlob,
+        _ if let Some(function) = time::cast(data_type) => function,
         other => {
-            let fix = "use text, integer, real, numeric or blob; UUIDs, dates and JSON are text already";
+            let fix = "use text, integer, real, numeric, blob, date, timestamp, timestamptz or interval; UUIDs and JSON \
+                       are text already";
             return refuse(format!("cannot cast to `{other}`"), fix);
         }
     })

@@ -8,15 +8,25 @@ use bucketsync_model::Value;
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
-use super::{Expr, Failure, Function, Literal, Outcome, geometry, text, time};
+use super::{Clock, Expr, Failure, Function, Literal, Outcome, geometry, text, time};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
     pub fn eval<'a>(&'a self, read: &impl Fn(&'a Leaf) -> Outcome<'a>) -> Outcome<'a> {
+        self.eval_at(None, read)
+    }
+
+    /// Without a clock, whatever reads it fails.
+    #[inline]
+    pub fn eval_at<'a>(
+        &'a self,
+        clock: Option<&Clock>,
+        read: &impl Fn(&'a Leaf) -> Outcome<'a>,
+    ) -> Outcome<'a> {
         match self {
             Self::Literal(Literal(value)) => Ok(value.borrowed()),
             Self::Leaf(leaf) => read(leaf),
-            Self::Call(function, arguments) => call(*function, arguments, read),
+            Self::Call(function, arguments) => call(*function, arguments, clock, read),
         }
     }
 }
@@ -25,9 +35,10 @@ impl<Leaf> Expr<Leaf> {
 fn call<'a, Leaf>(
     function: Function,
     arguments: &'a [Expr<Leaf>],
+    clock: Option<&Clock>,
     read: &impl Fn(&'a Leaf) -> Outcome<'a>,
 ) -> Outcome<'a> {
-    let mut values = arguments.iter().map(|argument| argument.eval(read));
+    let mut values = arguments.iter().map(|argument| argument.eval_at(clock, read));
     match function {
         Function::And | Function::Or => {
             let decisive = function == Function::Or;
@@ -54,14 +65,14 @@ fn call<'a, Leaf>(
         Function::Respelt => {
             let Expr::Call(inner, operands) = &arguments[0] else { unreachable!("it wraps an extraction") };
             let how = Extract { respells: true, ..inner.extraction().expect("it wraps an extraction") };
-            match (operands[0].eval(read)?, operands[1].eval(read)?) {
+            match (operands[0].eval_at(clock, read)?, operands[1].eval_at(clock, read)?) {
                 (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
                 (json, selector) => json::extract(json, &selector, how).and_then(text::within_limit),
             }
         }
         Function::Numerically => {
             let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
-            let (a, b) = match (sides[0].eval(read)?, sides[1].eval(read)?) {
+            let (a, b) = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
                 (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => (scalar::parse_number(&a)?, b),
                 (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => (a, scalar::parse_number(&b)?),
                 sides => sides,
@@ -71,11 +82,11 @@ fn call<'a, Leaf>(
         Function::Case => {
             let (arms, otherwise) = arguments.as_chunks();
             for [condition, result] in arms {
-                if is_true(&condition.eval(read)?) {
-                    return result.eval(read);
+                if is_true(&condition.eval_at(clock, read)?) {
+                    return result.eval_at(clock, read);
                 }
             }
-            otherwise.first().map_or(Ok(Value::Null), |result| result.eval(read))
+            otherwise.first().map_or(Ok(Value::Null), |result| result.eval_at(clock, read))
         }
         Function::InList => {
             let needle = values.next().transpose()?.unwrap_or_default();
@@ -88,6 +99,9 @@ fn call<'a, Leaf>(
                 }
             }
             Ok(result)
+        }
+        _ if function.is_of_time() => {
+            super::clock::call(function, arguments, clock, &|expr, clock| expr.eval_at(clock, read))
         }
         _ => {
             let mut next = || values.next().transpose();
@@ -176,17 +190,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::StAsText => Value::Text(geometry::parse(a)?.wkt().into()),
         F::StX => geometry::parse(a)?.coordinate(0),
         F::StY => geometry::parse(a)?.coordinate(1),
-        F::And
-        | F::Or
-        | F::SqlAnd
-        | F::SqlOr
-        | F::Coalesce
-        | F::Case
-        | F::InList
-        | F::Respelt
-        | F::Numerically => {
-            unreachable!("`call` evaluates these lazily")
-        }
+        _ => unreachable!("`call` evaluates {function:?}"),
     })
 }
 

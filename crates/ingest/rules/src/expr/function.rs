@@ -93,6 +93,34 @@ functions! {
     CastReal = "cast_real", Syntax;
     CastNumeric = "cast_numeric", Syntax;
     CastBlob = "cast_blob", Syntax;
+    Now = "now", Syntax;
+    ToTimestamp = "to_timestamp", Syntax;
+    CastDate = "date", Syntax;
+    CastTimestamp = "timestamp", Syntax;
+    CastTimestamptz = "timestamptz", Syntax;
+    /// A time, and an interval or a number of days.
+    TimeAdd = "plus", Infix;
+    TimeSubtract = "minus", Infix;
+    /// A time and a unit.
+    DateTrunc = "truncated to", Infix;
+    AtTimeZone = "AT TIME ZONE", Infix;
+    CastInterval = "interval", Syntax;
+    IntervalAdd = "and", Infix;
+    IntervalTimes = "times", Infix;
+    /// With 30 days for a month, and 24 hours for a day.
+    IntervalLength = "length_of", Syntax;
+    Epoch = "epoch", Syntax;
+    /// A time, an operator as text, and a time. Only the first may run with the clock.
+    CompareTimes = "compare_times", Syntax;
+    TrueIfUnknown = "true_if_unknown", Syntax;
+    /// Its argument, by the source's clock even on a route.
+    AsFiled = "as_filed", Syntax;
+    /// Whether a condition holds at some time within a few seconds of now.
+    AboutNow = "about_now", Syntax;
+    /// Whether it held a few seconds ago.
+    JustNow = "just_now", Syntax;
+    /// Whether it holds, or ever will.
+    NowOrLater = "now_or_later", Syntax;
     Abs = "abs", Named(1..=1);
     Base64 = "base64", Named(1..=1);
     Coalesce = "coalesce", Named(1..=100);
@@ -131,6 +159,27 @@ impl Function {
             _ => return None,
         };
         Some(Extract { as_json, legacy, respells: false })
+    }
+
+    pub fn gives_time(self) -> bool {
+        use Function::*;
+        matches!(self, Now | ToTimestamp | CastDate | CastTimestamp | CastTimestamptz)
+            || matches!(self, TimeAdd | TimeSubtract | DateTrunc | AtTimeZone)
+    }
+
+    pub fn gives_interval(self) -> bool {
+        matches!(self, Self::CastInterval | Self::IntervalAdd | Self::IntervalTimes | Self::IntervalLength)
+    }
+
+    /// Whether it works on Postgres's times, or on the clock.
+    pub fn is_of_time(self) -> bool {
+        use Function::*;
+        self.gives_time()
+            || self.gives_interval()
+            || matches!(
+                self,
+                Epoch | CompareTimes | TrueIfUnknown | AsFiled | AboutNow | JustNow | NowOrLater
+            )
     }
 
     /// The functions that are called by name, with how many arguments each takes.

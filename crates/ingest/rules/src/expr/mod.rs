@@ -3,9 +3,12 @@
 //! What a leaf stands for changes as a query is compiled, so the tree is generic over it. The compiler bounds
 //! the depth of every tree, and so everything here may recurse.
 
+mod calendar;
+mod clock;
 mod eval;
 mod function;
 mod geometry;
+mod interval;
 pub mod json;
 mod scalar;
 mod text;
@@ -15,7 +18,9 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use bucketsync_model::Value;
+pub use clock::{Clock, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use function::{Function, Notation};
+pub use interval::Interval;
 #[cfg(test)]
 pub use scalar::compare;
 pub use scalar::{as_text, exact_integer, is_true, read};
@@ -134,6 +139,12 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
             Self::Leaf(leaf) => leaf.fmt(f),
             // It is only on routes, which have no fingerprint.
             Self::Call(Function::Numerically, comparison) => comparison[0].fmt(f),
+            Self::Call(Function::CompareTimes, parts)
+                if let Some(Value::Text(operator)) = parts[1].as_literal() =>
+            {
+                let name = if parts[0].is_running() { "" } else { "as_times" };
+                write!(f, "{name}({} {operator} {})", parts[0], parts[2])
+            }
             Self::Call(function, arguments) => {
                 let (name, notation) = function.spelling();
                 let infix = notation == Notation::Infix && arguments.len() > 1;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::inner::Results;
 pub(crate) use self::inner::Verdict;
 use crate::encode::{UNKNOWN_ROW, push_keys, read_tuple};
-use crate::expr::{Expr, Failure, Outcome, is_true, json};
+use crate::expr::{Clock, Expr, Failure, Outcome, is_true, json};
 use crate::plan::{Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 use crate::{Plan, Querier, Reference};
@@ -99,6 +99,8 @@ pub struct Reached {
     pub buckets: Vec<Bucket>,
     /// The definition and key of each lookup on the way, with how many of the paths lead to it.
     pub lookups: Vec<((usize, String), u32)>,
+    /// When the same lookups may first lead elsewhere, because of the [time](Querier::set_time).
+    pub until: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -173,7 +175,9 @@ impl Querier {
         let (mut search, bucket) = (Search::new(limits, &mut lookup, None), (definition, key.to_owned()));
         search.only_through = Some(definition);
         search.looked_up.insert(bucket.clone(), (Rc::new(rows), 0));
-        let walks = self.walks(plan).filter_map(|walk| Some((steps(walk.grant).next()?, walk)));
+        let clock = self.clock();
+        let walks =
+            self.walks(plan, clock.as_ref()).filter_map(|walk| Some((steps(walk.grant).next()?, walk)));
         match &walks.collect::<Vec<_>>()[..] {
             // No other walk can have led to the lookup, and it does not matter how this one did.
             [(step, walk)] if starts_afresh(walk.grant, *step) => {
@@ -183,12 +187,12 @@ impl Querier {
             }
             walks => walks.iter().try_for_each(|(_, walk)| search.walk(walk))?,
         }
-        Ok(Some(search.finish()))
+        Ok(Some(search.finish(clock.as_ref())))
     }
 
     /// Whether all paths to a definition's buckets give them the same priority and subscription.
     pub fn grants_alike(&self, plan: &Plan, definition: usize) -> bool {
-        let walks = self.walks(plan).filter(|walk| walk.grant.definition == definition);
+        let walks = self.walks(plan, None).filter(|walk| walk.grant.definition == definition);
         let mut ways = walks.map(|walk| (walk.priority(), walk.instance.reference));
         ways.next().is_none_or(|first| ways.all(|way| way == first))
     }
@@ -222,18 +226,18 @@ impl Querier {
     ) -> Result<Vec<Explanation>, LimitError> {
         let mut reasons = Vec::new();
         let mut search = Search::new(limits, &mut lookup, Some(&mut reasons));
-        self.walks(plan)
+        self.walks(plan, self.clock().as_ref())
             .filter(|walk| is_wanted(walk.grant.definition))
             .try_for_each(|walk| search.walk(&walk))?;
         reasons.sort_by(|a, b| (a.definition, &a.parameters).cmp(&(b.definition, &b.parameters)));
         Ok(reasons)
     }
 
-    fn walks<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = Walk<'a>> {
+    fn walks<'a>(&'a self, plan: &'a Plan, clock: Option<&'a Clock>) -> impl Iterator<Item = Walk<'a>> {
         self.active(plan).flat_map(move |active| {
             let (stream, grants) = (active.name, &active.stream.grants);
             active.instances().flat_map(move |instance| {
-                grants.iter().map(move |grant| self.walk(plan, stream, grant, instance))
+                grants.iter().map(move |grant| self.walk(plan, stream, grant, instance, clock))
             })
         })
     }
@@ -244,10 +248,11 @@ impl Querier {
         stream: &'a str,
         grant: &'a Grant,
         instance: Instance<'a>,
+        clock: Option<&'a Clock>,
     ) -> Walk<'a> {
         let (route, connection_values, fresh_start) =
             (&grant.route, &*self.connection_values, fresh_start(grant));
-        Walk { plan, stream, grant, route, arguments: None, instance, connection_values, fresh_start }
+        Walk { plan, stream, grant, route, arguments: None, instance, connection_values, fresh_start, clock }
     }
 }
 
@@ -322,6 +327,7 @@ pub(crate) struct Walk<'a> {
     instance: Instance<'a>,
     connection_values: &'a [InputValue],
     fresh_start: Option<(usize, usize)>,
+    pub(crate) clock: Option<&'a Clock>,
 }
 
 /// What a step has produced in its current turn, linked to the steps before it.
@@ -356,7 +362,7 @@ impl Walk<'_> {
     }
 
     fn eval<'a>(&'a self, expr: &'a Expr<Slot>, frame: Option<&'a Frame<'a>>) -> Outcome<'a> {
-        expr.eval(&|slot| {
+        expr.eval_at(self.clock, &|slot| {
             let value = match *slot {
                 Slot::Connection(index) => self.connection_values[index].as_ref().ok(),
                 Slot::Subscription(index) => self.instance.values[index].as_ref().ok(),
@@ -399,11 +405,12 @@ impl<'a> Search<'a> {
     }
 
     fn run(mut self, querier: &Querier, plan: &Plan) -> Result<Reached, LimitError> {
-        querier.walks(plan).try_for_each(|walk| self.walk(&walk))?;
-        Ok(self.finish())
+        let clock = querier.clock();
+        querier.walks(plan, clock.as_ref()).try_for_each(|walk| self.walk(&walk))?;
+        Ok(self.finish(clock.as_ref()))
     }
 
-    fn finish(self) -> Reached {
+    fn finish(self, clock: Option<&Clock>) -> Reached {
         let bucket = |((definition, parameters), (priority, references, paths))| Bucket {
             definition,
             parameters,
@@ -415,6 +422,7 @@ impl<'a> Search<'a> {
         Reached {
             buckets: self.found.into_iter().map(bucket).collect(),
             lookups: lookups.filter(|(_, paths)| *paths > 0).collect(),
+            until: clock.map(Clock::until).filter(|until| *until < i64::MAX),
         }
     }
 

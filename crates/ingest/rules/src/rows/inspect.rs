@@ -24,8 +24,8 @@ impl BoundTable {
     }
 
     /// Each condition on the row that is not true of this one.
-    pub fn failed_conditions(&self, row: &[Value]) -> Vec<&str> {
-        let row = &self.row(row, &[]);
+    pub fn failed_conditions(&self, row: &[Value], now: i64) -> Vec<&str> {
+        let row = &self.row(row, &[], Some(now));
         let conditions = self.selections.iter().flatten().flat_map(|selection| &selection.levels[0].filters);
         let failed = conditions.filter(|condition| !condition.eval(row).is_ok_and(|value| is_true(&value)));
         failed.map(|condition| &*condition.text).collect()

@@ -74,7 +74,9 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
     };
     match expr {
         Expr::Literal(literal) => Expr::Literal(literal.clone()),
-        _ if level_of(expr) < level => Expr::Leaf(Part::Outer { at: share(expr, shared), is_scanned }),
+        _ if level_of(expr) < level && !expr.reads_clock() => {
+            Expr::Leaf(Part::Outer { at: share(expr, shared), is_scanned })
+        }
         Expr::Leaf(cell) => Expr::Leaf(Part::Cell(*cell)),
         Expr::Call(F::InJson, sides) if level_of(&sides[1]) < level => {
             let needle = hoisted(&sides[0], level, true, shared).into();
@@ -142,7 +144,7 @@ impl<'f> Frame<'f> {
     }
 
     fn value_of(&'f self, expr: &'f Expr<Part>) -> Outcome<'f> {
-        expr.eval(&|part| self.read(part))
+        expr.eval_at(self.row.clock.as_ref(), &|part| self.read(part))
     }
 
     fn read(&'f self, part: &'f Part) -> Outcome<'f> {

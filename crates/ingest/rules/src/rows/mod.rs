@@ -10,14 +10,14 @@ mod run;
 
 use std::collections::BTreeSet;
 
-use bucketsync_model::Value;
+use bucketsync_model::{Period, Value};
 use indexmap::IndexSet;
 
 use self::loops::Part;
 use self::run::Run;
 pub use self::run::Scratch;
 use crate::Place;
-use crate::expr::{Expr, Failure, Outcome, is_true, read};
+use crate::expr::{Clock, Expr, Failure, Outcome, is_true, read};
 
 /// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
 #[derive(Debug)]
@@ -222,7 +222,8 @@ impl BoundTable {
         &self.hidden
     }
 
-    /// Gives `sink` each distinct output of the row, in an order that depends only on the row and the plan.
+    /// Gives `sink` each distinct output of the row, in an order that depends only on the row and the plan. The time is
+    /// that of [`Scratch::at`].
     ///
     /// An output whose evaluation fails is left out. The others are still given, and the first failure is returned.
     ///
@@ -235,27 +236,31 @@ impl BoundTable {
         &self,
         row: &[Value],
         scratch: &mut Scratch,
-        sink: impl FnMut(Output<'_>),
-    ) -> Result<(), EvalError> {
-        self.evaluate_without(row, &[], scratch, sink)
-    }
-
-    /// As [`BoundTable::evaluate`], but an output that needs one of the `unknown` columns fails.
-    pub fn evaluate_without(
-        &self,
-        row: &[Value],
-        unknown: &[usize],
-        scratch: &mut Scratch,
         mut sink: impl FnMut(Output<'_>),
     ) -> Result<(), EvalError> {
-        let row = &self.row(row, unknown);
+        let row = &self.row(row, &[], scratch.now);
         let mut run = Run::new(self, row, scratch);
         for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
             run.emit(definition, selections, &mut sink);
         }
-        run.failure.map_or(Ok(()), |(bound, reason)| {
-            Err(EvalError { expression: bound.text.clone(), reason: reason.to_owned() })
-        })
+        run.outcome()
+    }
+
+    /// As [`BoundTable::evaluate`], for all time. Each output comes with a period in which it holds, and may come again with
+    /// another. One that needs any of the `unknown` columns fails.
+    pub fn evaluate_for_all_time(
+        &self,
+        row: &[Value],
+        unknown: &[usize],
+        scratch: &mut Scratch,
+        mut sink: impl FnMut(Period, Output<'_>),
+    ) -> Result<(), EvalError> {
+        let row = &self.row(row, unknown, Some(i64::MIN));
+        let mut run = Run::new(self, row, scratch);
+        for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
+            run.emit_for_all_time(definition, selections, &mut sink);
+        }
+        run.outcome()
     }
 
     /// As [`Definition::denies`](crate::Definition::denies).
@@ -264,8 +269,8 @@ impl BoundTable {
     }
 
     /// For each query that gives nothing for this row: its definition, its line in the config, and why.
-    pub fn rejections(&self, row: &[Value]) -> Vec<(usize, usize, String)> {
-        let (row, mut rejections) = (&self.row(row, &[]), Vec::new());
+    pub fn rejections(&self, row: &[Value], now: i64) -> Vec<(usize, usize, String)> {
+        let (row, mut rejections) = (&self.row(row, &[], Some(now)), Vec::new());
         for (&definition, selections) in self.definitions.iter().zip(&self.selections) {
             for selection in selections {
                 let (scratch, mut has_output) = (&mut Scratch::default(), false);
@@ -282,10 +287,10 @@ impl BoundTable {
         rejections
     }
 
-    fn row<'r>(&self, values: &'r [Value], unknown: &'r [usize]) -> Row<'r> {
+    fn row<'r>(&self, values: &'r [Value], unknown: &'r [usize], now: Option<i64>) -> Row<'r> {
         let width = self.reads.len();
         assert!([width, 2 * width].contains(&values.len()), "a row must have the columns that were bound");
-        Row { values, tested: &values[values.len() - width..], unknown }
+        Row { values, tested: &values[values.len() - width..], unknown, clock: now.map(Clock::at) }
     }
 }
 
@@ -295,6 +300,7 @@ struct Row<'r> {
     values: &'r [Value<'r>],
     tested: &'r [Value<'r>],
     unknown: &'r [usize],
+    clock: Option<Clock>,
 }
 
 impl<'r> Row<'r> {
@@ -315,7 +321,7 @@ impl Bound {
     /// It must read no array's element.
     #[inline]
     fn eval<'t: 'v, 'v>(&'t self, row: &Row<'v>) -> Result<Value<'v>, Failed<'t>> {
-        self.expr.eval(&|cell| row.read(*cell)).map_err(|reason| (self, reason))
+        self.expr.eval_at(row.clock.as_ref(), &|cell| row.read(*cell)).map_err(|reason| (self, reason))
     }
 }
 

@@ -4,12 +4,12 @@ use std::cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bucketsync_model::Value;
+use bucketsync_model::{Period, Value};
 
 use super::loops::{Frame, TOO_MUCH_WORK, level_of};
-use super::{BoundSelection, BoundShape, BoundTable, Entry, Failed, Object, Output, Row};
+use super::{BoundSelection, BoundShape, BoundTable, Entry, EvalError, Failed, Object, Output, Row};
 use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_value};
-use crate::expr::{Failure, as_text, is_true, json};
+use crate::expr::{Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, is_true, json};
 
 /// How many combinations of array elements one query may try on one row.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -17,6 +17,8 @@ const TOO_MANY: Failure = "the row has over 100,000 combinations of array elemen
 /// What one query may make of one row with its arrays. It is above all that could be stored.
 const MAX_OUTPUT_BYTES: usize = 40 << 20;
 const TOO_LARGE: Failure = "the row's copies in all its buckets add up to over 30 MiB";
+/// How often one row's conditions may read the clock, over all its stretches of time.
+const MAX_READINGS: usize = 1_000_000;
 
 /// Buffers that one thread reuses from row to row, with any [`BoundTable`].
 #[derive(Debug, Default)]
@@ -27,6 +29,14 @@ pub struct Scratch {
     /// The parameters and lookup results of the current definition's outputs.
     text: String,
     outputs: Vec<Made>,
+    pub(super) now: Option<i64>,
+}
+
+impl Scratch {
+    /// With what `now()` is, in microseconds since 1970. By default, whatever reads the clock fails.
+    pub fn at(now: i64) -> Self {
+        Self { now: Some(now), ..Self::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -55,6 +65,8 @@ pub struct Run<'t, 'r> {
     text_start: usize,
     /// Whether the current query is to give nothing, and try no further element.
     is_abandoned: bool,
+    /// Whether an object that has been written holds only for a time, as when the clock decides a mask.
+    has_timed_object: bool,
     pub failure: Option<Failed<'t>>,
 }
 
@@ -64,7 +76,56 @@ impl<'t, 'r> Run<'t, 'r> {
         scratch.objects.clear();
         scratch.objects.resize(table.objects.len(), None);
         let (selection, combinations, text_start) = (0, 0, 0);
-        Self { table, row, scratch, selection, combinations, text_start, is_abandoned: false, failure: None }
+        Self {
+            table,
+            row,
+            scratch,
+            selection,
+            combinations,
+            text_start,
+            is_abandoned: false,
+            has_timed_object: false,
+            failure: None,
+        }
+    }
+
+    pub fn outcome(self) -> Result<(), EvalError> {
+        self.failure.map_or(Ok(()), |(bound, reason)| {
+            Err(EvalError { expression: bound.text.clone(), reason: reason.to_owned() })
+        })
+    }
+
+    /// [`Run::emit`] for each stretch of time in which the queries' conditions do not change.
+    pub fn emit_for_all_time(
+        &mut self,
+        definition: usize,
+        selections: &'t [BoundSelection],
+        sink: &mut impl FnMut(Period, Output<'_>),
+    ) {
+        let (clock, mut from) = (self.row.clock.as_ref().expect("the row has a clock"), i64::MIN);
+        let most_readings = clock.readings() + MAX_READINGS;
+        for _ in (0..MAX_STRETCHES).take_while(|_| clock.readings() <= most_readings) {
+            clock.set(from);
+            self.emit(definition, selections, &mut |output| {
+                sink(Period { from, until: clock.until() }, output)
+            });
+            from = clock.until();
+            if from == i64::MAX {
+                return;
+            }
+        }
+        let filters = selections.iter().flat_map(|it| &it.levels).flat_map(|level| &level.filters);
+        let values = self.table.objects.iter().flat_map(|it| &it.members).map(|entry| &entry.value);
+        let keys = selections.iter().flat_map(|it| &it.keys);
+        let timed = filters.chain(values).chain(keys).find(|it| it.expr.reads_clock());
+        self.failure = self.failure.or(timed.map(|bound| (bound, TOO_MANY_STRETCHES)));
+        if selections[0].denies {
+            (self.scratch.text, self.scratch.outputs, self.selection) = Default::default();
+            self.output_unknown(&selections[0]);
+            self.deliver(definition, selections, &mut |output| {
+                sink(Period { from, until: i64::MAX }, output)
+            });
+        }
     }
 
     /// Gives `sink` each distinct output of these queries of one definition.
@@ -76,10 +137,23 @@ impl<'t, 'r> Run<'t, 'r> {
     ) {
         self.scratch.text.clear();
         self.scratch.outputs.clear();
+        if std::mem::take(&mut self.has_timed_object) {
+            self.scratch.object_text.clear();
+            self.scratch.objects.fill(None);
+        }
         for (nth, selection) in selections.iter().enumerate() {
             self.selection = nth;
             self.select(selection);
         }
+        self.deliver(definition, selections, sink);
+    }
+
+    fn deliver(
+        &mut self,
+        definition: usize,
+        selections: &'t [BoundSelection],
+        sink: &mut impl FnMut(Output<'_>),
+    ) {
         let Scratch { object_text, text, outputs, .. } = &mut *self.scratch;
         let fields = |Made { parameters, payload, .. }: &Made| {
             let (object_type, within) = match payload.object {
@@ -214,7 +288,7 @@ impl<'t, 'r> Run<'t, 'r> {
     }
 
     fn output(&mut self, selection: &'t BoundSelection, frame: &Frame) -> Result<(), Failed<'t>> {
-        let Scratch { object_text, objects, text, outputs } = &mut *self.scratch;
+        let Scratch { object_text, objects, text, outputs, .. } = &mut *self.scratch;
         let start = text.len();
         if !push_keys(text, selection.keys.iter().map(|key| frame.eval(key)))? {
             text.truncate(start);
@@ -225,7 +299,9 @@ impl<'t, 'r> Run<'t, 'r> {
             BoundShape::Object(index) => match &mut objects[*index] {
                 Some(written) => written.clone(),
                 empty => {
+                    let readings = self.row.clock.as_ref().map(Clock::readings);
                     let written = self.table.objects[*index].write(*index, self.row, object_text);
+                    self.has_timed_object |= readings != self.row.clock.as_ref().map(Clock::readings);
                     // It would fail for every other element too.
                     self.is_abandoned |= written.is_err();
                     empty.insert(written?).clone()

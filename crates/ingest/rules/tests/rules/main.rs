@@ -17,6 +17,7 @@ mod review;
 mod rivals;
 mod robustness;
 mod streams;
+mod time;
 mod trees;
 mod typed;
 mod upgrade;

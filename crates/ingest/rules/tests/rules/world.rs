@@ -56,7 +56,7 @@ pub struct World {
     pub errors: Vec<EvalError>,
     /// For each row, its outputs that await [`World::join`]: the definition, query and parameters of each.
     unplaced: Vec<Vec<(usize, usize, String, Stored)>>,
-    scratch: Scratch,
+    pub scratch: Scratch,
 }
 
 impl World {

@@ -4,6 +4,7 @@
 //! so this is done only once the hold is overdue. If it is *withheld*, it is granted but cannot be sent, and its table would
 //! look empty. That is done only to take a lost bucket off the tablet, and only if the tablet has nothing of the withheld one.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -31,6 +32,8 @@ pub(crate) struct Review<'a> {
     positions: BTreeMap<String, TabletPosition>,
     /// The buckets that it has from a lost history. It shows their rows, and must download them again.
     pub doubted: BTreeSet<String>,
+    /// As [`Reached::until`], for all that it has resolved.
+    pub until: Cell<Option<i64>>,
 }
 
 /// The latest checkpoint that a tablet has aimed at.
@@ -71,7 +74,7 @@ impl<'a> Review<'a> {
         drop(snapshot);
         let kinds = Kinds::new(hub, &newest.holds, |it| buckets.any_has(it) || grants.may_look_up(it));
         let (positions, doubted) = (buckets.positions(), BTreeSet::new());
-        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions, doubted })
+        Some(Self { hub, grants, newest, view, fallbacks, kinds, positions, doubted, until: None.into() })
     }
 
     /// `None` if the tablet has to wait.
@@ -166,7 +169,8 @@ impl<'a> Review<'a> {
     fn is_held_since(&self, at: &Checkpoint, grants: &Grants) -> Result<bool, Error> {
         let rules = grants.rules();
         let reach = |lookup: Lookup| grants.querier().reach(&rules.plan, self.hub.limits, lookup);
-        let Ok(Reached { buckets, lookups }) = self.hub.with_lookups(rules, &self.view, |_| at.id, reach)?
+        let Ok(Reached { buckets, lookups, .. }) =
+            self.hub.with_lookups(rules, &self.view, |_| at.id, reach)?
         else {
             return Ok(false);
         };
@@ -215,7 +219,7 @@ impl<'a> Review<'a> {
         read_at: impl Fn(usize) -> Option<OpId>,
     ) -> Result<Option<Resolved>, Error> {
         let (rules, mut unread, mut is_read) = (grants.rules(), BTreeSet::new(), Ok(true));
-        let buckets = grants.querier().resolve(&rules.plan, self.hub.limits, |definition, key, visit| {
+        let reached = grants.querier().reach(&rules.plan, self.hub.limits, |definition, key, visit| {
             match read_at(definition) {
                 None => {
                     unread.insert(definition);
@@ -229,6 +233,7 @@ impl<'a> Review<'a> {
             }
         });
         let is_read = is_read?;
-        Ok(buckets.ok().filter(|_| is_read).map(|buckets| Resolved { buckets, unread }))
+        self.until.update(|until| reached.iter().filter_map(|it| it.until).chain(until).min());
+        Ok(reached.ok().filter(|_| is_read).map(|Reached { buckets, .. }| Resolved { buckets, unread }))
     }
 }

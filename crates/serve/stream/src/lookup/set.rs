@@ -47,6 +47,8 @@ impl Scope<'_> {
 pub(crate) struct PathChanges {
     pub gained: Vec<Bucket>,
     pub lost: Vec<Bucket>,
+    /// As [`Reached::until`], for those that came.
+    pub until: Option<i64>,
 }
 
 /// By definition and name.
@@ -74,7 +76,7 @@ impl LookupSet {
     }
 
     /// Works out all the buckets, and keeps just the lookups on the way. `None` if one of those is held.
-    pub fn resolve(&mut self, scope: Scope) -> Result<Option<Vec<Bucket>>, Error> {
+    pub fn resolve(&mut self, scope: Scope) -> Result<Option<Reached>, Error> {
         let Scope { rules, querier, following, view, .. } = scope;
         following.hub.counters.resolutions.fetch_add(1, Relaxed);
         let named = |entry: Entry| ((entry.definition, entry.lookup.name().into_owned()), entry.lookup);
@@ -107,10 +109,11 @@ impl LookupSet {
             return Ok(None);
         }
         // A definition's names all start alike, so both lists are in the same order.
-        let Reached { buckets, lookups } = reached?;
+        let mut reached = reached?;
+        let lookups = std::mem::take(&mut reached.lookups);
         assert_eq!(self.0.len(), lookups.len(), "each lookup that was read has a path");
         self.0.iter_mut().zip(lookups).for_each(|(entry, (_, paths))| entry.paths = paths);
-        Ok(Some(buckets))
+        Ok(Some(reached))
     }
 
     /// Follows only the results that came or went. `None` if that will not do, and [`LookupSet::resolve`] must be called.
@@ -147,7 +150,7 @@ impl LookupSet {
                     }
                 };
                 let reached = scope.querier.reach_through(&scope.rules.plan, limits, through, rows, read);
-                let (true, Ok(Some(Reached { buckets, lookups }))) = (is_read?, reached) else {
+                let (true, Ok(Some(Reached { buckets, lookups, until }))) = (is_read?, reached) else {
                     return Ok(None);
                 };
                 for ((definition, key), paths) in lookups {
@@ -156,6 +159,7 @@ impl LookupSet {
                     let Some(new) = count_paths(*count, paths, is_added) else { return Ok(None) };
                     *count = new;
                 }
+                changes.until = changes.until.into_iter().chain(until.filter(|_| is_added)).min();
                 if is_added { &mut changes.gained } else { &mut changes.lost }.extend(buckets);
             }
         }

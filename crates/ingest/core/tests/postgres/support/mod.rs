@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bucketsync_ingest::{
-    DeployReply, Handle, Options, Refusal, Reply, Request, Status, Surroundings, System, VerifyReport,
+    DeployReply, Handle, Host, Options, Refusal, Reply, Request, Status, Surroundings, System, VerifyReport,
 };
 use bucketsync_model::WriteRequest;
 use bucketsync_postgres::{ConnectOptions, Database, SslMode};
@@ -88,6 +88,7 @@ pub struct Rig {
     pub source: Database,
     pub options: Options,
     pub incarnation: u64,
+    pub host: Arc<dyn Host>,
     terms: u64,
     term: Option<Term>,
 }
@@ -124,6 +125,7 @@ impl Rig {
             source,
             options,
             incarnation: 1,
+            host: Arc::new(System),
             terms: 0,
             term: None,
         };
@@ -134,7 +136,16 @@ impl Rig {
     /// Another cluster on the same source, with no leader yet.
     pub fn beside(&self, disks: Arc<Disks>) -> Self {
         let (postgres, source, options) = (self.postgres.clone(), self.source.clone(), self.options.clone());
-        Self { postgres, disks, source, options, incarnation: self.incarnation + 1, terms: 0, term: None }
+        Self {
+            postgres,
+            disks,
+            source,
+            options,
+            incarnation: self.incarnation + 1,
+            host: Arc::new(System),
+            terms: 0,
+            term: None,
+        }
     }
 
     /// For faults of the server, which must not be shared.
@@ -156,7 +167,7 @@ impl Rig {
         let cancel = CancellationToken::new();
         let (options, source, index) =
             (self.options.clone(), Arc::new(self.source.clone()), self.disks.index.clone());
-        let surroundings = Surroundings { options, source, log, index, host: Arc::new(System) };
+        let surroundings = Surroundings { options, source, log, index, host: self.host.clone() };
         let (handle, ended) = bucketsync_ingest::run(surroundings, cancel.clone());
         let ingest = tokio::spawn(async { ended.await.unwrap() });
         self.term = Some(Term { handle, cancel, ingest, log: thread });

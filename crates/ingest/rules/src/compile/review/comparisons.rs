@@ -110,6 +110,7 @@ impl Judge<'_, '_> {
             self.blame(typed.of, (flaw, what, "compare it with a value"), stake);
         }
         let Some(function) = typed.function() else { return };
+        super::times::check(typed, self.span, self.report);
         let (how, at_stake) = match function {
             F::NotEqual => (Equality, stake.opposite()),
             F::Nullif => (Equality, stake.of_argument(typed, 0)),

@@ -98,6 +98,10 @@ struct Walk<'a, 'r> {
 impl Walk<'_, '_> {
     fn visit(&mut self, typed: &Typed, role: Role, is_optional: bool) {
         use Function as F;
+        // PowerSync has none of these, so it cannot differ in them.
+        if typed.function().is_some_and(F::is_of_time) {
+            return;
+        }
         let by_engine = match self.query.dialect {
             Dialect::Sqlite => {
                 with_sqlite(typed, role).or(failure(typed).filter(|_| is_optional && role == Role::Value))

@@ -12,6 +12,7 @@ mod missing_claims;
 mod rivals;
 mod synced;
 mod ties;
+mod times;
 mod types;
 
 use std::collections::{BTreeMap, HashSet};

@@ -289,7 +289,7 @@ fn of_constant(value: &Value) -> Type<'static> {
 
 fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -> Type<'t> {
     use Function as F;
-    let first = arguments[0].of;
+    let first = arguments.first().map(|it| it.of).unwrap_or_default();
     let any = |test: fn(&Type) -> bool| arguments.iter().any(|argument| test(&argument.of));
     let null = if any(|it| it.may_be(NULL)) { NULL } else { 0 };
     let is_double = any(|it| it.is_double);
@@ -304,6 +304,21 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::Respelt | F::NonFinite | F::Numerically => {
             return first;
         }
+        F::CompareTimes => return Type::of_class(&ColumnType::Boolean, null != 0),
+        F::AsFiled => return first,
+        F::TrueIfUnknown | F::AboutNow | F::JustNow | F::NowOrLater => {
+            return Type::of_class(&ColumnType::Boolean, false);
+        }
+        F::Now | F::ToTimestamp | F::CastTimestamptz | F::DateTrunc | F::AtTimeZone => {
+            return Type::of_class(&ColumnType::Timestamp, null != 0);
+        }
+        F::CastTimestamp => return Type::of_class(&ColumnType::LocalTimestamp, null != 0),
+        F::CastDate => return Type::of_class(&ColumnType::Date, null != 0),
+        F::TimeAdd | F::TimeSubtract => return Type { class: first.class, ..Type::plain(TEXT | null) },
+        F::CastInterval | F::IntervalAdd | F::IntervalTimes | F::IntervalLength => {
+            return Type::of_class(&ColumnType::Other, null != 0);
+        }
+        F::Epoch => REAL | null,
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
             let either = one_of(arguments.iter());

@@ -1,0 +1,199 @@
+//! Conditions on the clock on real nodes, judged by what Postgres answers for the same SQL.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use bucketsync_testkit::{Cluster, Postgres};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::support::*;
+use crate::trees_and_denials::{Follower, Rows, config, expected, queries, rows_query};
+
+const SCHEMA: &str = "
+    CREATE TABLE commits (id int PRIMARY KEY, title text);
+    CREATE TABLE units (id int PRIMARY KEY, parent int, since timestamptz, until timestamptz);
+    CREATE TABLE grants (id int PRIMARY KEY, who text, unit int, since timestamptz, until timestamptz);
+    CREATE TABLE blocks (LIKE grants INCLUDING ALL);
+    CREATE TABLE jobs (id int PRIMARY KEY, unit int, title text, since timestamptz, until timestamptz);
+    INSERT INTO commits VALUES (0, '0');
+    INSERT INTO units SELECT n, n / 3, now() FROM generate_series(1, 11) n;
+    INSERT INTO grants SELECT n, 'ada', n, '-infinity', 'infinity' FROM generate_series(1, 3) n;
+    INSERT INTO blocks SELECT n, 'ada', n FROM generate_series(1, 6) n;
+    INSERT INTO jobs SELECT n, n % 12, 'secret ' || n, now() - n * interval '1 day' FROM generate_series(1, 24) n;
+    CREATE PUBLICATION powersync FOR TABLE commits, units, grants, blocks, jobs;";
+const TABLES: [&str; 5] = ["commits", "units", "grants", "blocks", "jobs"];
+const GRANTED: &str =
+    "unit IN (SELECT unit FROM grants WHERE who = auth.user_id() AND now() BETWEEN since AND until)";
+const UNBLOCKED: &str = "NOT EXISTS (SELECT 1 FROM blocks b WHERE b.unit = jobs.unit AND b.who = auth.user_id() \
+                         AND b.since <= now() AND coalesce(b.until, 'infinity') > now())";
+const IN_MY_TREE: &str = "unit IN (WITH RECURSIVE mine AS (SELECT unit FROM grants WHERE who = auth.user_id() AND until > now() \
+    UNION SELECT units.id FROM units JOIN mine ON units.parent = mine.unit) SELECT unit FROM mine)";
+const OF_RECENT_PARENT: &str = "unit IN (SELECT id FROM units WHERE since > now() - interval '2 s' \
+                                AND parent IN (SELECT unit FROM grants WHERE who = auth.user_id()))";
+
+/// Counts half seconds. The times that random changes write lie between those.
+fn tick() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 500
+}
+
+fn random_change(random: &mut StdRng) -> String {
+    let mut time = |ticks| match random.random_range(0..12) {
+        0 => "NULL".to_owned(),
+        1 => "'infinity'".to_owned(),
+        _ => format!("to_timestamp({} / 2.0)", tick().saturating_add_signed(random.random_range(ticks))),
+    };
+    let (since, until) = (time(-4..4), time(-1..8));
+    let (table, id) = (TABLES[random.random_range(1..5)], random.random_range(0..4));
+    format!("UPDATE {table} SET since = {since}, until = {until} WHERE id % 4 = {id};")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_checkpoint_is_what_postgres_answers_at_some_time_before_the_next_commit() {
+    let conditions = [
+        "since > now() - interval '1 s' AND since < now() + interval '1 s'",
+        "NOT (now() BETWEEN since AND until) OR until IS NULL",
+        OF_RECENT_PARENT,
+        GRANTED,
+        UNBLOCKED,
+        &format!("{IN_MY_TREE} AND {UNBLOCKED} AND since <= now()"),
+    ];
+    let is_by_grant = |row: &[String; 3]| row[0].as_str() >= "q3";
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(&format!("{SCHEMA} UPDATE units SET since = NULL")).unwrap();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(3).start().await.unwrap();
+    let (client, mut random) = (postgres.client().await.unwrap(), StdRng::seed_from_u64(1));
+    let [mut connected, mut returning] = [(); 2].map(|()| Follower::new(&cluster));
+    // From before each commit until both tablets are past it.
+    let mut ticks = BTreeMap::new();
+    for commit in 0..=40 {
+        let changes = String::from_iter((0..commit.min(3)).map(|_| random_change(&mut random)));
+        let copies = TABLES.map(|it| format!("CREATE TABLE c{commit}.{it} AS TABLE {it};")).concat();
+        let (script, before) = (format!("{changes} UPDATE commits SET title = {commit}"), tick());
+        client.batch_execute(&script).await.unwrap();
+        client.batch_execute(&format!("CREATE SCHEMA c{commit}; {copies}")).await.unwrap();
+        if commit % 15 == 14 {
+            cluster.leader().await.unwrap().restart().unwrap();
+        }
+        connected.reach(&cluster, commit).await;
+        if commit % 8 == 0 {
+            returning.reach(&cluster, commit).await;
+            returning.connection = None;
+            cluster.wait_ready().await.unwrap();
+            cluster.node(0).admin(&["verify"]).await.unwrap();
+        }
+        ticks.insert(commit, before..=tick());
+        sleep(Duration::from_millis(random.random_range(0..900))).await;
+    }
+    for (commit, rows) in connected.seen.iter().chain(&returning.seen) {
+        let (first, last) = (*ticks[commit].start(), *ticks[&(commit + 1).min(40)].end());
+        client.batch_execute(&format!("SET search_path = c{commit}")).await.unwrap();
+        let mut is_right = false;
+        for tick in first..=last {
+            let query = rows_query(&conditions).replace("now()", &format!("to_timestamp({tick}.5 / 2)"));
+            let truth = client.query(&query, &[]).await.unwrap();
+            let truth = Rows::from_iter(truth.iter().map(|row| [0, 1, 2].map(|it| row.get(it))));
+            // A node that has heard nothing for 5 s ends grants by itself.
+            is_right |= rows.is_subset(&truth)
+                && truth.difference(rows).all(|it| is_by_grant(it) && last > tick + 10);
+        }
+        assert!(is_right, "at commit {commit}: {rows:?}");
+    }
+    for (table, _) in queries(&conditions).iter().take(conditions.len()) {
+        let count = |rows: &Rows| rows.iter().filter(|it| it[0] == *table).count();
+        let sizes = BTreeSet::from_iter(connected.seen.iter().map(|(_, rows)| count(rows)));
+        assert!(sizes.len() > 1, "{table} never changes");
+    }
+}
+
+fn has_unit(rows: &Rows, table: &str, unit: u32) -> bool {
+    rows.iter().any(|row| row[0] == table && row[1] == unit.to_string())
+}
+
+/// Has unit 1's grant end and unit 2's block begin after `interrupt` has kept the leader from saying so.
+async fn assert_grants_end_despite(interrupt: impl AsyncFn(&mut Postgres, &Cluster)) {
+    let conditions = [GRANTED, UNBLOCKED, IN_MY_TREE];
+    for seconds in [3, 15, 60] {
+        let mut postgres = Postgres::start().unwrap();
+        postgres.sql(SCHEMA).unwrap();
+        let cluster =
+            Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
+        let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
+        tablet.reach(&cluster, 0).await;
+        let script = format!(
+            "BEGIN; UPDATE grants SET until = to_timestamp({end}) WHERE id = 1;
+             UPDATE blocks SET since = to_timestamp({end}) WHERE id = 2; UPDATE commits SET title = 1; COMMIT"
+        );
+        postgres.sql(&script).unwrap();
+        let affected =
+            |rows: &Rows| [("q0", 1), ("q1", 2), ("q2", 1)].map(|(table, unit)| has_unit(rows, table, unit));
+        let before = affected(tablet.reach(&cluster, 1).await);
+        let mut away = Follower::new(&cluster);
+        away.reach(&cluster, 1).await;
+        away.connection = None;
+        let later = conditions.map(|it| it.replace("now()", &format!("to_timestamp({end} + 1)")));
+        let truth = expected(&postgres, &later.each_ref().map(String::as_str)).await;
+        interrupt(&mut postgres, &cluster).await;
+        if tick() / 2 < end {
+            assert_eq!(before, [true; 3]);
+            tablet.follow_until(&cluster, 0, |_, rows| affected(rows) != [true; 3]).await;
+            assert!(tick() / 2 >= end, "a grant ended early");
+            assert_eq!(
+                *tablet.follow_until(&cluster, 0, |_, rows| affected(rows) == [false; 3]).await,
+                truth
+            );
+            away.seen.clear();
+            return assert_eq!(*away.reach(&cluster, 1).await, truth);
+        }
+    }
+    panic!("the interruption always came too late");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grants_end_while_the_source_is_away() {
+    assert_grants_end_despite(async |postgres, _| postgres.crash().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grants_end_while_their_lookups_are_held() {
+    assert_grants_end_despite(async |postgres, cluster| {
+        postgres
+            .sql(
+                "BEGIN; ALTER TABLE grants RENAME who TO whom; ALTER TABLE blocks RENAME who TO whom; COMMIT",
+            )
+            .unwrap();
+        let status = async || cluster.node(0).status().await.ok();
+        let is_held = async || status().await?.to_string().contains("tablets that read").then_some(());
+        bucketsync_testkit::wait_for("the hold", is_held).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn explain_the_dry_run_and_a_deploy_know_the_time() {
+    let postgres = Postgres::start().unwrap();
+    postgres
+        .sql(&format!("{SCHEMA} UPDATE grants SET until = now() - interval '1 hour' WHERE id = 2"))
+        .unwrap();
+    let window = |days| format!("{GRANTED} AND since > now() - interval '{days} days 12 hours'");
+    let cluster =
+        Cluster::builder(BINARY, &postgres, &config(&[&window(7)])).voters(1).start().await.unwrap();
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    assert_eq!(*tablet.reach(&cluster, 0).await, expected(&postgres, &[&window(7)]).await);
+    let about =
+        async |key| node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
+    assert_has(&about("1").await, "was sent the row as it is now");
+    assert_has(&about("2").await, r#"now() <= "until""#);
+    assert_has(&about("13").await, "7 days 12 hours");
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, config(&[&window(30)])).unwrap();
+    let preview = json(node, &["deploy", "--dry-run", file.path().to_str().unwrap()]).await;
+    assert_eq!(json!([preview["gives_access"], preview["fleet"]["rows_gained"]]), json!([true, 2]));
+    node.deploy(&config(&[&window(30)])).await.unwrap();
+    postgres.sql("UPDATE commits SET title = 1").unwrap();
+    assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &[&window(30)]).await);
+    node.admin(&["verify"]).await.unwrap();
+}

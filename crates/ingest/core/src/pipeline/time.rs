@@ -1,0 +1,72 @@
+//! What `now()` is: the time of the last commit in the stream. Markers see to it that there is one every second.
+//!
+//! The leader's own clock is the check on it. The earlier of the two counts, so neither can publish a row by jumping ahead.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use bucketsync_model::unix_micros;
+use bucketsync_rules::DefinitionKind;
+
+use crate::index::record::DefinitionId;
+use crate::rows::rules::Rules;
+use crate::writer::Writer;
+
+const SECOND: i64 = 1_000_000;
+/// The source's clock counts while it is at most this far ahead of ours.
+const TRUSTED_LEAD: i64 = 2 * SECOND;
+/// Past this, the earlier clock may be the wrong one, and rows would stay too long.
+const MAX_SKEW: i64 = 60 * SECOND;
+/// If both clocks have gone back by less, `now()` only waits for them.
+const MAX_SETBACK: i64 = 5 * SECOND;
+
+/// Call it before the transaction's changes, so that a grant which it ends at `now()` has ended by its checkpoint.
+pub fn begin_transaction(writer: &mut Writer, committed_at: SystemTime) {
+    let (source, ours) = (unix_micros(committed_at), writer.now.unix.as_micros() as i64);
+    writer.progress.clock =
+        writer.progress.clock.max(if source <= ours + TRUSTED_LEAD { source } else { ours });
+}
+
+/// Whether a copy has to wait for the stream's first commit. Until then, `now()` may be far behind a snapshot.
+pub fn is_awaited(writer: &Writer, rules: &Rules) -> bool {
+    writer.progress.last_commit.is_none() && rules.plans().any(|plan| plan.reads_clock())
+}
+
+/// Compares the clocks, at a marker that we sent this long ago.
+pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
+    let Some(marker) = writer.progress.last_commit else { return };
+    let (source, ours) = (unix_micros(marker.time), writer.now.unix.as_micros() as i64);
+    let agree = (ours - age.as_micros() as i64 - MAX_SKEW..=ours + MAX_SKEW).contains(&source);
+    // A held lookup would hide revocations, and nodes end its grants by their own clocks.
+    let held = if agree { BTreeSet::new() } else { timed(rules, |kind| kind == DefinitionKind::Data) };
+    if held != writer.state().held_for_clocks {
+        tracing::info!(source_lead_seconds = (source - ours) / SECOND, agree, "compared the clocks");
+        writer.state_mut().held_for_clocks = held;
+    }
+    if agree && source.max(ours) + MAX_SETBACK < writer.progress.clock {
+        set_back(writer, rules, source.min(ours));
+    }
+}
+
+/// The row index forgets rows whose time is over, so only a copy can bring them back.
+fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
+    writer.progress.clock = now;
+    let timed = timed(rules, |_| true);
+    if timed.is_empty() {
+        return;
+    }
+    for (_, table) in writer.state_mut().tables.iter_mut() {
+        if rules.readers(table.names()).any(|reader| timed.contains(&reader.id)) {
+            table.require(
+                rules.urgency_of_fault(table),
+                "the clocks of Postgres and the leader have gone back",
+            );
+        }
+    }
+}
+
+fn timed(rules: &Rules, is_wanted: impl Fn(DefinitionKind) -> bool) -> BTreeSet<DefinitionId> {
+    let timed =
+        rules.definitions().filter(|(definition, _)| is_wanted(definition.kind) && definition.reads_clock());
+    timed.map(|(_, target)| target.id).collect()
+}

@@ -1,0 +1,315 @@
+//! Evaluates the functions of time. The time is an input: nothing here reads a real clock.
+//!
+//! The compiler lets `now()` stand only at the start of a chain of [`Step`]s on the left of a comparison. So an expression
+//! has one value for a whole stretch of time, and evaluating it also tells when that stretch ends.
+
+use std::cell::Cell;
+use std::cmp::Ordering;
+
+use bucketsync_model::Value;
+
+use super::calendar::{Kind, Step, Time};
+use super::interval::{DAY, Interval, SECOND};
+use super::scalar::{as_real, boolean, is_true, parse_number};
+use super::{Expr, Failure, Function, Outcome, text};
+
+/// A node ends a grant this long after its own clock says so. The leader has usually done it by then, in the checkpoint that
+/// also begins any grant that follows on.
+const GRACE: i64 = 5 * SECOND;
+/// A clock is taken to be between 1970 and about the year 4000.
+const CLOCK_RANGE: (i64, i64) = (0, 741_442 * DAY);
+/// How many stretches of time are looked through for one row.
+pub const MAX_STRETCHES: usize = 256;
+pub const TOO_MANY_STRETCHES: Failure =
+    "its conditions on the clock change over 256 times, or take over a million comparisons";
+
+/// The time that expressions see, and how long what they made of it holds. Both are microseconds since 1970.
+#[derive(Debug)]
+pub struct Clock {
+    now: Cell<i64>,
+    until: Cell<i64>,
+    readings: Cell<usize>,
+    /// Whether a row that a lookup gives has to hold [about now](Function::AboutNow) as well.
+    pub checks_grants: bool,
+}
+
+impl Clock {
+    pub fn at(now: i64) -> Self {
+        Self { now: now.into(), until: i64::MAX.into(), readings: 0.into(), checks_grants: true }
+    }
+
+    pub fn set(&self, now: i64) {
+        self.now.set(now);
+        self.until.set(i64::MAX);
+    }
+
+    fn read(&self) -> i64 {
+        self.readings.update(|count| count + 1);
+        self.now.get().clamp(CLOCK_RANGE.0, CLOCK_RANGE.1)
+    }
+
+    pub fn readings(&self) -> usize {
+        self.readings.get()
+    }
+
+    /// The first time at which any evaluation so far may come out otherwise, or `i64::MAX`.
+    pub fn until(&self) -> i64 {
+        self.until.get()
+    }
+
+    fn note_change(&self, at: i64) {
+        if at <= CLOCK_RANGE.1 {
+            self.until.update(|until| until.min(at));
+        }
+    }
+}
+
+impl<Leaf> Expr<Leaf> {
+    pub fn reads_clock(&self) -> bool {
+        self.reads_clock_outside(None)
+    }
+
+    /// Whether it changes all the time, as `now()` does and no comparison with it does.
+    pub fn is_running(&self) -> bool {
+        self.reads_clock_outside(Some(Function::CompareTimes))
+    }
+
+    pub fn reads_clock_outside(&self, wrapper: Option<Function>) -> bool {
+        matches!(self, Self::Call(function, arguments) if *function == Function::Now
+            || Some(*function) != wrapper && arguments.iter().any(|it| it.reads_clock_outside(wrapper)))
+    }
+}
+
+/// `function` must be [of time](Function::is_of_time).
+pub fn call<'a, Leaf>(
+    function: Function,
+    arguments: &'a [Expr<Leaf>],
+    clock: Option<&Clock>,
+    eval: &dyn Fn(&'a Expr<Leaf>, Option<&Clock>) -> Outcome<'a>,
+) -> Outcome<'a> {
+    match (Evaluator { clock, eval }).call(function, arguments) {
+        Ok(value) => Ok(value),
+        Err(None) => Ok(Value::Null),
+        Err(Some(failure)) => Err(failure),
+    }
+}
+
+/// The error `None` is a NULL, which every function here passes on.
+type Strict<T> = Result<T, Option<Failure>>;
+
+struct Evaluator<'a, 'e, Leaf> {
+    clock: Option<&'e Clock>,
+    eval: &'e dyn Fn(&'a Expr<Leaf>, Option<&Clock>) -> Outcome<'a>,
+}
+
+/// A time, and the steps that are still to be applied to it. Its kind is that of the result.
+struct Chain {
+    start: Time,
+    steps: Vec<Step>,
+    is_of_clock: bool,
+}
+
+impl Chain {
+    fn apply(&self, start: i64) -> i64 {
+        self.steps.iter().fold(start, |micros, step| step.apply(micros))
+    }
+
+    fn end(&self) -> Time {
+        Time { micros: self.apply(self.start.micros), ..self.start }
+    }
+
+    /// As [`Step::crossings`], in order.
+    fn crossings(&self, mut targets: Vec<i64>) -> Vec<i64> {
+        for step in self.steps.iter().rev() {
+            let count = targets.len();
+            (0..count).for_each(|nth| step.crossings(targets[nth], &mut targets));
+            targets.drain(..count);
+            targets.sort_unstable();
+            targets.dedup();
+        }
+        targets
+    }
+}
+
+impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
+    fn call(&self, function: Function, arguments: &'a [Expr<Leaf>]) -> Strict<Value<'a>> {
+        use Function as F;
+        Ok(match function {
+            F::CompareTimes => boolean(self.compare(arguments)?),
+            F::AsFiled => self.value(&arguments[0])?,
+            F::TrueIfUnknown => match (self.eval)(&arguments[0], self.clock)? {
+                Value::Null => boolean(true),
+                known => known,
+            },
+            F::AboutNow if !self.clock()?.checks_grants => boolean(true),
+            F::AboutNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(GRACE))?),
+            F::JustNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(-GRACE))?),
+            F::NowOrLater => boolean(self.holds_within(&arguments[0], 0, None)?),
+            F::Epoch => Value::Real(match self.chain(&arguments[0])?.end().micros {
+                i64::MIN => f64::NEG_INFINITY,
+                i64::MAX => f64::INFINITY,
+                micros => micros as f64 / 1e6,
+            }),
+            _ if function.gives_interval() => {
+                Value::Text(self.make_interval(function, arguments)?.to_string().into())
+            }
+            _ => match self.make_chain(function, arguments)? {
+                Chain { is_of_clock: true, .. } => Err("the clock is read outside a comparison")?,
+                chain => chain.end().value(),
+            },
+        })
+    }
+
+    fn clock(&self) -> Strict<&Clock> {
+        self.clock.ok_or(Some("the time is not known"))
+    }
+
+    fn value(&self, expr: &'a Expr<Leaf>) -> Strict<Value<'a>> {
+        Some((self.eval)(expr, self.clock)?).filter(|it| *it != Value::Null).ok_or(None)
+    }
+
+    fn number(&self, expr: &'a Expr<Leaf>) -> Strict<f64> {
+        Ok(match self.value(expr)? {
+            Value::Text(text) => as_real(&parse_number(&text)?),
+            number => as_real(&number),
+        })
+    }
+
+    fn compare(&self, arguments: &'a [Expr<Leaf>]) -> Strict<bool> {
+        let (chain, other) = (self.chain(&arguments[0])?, self.chain(&arguments[2])?.end().micros);
+        let operator = text::of(self.value(&arguments[1])?);
+        let holds_at = |start| {
+            operator.contains(match chain.apply(start).cmp(&other) {
+                Ordering::Less => '<',
+                Ordering::Equal => '=',
+                Ordering::Greater => '>',
+            })
+        };
+        let (now, holds) = (chain.start.micros, holds_at(chain.start.micros));
+        if chain.is_of_clock {
+            let mut crossings = chain.crossings(vec![other, other.saturating_add(1)]).into_iter();
+            let change = crossings.find(|&it| it > now && holds_at(it) != holds);
+            self.clock()?.note_change(change.unwrap_or(i64::MAX));
+        }
+        Ok(holds)
+    }
+
+    /// Whether a condition holds at any time in a range, whose ends are counted from now.
+    fn holds_within(&self, condition: &'a Expr<Leaf>, first: i64, last: Option<i64>) -> Strict<bool> {
+        let clock = self.clock()?;
+        let mut then = Clock::at(clock.read() + first);
+        for _ in 0..MAX_STRETCHES {
+            let (holds, until) = (is_true(&(self.eval)(condition, Some(&then))?), then.until());
+            let unseen = last.filter(|last| until > clock.read() + last);
+            if until == i64::MAX {
+                return Ok(holds);
+            } else if let Some(end) = if holds { Some(first) } else { unseen } {
+                clock.note_change(until - end);
+                return Ok(holds);
+            }
+            then = Clock::at(until);
+        }
+        Err(Some(TOO_MANY_STRETCHES))
+    }
+
+    fn chain(&self, expr: &'a Expr<Leaf>) -> Strict<Chain> {
+        match expr {
+            Expr::Call(function, arguments) if function.gives_time() => self.make_chain(*function, arguments),
+            _ => Ok(Chain {
+                start: Time::parse(&text::of(self.value(expr)?))?,
+                steps: Vec::new(),
+                is_of_clock: false,
+            }),
+        }
+    }
+
+    fn make_chain(&self, function: Function, arguments: &'a [Expr<Leaf>]) -> Strict<Chain> {
+        use Function as F;
+        let mut chain = match function {
+            F::Now => {
+                let start = Time { kind: Kind::Instant, micros: self.clock()?.read() };
+                return Ok(Chain { start, steps: Vec::new(), is_of_clock: true });
+            }
+            F::ToTimestamp => {
+                let start = Time::of_epoch(self.number(&arguments[0])?);
+                return Ok(Chain { start, steps: Vec::new(), is_of_clock: false });
+            }
+            _ => self.chain(&arguments[0])?,
+        };
+        let (kind, steps) = (chain.start.kind, &mut chain.steps);
+        chain.start.kind = match function {
+            F::CastTimestamp => Kind::Local,
+            F::CastTimestamptz => Kind::Instant,
+            F::CastDate => {
+                steps.push(Step::Truncate(Interval::of_micros(DAY)));
+                Kind::Date
+            }
+            F::DateTrunc => {
+                steps.push(Step::truncate(&text::of(self.value(&arguments[1])?))?);
+                if kind == Kind::Date { Kind::Instant } else { kind }
+            }
+            F::AtTimeZone => {
+                let zone = Step::zone(&text::of(self.value(&arguments[1])?))?;
+                steps.push(if kind == Kind::Local { Step::ToInstant(zone) } else { Step::ToLocal(zone) });
+                if kind == Kind::Local { Kind::Instant } else { Kind::Local }
+            }
+            _ => {
+                let (shift, kind) = self.shift(&arguments[1], kind)?;
+                let Interval { months, days, micros } =
+                    shift.times(if function == F::TimeAdd { 1.0 } else { -1.0 })?;
+                steps.extend((months != 0).then_some(Step::AddMonths(months)));
+                steps.push(Step::AddMicros(days * DAY + micros));
+                kind
+            }
+        };
+        Ok(chain)
+    }
+
+    /// What is added to a time of this kind, and the kind of the sum.
+    fn shift(&self, expr: &'a Expr<Leaf>, kind: Kind) -> Strict<(Interval, Kind)> {
+        if !matches!(expr, Expr::Call(function, _) if function.gives_interval())
+            && let (Value::Integer(days), Kind::Date) = (self.value(expr)?, kind)
+        {
+            return Ok((Interval { days: 1, ..Interval::default() }.times(days as f64)?, Kind::Date));
+        }
+        Ok((self.interval(expr)?, if kind == Kind::Date { Kind::Local } else { kind }))
+    }
+
+    fn interval(&self, expr: &'a Expr<Leaf>) -> Strict<Interval> {
+        match expr {
+            Expr::Call(function, arguments) if function.gives_interval() => {
+                self.make_interval(*function, arguments)
+            }
+            _ => match self.value(expr)? {
+                Value::Text(text) => Ok(Interval::parse(&text)?),
+                _ => Err(Some("a number is no interval: write `n * interval '1 day'`")),
+            },
+        }
+    }
+
+    fn make_interval(&self, function: Function, arguments: &'a [Expr<Leaf>]) -> Strict<Interval> {
+        let first = self.interval(&arguments[0])?;
+        Ok(match function {
+            Function::IntervalAdd => first.plus(self.interval(&arguments[1])?)?,
+            Function::IntervalTimes => first.times(self.number(&arguments[1])?)?,
+            Function::IntervalLength => Interval::of_micros(first.length()),
+            _ => first,
+        })
+    }
+}
+
+/// Why a constant cannot be this argument of a function of time.
+pub fn check_constant(function: Function, nth: usize, constant: &Value) -> Result<(), Failure> {
+    use Function as F;
+    let text = text::of(constant.borrowed());
+    match (function, nth, constant) {
+        (.., Value::Null)
+        | (F::CompareTimes, 1, _)
+        | (F::TimeAdd | F::TimeSubtract, 1, Value::Integer(_)) => Ok(()),
+        (F::ToTimestamp, ..) | (F::IntervalTimes, 1, _) => parse_number(&text).map(drop),
+        (F::DateTrunc, 1, _) => Step::truncate(&text).map(drop),
+        (F::AtTimeZone, 1, _) => Step::zone(&text).map(drop),
+        _ if function.gives_interval() || nth == 1 => Interval::parse(&text).map(drop),
+        _ => Time::parse(&text).map(drop),
+    }
+}

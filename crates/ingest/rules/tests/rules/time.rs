@@ -1,0 +1,153 @@
+//! Grants and denials by two clocks, and the uses of the clock that are refused. Ingest's tests compare conditions with Postgres.
+
+use bucketsync_model::{Period, Value};
+use bucketsync_rules::{Limits, Plan, Scratch, UNKNOWN_ROW};
+use serde_json::{Value as Json, json};
+
+use crate::world::{World, compile, stream, user};
+
+const SECOND: i64 = 1_000_000;
+const GRANTED: &str =
+    "site IN (SELECT site FROM grants WHERE who = auth.user_id() AND now() >= since AND now() < until)";
+const UNBLOCKED: &str = "NOT EXISTS (SELECT 1 FROM grants WHERE grants.site = docs.site AND grants.who = auth.user_id() \
+                         AND now() >= grants.since AND now() < grants.until)";
+
+fn tables() -> Json {
+    json!({
+        "docs": [{"id": 1, "site": 1, "body": "b", "at": "1970-01-01 00:01:40Z"}],
+        "grants": [{"who": "ada", "site": 1, "since": "1970-01-01 00:01:40Z", "until": "1970-01-01 00:03:20Z"}],
+    })
+}
+
+/// Whether Ada gets the row at these seconds by the source's clock and the node's, and when the node has to look again.
+fn outcome(condition: &str, source: i64, node: i64) -> (bool, Option<i64>) {
+    let mut world = World::new(compile(&stream(&format!("SELECT * FROM docs WHERE {condition}"))));
+    world.scratch = Scratch::at(source * SECOND);
+    world.fill(tables());
+    let mut querier = world.querier(&json!({"claims": {"sub": "ada", "ends": 150}}));
+    querier.set_time(node * SECOND);
+    let reached = querier.reach(&world.plan, Limits::default(), world.lookup()).unwrap();
+    let has_row =
+        reached.buckets.into_iter().any(|it| world.buckets.contains_key(&(it.definition, it.parameters)));
+    (has_row, reached.until.map(|until| until / SECOND))
+}
+
+#[test]
+fn a_grant_needs_both_clocks_and_a_denial_either() {
+    for (source, node, granted, unblocked) in [
+        (50, 50, (false, None), (true, Some(105))),
+        (100, 99, (true, Some(205)), (false, None)),
+        (199, 201, (true, Some(205)), (false, None)),
+        (200, 200, (false, None), (true, None)),
+        // The source is away.
+        (50, 105, (false, None), (false, None)),
+        (150, 205, (false, None), (false, None)),
+        // Its clock has jumped.
+        (150, 50, (false, Some(95)), (false, None)),
+    ] {
+        assert_eq!(outcome(GRANTED, source, node), granted, "{source} {node}");
+        assert_eq!(outcome(UNBLOCKED, source, node), unblocked, "{source} {node}");
+    }
+}
+
+#[test]
+fn a_grant_ends_by_the_nodes_clock_wherever_it_stands() {
+    for condition in [
+        "site IN (WITH RECURSIVE mine AS (SELECT site FROM grants WHERE who = auth.user_id() AND until > now() \
+         UNION SELECT docs.id FROM docs JOIN mine ON docs.site = mine.site) SELECT site FROM mine)",
+        "NOT EXISTS (SELECT 1 FROM docs d WHERE d.site = docs.site AND NOT EXISTS (SELECT 1 FROM grants g \
+         WHERE g.site = d.site AND g.until > now()))",
+        "site IN (SELECT CASE WHEN until > now() THEN site END FROM grants WHERE who = auth.user_id())",
+        "site IN (SELECT site FROM grants WHERE CASE WHEN until > now() THEN who END = auth.user_id())",
+        "to_timestamp(auth.parameter('ends')) > now()",
+        "auth.parameter('ends') > unixepoch()",
+    ] {
+        assert!(matches!(outcome(condition, 120, 120), (true, Some(121..=205))), "{condition}");
+        assert!(!outcome(condition, 120, 205).0, "{condition}");
+    }
+}
+
+#[test]
+fn a_parent_in_a_window_is_joined_and_a_grant_that_ends_is_not() {
+    for (subquery, is_joined) in [
+        ("id FROM orders WHERE at > now() - interval '30 days'", true),
+        ("id FROM orders WHERE day BETWEEN current_date AND current_date + 7", true),
+        ("id FROM orders WHERE published <= now()", true),
+        ("id FROM orders WHERE (until IS NULL OR until > now())", false),
+        ("order_id FROM shares WHERE since <= now()", true),
+        ("order_id FROM shares WHERE since > now() - interval '8 hours'", false),
+    ] {
+        let query = format!("SELECT * FROM t WHERE order_id IN (SELECT {subquery} AND who = auth.user_id())");
+        let query = if subquery.contains("shares") { query.replacen("order_id", "id", 1) } else { query };
+        let plan = Plan::compile_joined(&stream(&query)).unwrap();
+        assert_eq!(plan.definitions().iter().any(|it| it.is_joined()), is_joined, "{query}");
+    }
+}
+
+#[test]
+fn without_a_time_nothing_is_granted() {
+    for condition in [GRANTED, UNBLOCKED, "NOT at > now()"] {
+        let world = World::of(&stream(&format!("SELECT * FROM docs WHERE {condition}")), tables());
+        assert_eq!(world.ids(&user("ada")), "", "{condition}");
+    }
+}
+
+#[test]
+fn a_mask_can_lift_at_a_time() {
+    let plan = compile(&stream("SELECT id, CASE WHEN at <= now() THEN 'shown' END AS body FROM docs"));
+    let (row, mut outputs) = ([Value::Integer(1), Value::Text("1970-01-01 00:00:01Z".into())], Vec::new());
+    let bound = plan.bind("public", "docs", &["id", "at"]);
+    let keep = |period: Period, output: bucketsync_rules::Output| {
+        outputs.push((period.from..period.until, output.data.contains("shown")))
+    };
+    bound.evaluate_for_all_time(&row, &[], &mut Scratch::default(), keep).unwrap();
+    assert_eq!(outputs, [(i64::MIN..SECOND, false), (SECOND..i64::MAX, true)]);
+}
+
+#[test]
+fn a_denial_whose_row_changes_too_often_holds() {
+    let plan = compile(&stream(
+        "SELECT * FROM docs WHERE NOT EXISTS (SELECT 1 FROM rota, json_each(rota.days) d WHERE d.value = current_date)",
+    ));
+    let days = json!(Vec::from_iter((2000..2200).map(|year| format!("{year}-01-01")))).to_string();
+    let (bound, mut last) = (plan.bind("public", "rota", &["days"]), None);
+    let keep = |period: Period, output: bucketsync_rules::Output| {
+        last = Some((period.until, output.data.to_owned()))
+    };
+    let error = bound.evaluate_for_all_time(&[Value::Text(days.into())], &[], &mut Scratch::default(), keep);
+    assert!(error.unwrap_err().reason.contains("over 256 times"));
+    assert_eq!(last, Some((i64::MAX, UNKNOWN_ROW.into())));
+}
+
+#[test]
+fn what_cannot_be_indexed_is_refused_with_what_to_write() {
+    for (query, message, fix) in [
+        ("SELECT id, now() - at AS age FROM t", "can only be", "at > now() - interval"),
+        ("SELECT * FROM t WHERE now()", "can only be", "compare a column"),
+        ("SELECT * FROM t WHERE at LIKE now()::text", "can only be", "compare a column"),
+        ("SELECT * FROM t WHERE at > substring(now(), 1, 7)", "can only be", "date_trunc"),
+        ("SELECT * FROM t WHERE n = extract(epoch FROM now()) % 2", "can only be", "compare a column"),
+        (
+            "SELECT * FROM t WHERE n > extract(epoch FROM now())::bigint",
+            "cast to a number",
+            "leave the cast out",
+        ),
+        ("SELECT * FROM t WHERE n = extract(dow FROM now())", "only `epoch`", "date_trunc"),
+        ("SELECT * FROM t WHERE opens < current_time", "time of day", "compare a column"),
+        ("SELECT * FROM t WHERE now() - span > current_date", "both sides", "compare a column"),
+        ("SELECT * FROM t WHERE current_date IN days", "can only be", "compare a column"),
+        ("SELECT * FROM t WHERE during @> now()", "range", "'lower'"),
+        ("SELECT * FROM t WHERE at > 'now'::timestamptz", "`now()`", "constant"),
+        ("SELECT * FROM t WHERE at > now() - interval '30 dais'", "'30 days'", "constant"),
+        ("SELECT * FROM t WHERE at > now() - interval '1e30 days'", "'30 days'", "constant"),
+        ("SELECT * FROM t WHERE at > now() - interval '9999999999999999999 days'", "5,000 years", "constant"),
+        ("SELECT * FROM t WHERE at > now() - 30", "n * interval '1 day'", "constant"),
+        ("SELECT * FROM t WHERE at > now() AT TIME ZONE 'CET'", "Europe/Berlin", "constant"),
+        ("SELECT * FROM t WHERE at > date_trunc('fortnight', now())", "'week'", "constant"),
+        ("SELECT * FROM t WHERE day > current_date - 1 - 1 - 1 - 1 - 1 - 1 - 1 - 1", "8 operations", "add"),
+        ("SELECT * FROM t WHERE day > current_date - auth.parameter('days')", "same for every user", "OR"),
+    ] {
+        let error = &Plan::compile(&stream(query)).err().unwrap_or_else(|| panic!("accepted: {query}")).0[0];
+        assert!(error.message.contains(message) && error.fix.contains(fix), "{query}: {error:?}");
+    }
+}
