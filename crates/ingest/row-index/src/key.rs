@@ -4,7 +4,7 @@
 //! integer, so that neighbours share blocks and subkeys are short. Any other is keyed by a seeded hash.
 //!
 //! The *ordered index* finds rows by a link that they read, or by the time at which they are due. Its keys are
-//! `kind (8) | link or time (56) | a hash of the row's key (64)`, and each has that row's key for a value.
+//! `kind (8) | link or time (56) | a digest of the row's key (64)`, and each has that row's key for a value.
 
 use std::ops::RangeInclusive;
 
@@ -119,8 +119,12 @@ impl Key {
     }
 
     /// The place of this record's row among those that are due at a time, in microseconds since 1970.
-    pub fn due(self, time: i64) -> Self {
-        Self(Self::due_in(time..=time).start().0 | u128::from(xxh3_64_with_seed(&self.to_bytes(), 0)))
+    ///
+    /// A table's rows keep their order there, from a random start, so that many which are due together are read block by block.
+    pub fn due(self, seed: u64, time: i64) -> Self {
+        let rank = if self.0 & HASHED == 0 { self.0 } else { self.0 >> (ROW_BITS - 65) } as u64;
+        let start = xxh3_64_with_seed(&self.table().0.to_le_bytes(), seed);
+        Self(Self::due_in(time..=time).start().0 | u128::from(start.wrapping_add(rank)))
     }
 
     /// All times after the year 4253 count as one.

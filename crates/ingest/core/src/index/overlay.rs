@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use itertools::Itertools;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -79,6 +80,8 @@ pub struct Overlay {
     open_values: Vec<u8>,
     /// The last entry that every read which the open entry has used is known to include.
     oldest_read: AtomicU64,
+    /// What [`Overlay::read_ahead`] found, and an entry that had been applied by then.
+    ahead: (HashMap<Key, Value>, EntryNumber),
 }
 
 impl Overlay {
@@ -91,6 +94,7 @@ impl Overlay {
             evicted_through: 0,
             open,
             open_values,
+            ahead: Default::default(),
             oldest_read: EntryNumber::MAX.into(),
         }
     }
@@ -106,8 +110,29 @@ impl Overlay {
         match (written, probe.found) {
             (Some(value), _) => Ok(Value::from_slice(value)),
             (None, Some((value, applied))) if applied >= self.evicted_through => Ok(value),
-            (None, _) => self.index.get(probe.key),
+            _ if self.ahead.1 >= self.evicted_through
+                && let Some(value) = self.ahead.0.get(&probe.key) =>
+            {
+                Ok(value.clone())
+            }
+            _ => self.index.get(probe.key),
         }
+    }
+
+    /// Reads together the first few megabytes of what [`Overlay::get`] is about to be asked for, in place of any earlier such.
+    pub fn read_ahead(&mut self, mut keys: &[Key], applied: EntryNumber) -> Result<(), IndexError> {
+        self.ahead.0.clear();
+        self.ahead.1 = applied;
+        let mut bytes = 0;
+        while !keys.is_empty() && bytes < GENERATION_BYTES {
+            // It starts slowly, since values may be large.
+            let batch;
+            (batch, keys) = keys.split_at(keys.len().min(self.ahead.0.len().clamp(2, 64)));
+            let values = self.index.get_many(batch)?;
+            bytes += values.iter().map(|value| value.len()).sum::<usize>();
+            self.ahead.0.extend(batch.iter().copied().zip(values));
+        }
+        Ok(())
     }
 
     /// The first entries in a range of the ordered index, and the rest of the range. They are twice `most` at most, and may be none

@@ -182,11 +182,18 @@ impl Writer {
                 self.place_again(&rules, row)?;
                 search(&mut self.backlog).found.pop();
             }
-            let Some(keys) = search(&mut self.backlog).rest.clone() else { return Ok(true) };
+            let Some(keys) = search(&mut self.backlog).rest.clone() else {
+                self.overlay.read_ahead(&[], 0)?;
+                return Ok(true);
+            };
             let (entries, rest) = self.overlay.scan(keys, ROWS_AT_ONCE)?;
             let found = entries.iter().map(|(_, row)| Key::read(&mut Reader(row)));
-            *search(&mut self.backlog) =
-                Search { found: found.collect::<std::result::Result<_, _>>()?, rest };
+            let mut found = found.collect::<std::result::Result<Vec<_>, _>>()?;
+            let keys = Vec::from_iter(found.iter().flat_map(|row| [*row, row.drafts()]));
+            self.overlay.read_ahead(&keys, self.applied())?;
+            self.overlay.warm(keys.into_iter());
+            found.reverse();
+            *search(&mut self.backlog) = Search { found, rest };
         }
     }
 }

@@ -204,7 +204,7 @@ impl Writer {
                 load_link(key, links, &|key| self.overlay.get(key.into()))?;
             }
         }
-        let (mut edited, mut changed) = (BTreeSet::new(), closes.clone());
+        let (mut edited, mut changed, seed) = (BTreeSet::new(), closes.clone(), self.state.seed);
         for pair in all() {
             let (was, is) = (pair.has_left(), pair.has_right());
             let entry = if is { &row.to_bytes()[..] } else { &[] };
@@ -235,12 +235,11 @@ impl Writer {
                 // Two times may have one key.
                 Mark::Due(time)
                     if was
-                        && marks
-                            .marks
-                            .iter()
-                            .any(|it| matches!(*it, Mark::Due(next) if row.due(next) == row.due(time))) => {}
+                        && marks.marks.iter().any(
+                            |it| matches!(*it, Mark::Due(next) if row.due(seed, next) == row.due(seed, time)),
+                        ) => {}
                 Mark::Due(time) => {
-                    self.overlay.put(row.due(time), entry);
+                    self.overlay.put(row.due(seed, time), entry);
                     if is {
                         self.backlog.note_due(time);
                     }
