@@ -1,6 +1,6 @@
 import { readFileSync } from 'node:fs';
 import { defineConfig, type Plugin } from 'vite';
-import { backend } from './backend.ts';
+import { backend } from './backend/routes.ts';
 
 /** Emits the service worker, with the list of built files that it must keep. */
 const serviceWorker: Plugin = {

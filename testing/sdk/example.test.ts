@@ -51,7 +51,7 @@ async function startExample() {
   page.on('console', (message) => logged.push(message.text()));
 
   await expect.poll(async () => (await fetch(`${syncLink.url}/probes/readiness`)).ok).toBe(true);
-  return { testbed, node, syncLink, siteLink, page, titles, status, logged };
+  return { testbed, browser, node, syncLink, siteLink, page, titles, status, logged };
 }
 
 test('the example opens offline, takes edits, catches up, and shows a failing upload', async () => {
@@ -81,9 +81,9 @@ test('the example opens offline, takes edits, catches up, and shows a failing up
   await expect.poll(titles).toEqual(expected.map(({ title }) => title));
   await expect.poll(status).toBe('Up to date');
   expect(await page.getByLabel('Pole 4417').isChecked()).toBe(true);
-  expect(
-    await testbed.sql("SELECT title, done FROM inspections WHERE technician = 'tech-1' ORDER BY 1"),
-  ).toEqual(expected);
+  expect(await testbed.sql("SELECT title, done FROM inspections WHERE crew = 'north' ORDER BY 1")).toEqual(
+    expected,
+  );
 
   await testbed.sql(`
     CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full; END $$;
@@ -181,4 +181,48 @@ test('a write that Postgres refuses blocks nothing, and a node that hangs is not
   await expect.poll(status).toBe('Offline');
   node.kill('SIGCONT');
   await expect.poll(status).toBe('Up to date');
+});
+
+test('an offline edit merges with a newer one, and a deletion of what has changed is refused', async () => {
+  const { testbed, syncLink, siteLink, page, titles, status } = await startExample();
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  await Promise.all([syncLink.goOffline(), siteLink.goOffline()]);
+  await page.getByLabel('Pole 4417').check();
+  await page.getByRole('button', { name: 'Delete' }).last().click();
+  await expect.poll(status).toBe('Offline, 2 to upload');
+  await testbed.sql("UPDATE inspections SET title = left(title, 4) || ': urgent' WHERE crew = 'north'");
+
+  await Promise.all([syncLink.goOnline(), siteLink.goOnline()]);
+  await expect.poll(titles).toEqual(['Pole: urgent', 'Subs: urgent']);
+  expect(await testbed.sql('SELECT title FROM inspections WHERE done')).toEqual([{ title: 'Pole: urgent' }]);
+  await expect
+    .poll(() => page.locator('#refused li').allTextContents())
+    .toEqual(['Substation 12: transformer oil level: someone else has changed title since']);
+});
+
+test('a photo that is added offline reaches another device, and leaves both with the grant', async () => {
+  const { testbed, browser, syncLink, siteLink, page, status } = await startExample();
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  await Promise.all([syncLink.goOffline(), siteLink.goOffline()]);
+  await page.getByText('Photos').first().click();
+  const buffer = await page.screenshot();
+  await page
+    .getByLabel('Add a photo')
+    .first()
+    .setInputFiles({ name: 'pole.png', mimeType: 'image/png', buffer });
+  await expect.poll(() => page.getByRole('img').count()).toBe(1);
+
+  await Promise.all([syncLink.goOnline(), siteLink.goOnline()]);
+  const other = await browser.newPage();
+  await other.goto(siteLink.url);
+  await other.getByText('Photos').first().click();
+  await expect.poll(() => other.getByRole('img').count()).toBe(1);
+  expect(await other.getByRole('img').getAttribute('src')).toBe(
+    `data:image/png;base64,${buffer.toString('base64')}`,
+  );
+
+  await testbed.sql("DELETE FROM members WHERE user_id = 'tech-1'");
+  for (const device of [page, other]) await expect.poll(() => device.getByRole('listitem').count()).toBe(0);
 });

@@ -1,13 +1,73 @@
-CREATE TABLE inspections (
-  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
-  technician text NOT NULL,
-  title text NOT NULL,
-  done boolean NOT NULL DEFAULT false
+CREATE TABLE members (
+  user_id text,
+  crew text,
+  PRIMARY KEY (user_id, crew)
 );
 
-INSERT INTO inspections (technician, title) VALUES
-  ('tech-1', 'Pole 4417: cracked crossarm'),
-  ('tech-1', 'Substation 12: transformer oil level'),
-  ('tech-2', 'Meter 88203: broken seal');
+-- The backend sets the claims for each request, as PostgREST and Supabase do.
+CREATE FUNCTION my_crews() RETURNS text[] STABLE LANGUAGE sql RETURN ARRAY(
+  SELECT crew FROM members WHERE user_id = current_setting('request.jwt.claims')::jsonb ->> 'sub' ORDER BY crew
+);
 
-CREATE PUBLICATION powersync FOR TABLE inspections;
+CREATE TABLE inspections (
+  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  crew text NOT NULL DEFAULT (my_crews())[1],
+  title text NOT NULL,
+  done boolean NOT NULL DEFAULT false,
+  stamps jsonb
+);
+
+CREATE TABLE photos (
+  id uuid PRIMARY KEY,
+  inspection_id uuid NOT NULL REFERENCES inspections
+);
+
+-- The images themselves are not synced. A device fetches those that it shows.
+CREATE TABLE photo_files (
+  id uuid PRIMARY KEY REFERENCES photos ON DELETE CASCADE,
+  data_url text NOT NULL CONSTRAINT is_an_image CHECK (data_url ~ '^data:image/(jpeg|png|webp);base64,')
+);
+
+-- Each upload that has been answered, so that a repeat gets the same answer.
+CREATE TABLE uploads (
+  key text PRIMARY KEY,
+  refusal text,
+  received_at timestamptz NOT NULL DEFAULT now()
+);
+
+-- Notes which device and transaction last changed each column, whoever writes.
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  stamp text := concat(current_setting('app.device', true), '/', pg_current_xact_id());
+BEGIN
+  NEW.stamps := coalesce(OLD.stamps, '{}') || (
+    SELECT coalesce(jsonb_object_agg(key, stamp), '{}')
+    FROM jsonb_each(to_jsonb(NEW) - 'id' - 'stamps')
+    WHERE value IS DISTINCT FROM to_jsonb(OLD) -> key
+  );
+  RETURN NEW;
+END $$;
+CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON inspections FOR EACH ROW EXECUTE FUNCTION stamp();
+
+-- What a user may do. The sync config says separately what they are sent.
+CREATE ROLE app_user;
+GRANT app_user TO CURRENT_USER;
+GRANT SELECT ON members, inspections, photos, photo_files TO app_user;
+GRANT INSERT (id, crew, title, done), UPDATE (title, done), DELETE ON inspections TO app_user;
+GRANT INSERT, DELETE ON photos TO app_user;
+GRANT INSERT ON photo_files TO app_user;
+
+ALTER TABLE inspections ENABLE ROW LEVEL SECURITY;
+ALTER TABLE photos ENABLE ROW LEVEL SECURITY;
+ALTER TABLE photo_files ENABLE ROW LEVEL SECURITY;
+CREATE POLICY by_crew ON inspections USING (crew = ANY (my_crews()));
+CREATE POLICY by_inspection ON photos USING (inspection_id IN (SELECT id FROM inspections));
+CREATE POLICY by_photo ON photo_files USING (id IN (SELECT id FROM photos));
+
+INSERT INTO members VALUES ('tech-1', 'north'), ('tech-2', 'south');
+INSERT INTO inspections (crew, title) VALUES
+  ('north', 'Pole 4417: cracked crossarm'),
+  ('north', 'Substation 12: transformer oil level'),
+  ('south', 'Meter 88203: broken seal');
+
+CREATE PUBLICATION powersync FOR TABLE members, inspections, photos;

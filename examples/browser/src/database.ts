@@ -10,21 +10,32 @@ import {
   type PowerSyncCredentials,
 } from '@powersync/web';
 import { downloadSnapshot } from 'bucketsync-snapshot/web';
-import type { Outcome, Write } from '../backend.ts';
+import type { Outcome, Upload, Write } from '../backend/uploads.ts';
 
 /** Without a limit, a request to a server that hangs would never end, and none would follow it. */
 const PATIENCE_MS = 10_000;
+const SLOWEST_BYTES_PER_MS = 10;
 
 const schema = new Schema({
-  inspections: new Table({ title: column.text, done: column.integer }),
+  // Each write carries the stamps that the row had, which tell the backend what this device had seen.
+  inspections: new Table(
+    { title: column.text, done: column.integer, stamps: column.text },
+    { trackPrevious: { columns: ['title', 'stamps'] } },
+  ),
+  photos: new Table({ inspection_id: column.text }),
+  photo_files: new Table({ data_url: column.text }, { insertOnly: true }),
+  photo_cache: new Table({ data_url: column.text }, { localOnly: true }),
   // Each is one transaction's writes, as JSON.
-  refused: new Table({ writes: column.text, reason: column.text }, { localOnly: true }),
+  refused: new Table({ subject: column.text, writes: column.text, reason: column.text }, { localOnly: true }),
 });
 const database = { dbFilename: 'inspections.db' };
 
-async function post(path: string, body: object = {}): Promise<unknown> {
-  const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch(path, { method: 'POST', body: JSON.stringify(body), signal });
+export async function post(path: string, content: unknown = {}): Promise<unknown> {
+  const [body, abort] = [JSON.stringify(content), new AbortController()];
+  const timer = setTimeout(() => abort.abort(), PATIENCE_MS + body.length / SLOWEST_BYTES_PER_MS);
+  const response = await fetch(path, { method: 'POST', body, signal: abort.signal }).finally(() =>
+    clearTimeout(timer),
+  );
   if (!response.ok) throw new Error(`${path} answered ${response.status}`);
   return response.json();
 }
@@ -37,11 +48,26 @@ const connector: PowerSyncBackendConnector = {
   async uploadData(db) {
     const transaction = await db.getNextCrudTransaction();
     if (!transaction) return;
-    const writes = transaction.crud.map(({ op, id, opData }): Write => ({ op, id, data: opData }));
-    const { refusal } = (await post('/api/write', writes)) as Outcome;
+    const writes = transaction.crud.map(({ op, table, id, opData, previousValues }): Write => {
+      const stamps = previousValues?.stamps as string | null | undefined;
+      return { op, table, id, data: opData, seen: JSON.parse(stamps ?? '{}') as Write['seen'] };
+    });
+    const upload: Upload = { device: await db.getClientId(), sequence: transaction.crud[0].clientId, writes };
+    const { refusal } = (await post('/api/write', upload)) as Outcome;
     if (refusal) {
-      const row = [String(transaction.crud[0]?.clientId), JSON.stringify(writes), refusal];
-      await db.execute('INSERT OR REPLACE INTO refused (id, writes, reason) VALUES (?, ?, ?)', row);
+      const titles = transaction.crud.map(
+        (it) => (it.opData?.title ?? it.previousValues?.title) as string | undefined,
+      );
+      const row = [
+        String(upload.sequence),
+        titles.find(Boolean) ?? 'A photo',
+        JSON.stringify(writes),
+        refusal,
+      ];
+      await db.execute(
+        'INSERT OR REPLACE INTO refused (id, subject, writes, reason) VALUES (?, ?, ?, ?)',
+        row,
+      );
     }
     await transaction.complete();
   },

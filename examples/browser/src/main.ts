@@ -1,7 +1,7 @@
 // The page reads and writes only the local database, so it behaves the same with no network.
 
-import type { Write } from '../backend.ts';
 import { openDatabase } from './database.ts';
+import { addPhoto, cachePhotos, showPhotos } from './photos.ts';
 
 interface Inspection {
   id: string;
@@ -10,7 +10,7 @@ interface Inspection {
 }
 
 interface Refused {
-  writes: string;
+  subject: string;
   reason: string;
 }
 
@@ -71,7 +71,26 @@ function createItem(id: string) {
     db.execute('UPDATE inspections SET done = ? WHERE id = ?', [Number(checkbox.checked), id]);
   item.querySelector('button')!.onclick = async (event) => {
     // By the second click of a double click, the next item has moved under the pointer.
-    if (event.detail <= 1) await db.execute('DELETE FROM inspections WHERE id = ?', [id]);
+    if (event.detail > 1) return;
+    // If it has a photo that this device has not seen, Postgres's foreign key refuses this.
+    await db.writeTransaction(async (transaction) => {
+      await transaction.execute('DELETE FROM photos WHERE inspection_id = ?', [id]);
+      await transaction.execute('DELETE FROM inspections WHERE id = ?', [id]);
+    });
+  };
+
+  const [panel, picker] = [
+    item.querySelector('details')!,
+    item.querySelector<HTMLInputElement>('[type=file]')!,
+  ];
+  let shown: Promise<() => void> | undefined;
+  panel.ontoggle = () => {
+    void shown?.then((hide) => hide());
+    shown = panel.open ? showPhotos(db, id, panel.querySelector('div')!) : undefined;
+  };
+  picker.onchange = async () => {
+    for (const file of picker.files ?? []) await addPhoto(db, id, file);
+    picker.value = '';
   };
   items.set(id, item);
   return item;
@@ -108,10 +127,9 @@ async function showStatus() {
 }
 
 function showRefused(rows: readonly Readonly<Refused>[]) {
-  const lines = rows.map(({ writes, reason }) => {
-    const what = (JSON.parse(writes) as Write[]).map(({ data }) => data?.title ?? 'A change');
-    return Object.assign(document.createElement('li'), { textContent: `${what.join(', ')}: ${reason}` });
-  });
+  const lines = rows.map(({ subject, reason }) =>
+    Object.assign(document.createElement('li'), { textContent: `${subject}: ${reason}` }),
+  );
   refused.querySelector('ul')!.replaceChildren(...lines);
   refused.hidden = rows.length === 0;
 }
@@ -124,4 +142,5 @@ db.query<Inspection>({ sql: 'SELECT * FROM inspections ORDER BY title' })
   .registerListener({ onData: render });
 db.onChange({ onChange: showStatus }, { tables: ['ps_crud'] });
 db.registerListener({ statusChanged: () => void showStatus() });
+cachePhotos(db);
 await showStatus();
