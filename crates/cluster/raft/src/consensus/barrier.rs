@@ -11,10 +11,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bucketsync_transport::failure_detector::QUORUM_TIMEOUT;
 use futures::future::{Shared, select_ok};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use openraft::ReadPolicy;
+use openraft::{LinearizerOption, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -230,8 +231,11 @@ impl Barrier {
     /// On the leader, fixes a read point and checks with a majority that it still leads.
     pub async fn confirm_point(&self) -> Outcome {
         let voter = self.lifecycle.voter().ok_or(Error::NotLeader)?;
-        let read =
-            voter.raft().ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| Error::NotLeader)?;
+        // Only a heartbeat that is sent after a read began confirms it, so giving up on late voters would lose that time.
+        let stretched = |name: &String| self.peers.detector().stretch(name, QUORUM_TIMEOUT);
+        let patience = voter.other_voters().iter().map(stretched).max().unwrap_or(QUORUM_TIMEOUT);
+        let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(patience);
+        let read = voter.raft().ensure_linearizable(read).await.map_err(|_| Error::NotLeader)?;
         Ok(ReadPoint { incarnation: voter.admission_point().incarnation, end: read.index() + 1 })
     }
 }
