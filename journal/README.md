@@ -61,6 +61,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Generating the client schema](generating-the-client-schema.md) | Current |
 | [Trees and denials are routes within a route](trees-and-denials.md) | Current |
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
+| [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 
 ## The store and compaction
 
@@ -143,6 +144,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Snapshots in parts, and packed](snapshots-in-parts.md) | Current |
 | [Write checkpoints that nobody recorded](write-checkpoints-that-nobody-recorded.md) | Current |
 | [An example that gets copied](an-example-that-gets-copied.md) | Current |
+| [An upload path to copy](an-upload-path-to-copy.md) | Current |
 
 ## Operating it
 
@@ -208,9 +210,11 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A stale dump was taken for a `pg_upgrade`](bug-a-dump-passes-for-an-upgrade.md)
 - [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
 - [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
+- [Three faults where a hold meets a lost history](bug-a-hold-beside-a-lost-history.md)
 - [A replica that was late for two seconds lost its place in every log](bug-a-late-replica-lost-its-entries.md)
 - [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
 - [After a reboot, a tablet that had missed a deploy needed Postgres](bug-a-missed-deploy-passes-for-lost-history.md)
+- [A read barrier gave up on voters that were only late](bug-a-read-gave-up-on-late-voters.md)
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
 - [A reboot of both sides makes every tablet download everything](bug-a-reboot-renames-every-bucket.md)
 - [A cut download lacked a row for good, when DDL turned a replay into a copy](bug-a-replay-that-became-a-copy.md)
@@ -219,9 +223,11 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restore of both sides: checkpoints went back, and a deploy is undone](bug-a-restore-of-both-sides.md)
 - [The record of an earlier cluster stopped the present one](bug-a-restored-record-of-an-earlier-cluster.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
+- [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
 - [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
+- [In a rolling upgrade, each bookmark that met an old node cost an era](bug-bookmarks-spend-eras-in-an-upgrade.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
@@ -289,6 +295,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
 - [Tests that left their trigger to chance](bug-tests-that-left-their-trigger-to-chance.md)
 - [A claim of `"1"` passed `auth.parameter('level') >= 3`](bug-text-claim-passes-threshold.md)
+- [The bookmark's position went back within a round](bug-the-bookmark-went-back.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
 - [The barrier for synchronous standbys, and standing in for one](bug-the-standby-barrier.md)

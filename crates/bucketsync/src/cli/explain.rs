@@ -42,7 +42,7 @@ pub struct Explain {
     remote: Remote,
 }
 
-fn subscription(text: &str) -> Result<(String, JsonObject), String> {
+pub fn subscription(text: &str) -> Result<(String, JsonObject), String> {
     let (stream, parameters) = text.split_once('=').unwrap_or((text, "{}"));
     Ok((stream.to_owned(), json_object(parameters)?))
 }

@@ -1,16 +1,28 @@
 //! `bucketsync generate schema`. Names only ever go into string literals, so none can clash with a keyword.
 
-use anyhow::Result;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
 use bucketsync_ingest::ClientSchema;
-use bucketsync_rules::ClientType;
+use bucketsync_rules::{ClientType, ParameterType};
 use clap::{Subcommand, ValueEnum};
+use itertools::Itertools;
+use serde_json::json;
 
 use super::client::Remote;
+use super::{ConfigFile, SyncFile};
+use crate::node::settings;
 
 #[derive(Subcommand)]
 pub enum Generate {
-    /// The client schema for the active sync config
+    /// The client schema for the active sync config, or for one that is not deployed
     Schema {
+        /// Ask no node, but read this service config, its sync config and the source
+        #[arg(short, long, value_name = "FILE")]
+        config: Option<PathBuf>,
+        /// A sync config to use in place of the service config's
+        #[arg(requires = "config")]
+        file: Option<PathBuf>,
         /// The SDK's language
         #[arg(short, long, value_name = "SDK", ignore_case = true, required_unless_present = "json")]
         output: Option<Sdk>,
@@ -38,8 +50,17 @@ pub enum Sdk {
 
 impl Generate {
     pub async fn run(self) -> Result<()> {
-        let Self::Schema { output, package, remote } = self;
-        let mut schema: ClientSchema = remote.connect()?.get("client-schema", &()).await?;
+        let Self::Schema { config, file, output, package, remote } = self;
+        let mut schema: ClientSchema = if config.is_some() {
+            let config = ConfigFile { config }.load()?.config;
+            let file = match file {
+                Some(path) => SyncFile::read(&path)?,
+                None => SyncFile::named_by(&config).context("the service config names no sync config")?,
+            };
+            ClientSchema::read(&settings::source(&config), &file.compile()?).await?
+        } else {
+            remote.connect()?.get("client-schema", &()).await?
+        };
         for name in remove_unusable_names(&mut schema) {
             eprintln!("warning: {name:?} is left out, since the SDKs refuse such a name; rename it with AS");
         }
@@ -89,7 +110,31 @@ impl Sdk {
             }
             code += layout.table_end;
         }
-        code + layout.end
+        code + layout.end + &self.streams(schema)
+    }
+
+    /// The streams' parameters: an interface in TypeScript, and otherwise a comment.
+    fn streams(self, schema: &ClientSchema) -> String {
+        let parameter = |(name, of): (_, &ParameterType)| {
+            let of = match of {
+                ParameterType::Boolean => "boolean",
+                ParameterType::Number => "number",
+                ParameterType::Text => "string",
+                ParameterType::List => "(string | number)[]",
+                ParameterType::Any => "unknown",
+            };
+            format!("{}: {of}", json!(name))
+        };
+        let mut lines = schema.streams.iter().map(|(name, parameters)| match parameters.len() {
+            0 => format!("{}: undefined;", json!(name)),
+            _ => format!("{}: {{ {} }};", json!(name), parameters.iter().map(parameter).join("; ")),
+        });
+        match self {
+            _ if schema.streams.is_empty() => String::new(),
+            Self::Ts => format!("\nexport interface StreamParameters {{\n  {}\n}}\n", lines.join("\n  ")),
+            _ => format!("\n// The streams' parameters:\n//   {}\n", lines.join("\n//   "))
+                .replace(['\u{2028}', '\u{2029}'], " "),
+        }
     }
 
     fn literal(self, text: &str) -> String {
@@ -171,8 +216,10 @@ mod tests {
     #[test]
     fn names_stay_text_or_are_left_out() {
         let columns = [r"a$b\{type}", "two words"].map(|name| (name.into(), ClientType::Real));
-        let mut schema =
-            ClientSchema { tables: [("t".into(), columns.into()), ("a.b".into(), Vec::new())].into() };
+        let mut schema = ClientSchema {
+            tables: [("t".into(), columns.into()), ("a.b".into(), Vec::new())].into(),
+            ..Default::default()
+        };
         assert_eq!(remove_unusable_names(&mut schema), ["a.b", "t.two words"]);
         for (sdk, line) in [
             (Sdk::Dart, r"Column.real('a\$b\\{type}'),"),

@@ -10,17 +10,19 @@ mod explain;
 mod generate;
 mod output;
 mod preview;
+mod row_security;
 mod serve;
 mod status;
+mod test;
 mod token;
 mod validate;
 mod verify;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use bucketsync_config::{Environment, Loaded};
-use bucketsync_rules::JsonObject;
+use bucketsync_rules::{JsonObject, Plan};
 use clap::{Args, CommandFactory, Parser};
 use clap_complete::Shell;
 
@@ -40,6 +42,8 @@ pub enum Command {
     Ready(Remote),
     /// Check service.yaml, the sync config and the source, without changing anything
     Validate(validate::Validate),
+    /// Test which rows a sync config gives to whom, with no node and no database
+    Test(test::Test),
     /// Deploy a sync config, and wait until it is active
     Deploy(deploy::Deploy),
     /// Go back to an earlier sync config
@@ -85,6 +89,7 @@ impl Command {
             Self::Status(remote) => block_on(status::show(remote)),
             Self::Ready(remote) => block_on(status::probe(remote)),
             Self::Validate(validate) => block_on(validate.run()),
+            Self::Test(test) => test.run(),
             Self::Deploy(deploy) => block_on(deploy.run()),
             Self::Rollback(rollback) => block_on(rollback.run()),
             Self::Config(config) => block_on(config.run()),
@@ -131,6 +136,29 @@ impl ConfigFile {
             self.config.as_deref(),
             &variables.filter_map(text).collect::<Environment>(),
         )?)
+    }
+}
+
+struct SyncFile {
+    origin: String,
+    text: String,
+}
+
+impl SyncFile {
+    fn read(path: &Path) -> Result<Self> {
+        let origin = path.display().to_string();
+        let text = bucketsync_config::read_text(path).with_context(|| format!("cannot read {origin}"))?;
+        Ok(Self { origin, text })
+    }
+
+    fn named_by(config: &bucketsync_config::Config) -> Option<Self> {
+        config.sync_config.clone().map(|file| Self { origin: file.origin, text: file.text })
+    }
+
+    fn compile(&self) -> Result<Plan> {
+        Plan::compile(&self.text).map_err(|errors| {
+            anyhow!("the sync config is invalid\n{}", errors.render(&self.text, &self.origin, false))
+        })
     }
 }
 

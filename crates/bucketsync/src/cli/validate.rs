@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bucketsync_config::{self as config, Config, Invalid};
 use bucketsync_ingest as ingest;
 use bucketsync_postgres::{Replication, Source};
@@ -10,11 +10,13 @@ use bucketsync_rules::{Diagnostic, Plan, Severity};
 use clap::Args;
 use serde::Serialize;
 
-use super::{ConfigFile, output};
+use super::row_security::RowSecurity;
+use super::{ConfigFile, SyncFile, output};
 use crate::node::settings;
 
 const AUTH: &str = "client_auth";
 const TLS: &str = "tls";
+const ROW_SECURITY: &str = "row-level security";
 
 #[derive(Args)]
 pub struct Validate {
@@ -23,11 +25,16 @@ pub struct Validate {
     #[command(flatten)]
     config: ConfigFile,
     /// Do not connect to the source
-    #[arg(long)]
+    #[arg(long, conflicts_with = "against_rls")]
     offline: bool,
+    /// Fail on warnings too
+    #[arg(long)]
+    deny_warnings: bool,
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    row_security: RowSecurity,
 }
 
 #[derive(Serialize)]
@@ -80,16 +87,12 @@ impl Findings {
     }
 }
 
-struct SyncFile {
-    origin: String,
-    text: String,
-}
-
 impl Validate {
     pub async fn run(self) -> Result<()> {
         let mut findings = Findings::default();
         let checked = self.check(&mut findings).await?;
-        let errors = findings.0.iter().filter(|finding| finding.severity == "error").count();
+        let count = |severity| findings.0.iter().filter(|finding| finding.severity == severity).count();
+        let (errors, warnings) = (count("error"), count("warning"));
         if self.json {
             output::print(serde_json::to_string_pretty(&findings.0)?)?;
         } else {
@@ -98,27 +101,26 @@ impl Validate {
             output::print(parts.join("\n"))?;
         }
         ensure!(errors == 0, "found {errors} {}", if errors == 1 { "error" } else { "errors" });
+        ensure!(
+            warnings == 0 || !self.deny_warnings,
+            "found {warnings} {}; one in the sync config can be accepted by a comment, `# accept-warning: SOME OF ITS WORDS`",
+            if warnings == 1 { "warning" } else { "warnings" }
+        );
         Ok(())
     }
 
     /// Returns the names of what it checked.
     async fn check(&self, findings: &mut Findings) -> Result<Vec<&'static str>> {
-        let only_sync_config = self.file.is_some() && self.config.config.is_none();
+        let only_sync_config =
+            self.file.is_some() && self.config.config.is_none() && !self.row_security.against_rls;
         let config = if only_sync_config { None } else { self.service_config(findings)? };
         let is_usable = !findings
             .0
             .iter()
             .any(|finding| finding.severity == "error" && ![AUTH, TLS].contains(&&*finding.origin));
         let file = match &self.file {
-            Some(path) => {
-                let origin = path.display().to_string();
-                let text = config::read_text(path).with_context(|| format!("cannot read {origin}"))?;
-                Some(SyncFile { origin, text })
-            }
-            None => {
-                let named = config.as_ref().and_then(|config| config.sync_config.clone());
-                named.map(|file| SyncFile { origin: file.origin, text: file.text })
-            }
+            Some(path) => Some(SyncFile::read(path)?),
+            None => config.as_ref().and_then(SyncFile::named_by),
         };
         let compiled = file.as_ref().and_then(|file| {
             let plan = Plan::compile(&file.text);
@@ -129,6 +131,17 @@ impl Validate {
         let source = config.as_ref().filter(|_| is_usable && !self.offline);
         if let Some(config) = source {
             check_source(config, compiled.as_ref(), findings).await;
+        }
+        if let Some((config, (file, plan))) = source.zip(compiled.as_ref())
+            && self.row_security.against_rls
+        {
+            match self.row_security.check(config, plan).await {
+                Ok((found, summary)) => {
+                    found.into_iter().for_each(|found| findings.in_sync_config(file, found));
+                    findings.push("notice", ROW_SECURITY, summary, None);
+                }
+                Err(error) => findings.plain(Severity::Error, ROW_SECURITY, format!("{error:#}"), None),
+            }
         }
         let parts = [
             ("the service config", config.is_some()),

@@ -1,6 +1,7 @@
 //! What an operator does, done to real processes: every command, and a node's life from start to repair.
 
 mod access;
+mod app_tools;
 mod archive;
 mod both_restored;
 mod cold_starts;

@@ -69,9 +69,9 @@ pub use driver::{Host, Surroundings, System, release_record};
 pub use handle::{Handle, run, run_here};
 pub use index::known_puts::KnownPuts;
 pub use inspect::{
-    ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, FleetPreview, Gains, NearMiss,
-    PassedOver, Preview, PreviewRequest, RowInBucket, RowReport, SAMPLED_TABLETS, SourceRow, TableGain,
-    Unplaced,
+    ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, Exposure, Fixture, FixtureRow,
+    FixtureTable, FleetPreview, Gains, NearMiss, PassedOver, Preview, PreviewRequest, RowInBucket, RowReport,
+    SAMPLED_TABLETS, SecurityReport, SourceRow, TableGain, Unplaced, compare_with_row_security,
 };
 pub use recorder::OWNER_FIELD;
 pub use state::is_torn_down;

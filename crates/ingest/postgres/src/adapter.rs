@@ -330,6 +330,17 @@ impl source::Snapshot for Snapshot {
         Ok(chunks.err_into().boxed())
     }
 
+    async fn read_as(
+        &self,
+        role: &str,
+        claims: &[String],
+        table: &Table,
+        columns: &[usize],
+        visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
+    ) -> Result<()> {
+        Ok(Snapshot::read_as(self, role, claims, table, columns, visit).await?)
+    }
+
     async fn release(self: Box<Self>) -> Result<Box<dyn source::Copier>> {
         Ok(Box::new(Snapshot::release(*self).await?))
     }

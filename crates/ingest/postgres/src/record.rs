@@ -267,7 +267,7 @@ impl Source {
 }
 
 /// Until the end of the transaction. Ours would be the default, since it was given at the start of the session.
-const USE_USUAL_SEARCH_PATH: &str = r#"
+pub(crate) const USE_USUAL_SEARCH_PATH: &str = r#"
     SELECT set_config('search_path', coalesce((
         SELECT substring(setting, '^search_path=(.*)$') FROM pg_db_role_setting, unnest(setconfig) setting
         WHERE setting ~ '^search_path='

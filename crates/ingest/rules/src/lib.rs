@@ -27,6 +27,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod accepted;
 mod access;
 mod compile;
 mod diagnostic;
@@ -44,8 +45,9 @@ mod synced_query;
 mod upgrade;
 mod wording;
 
+pub use accepted::Accepted;
 pub use access::{Excess, Schema};
-pub use compile::{ClientType, ColumnType, Fault, SourceColumn, SourceTable};
+pub use compile::{ClientType, ColumnType, Fault, ParameterType, SourceColumn, SourceTable};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
 pub use joins::{Hop, QueryPlan, Role};

@@ -86,6 +86,10 @@ impl Plan {
         &self.warnings
     }
 
+    pub fn accepted_warnings(&self) -> crate::Accepted<'_> {
+        crate::Accepted::by(self.queries.config())
+    }
+
     pub fn value_options(&self) -> ValueOptions {
         self.options
     }

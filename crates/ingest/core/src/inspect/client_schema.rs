@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bucketsync_postgres_api::Table;
-use bucketsync_rules::{ClientType, Plan};
+use bucketsync_postgres_api::{Source, Table};
+use bucketsync_rules::{ClientType, ParameterType, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::{Inspector, active_plan};
+use super::{Inspector, active_plan, describe};
 use crate::Refusal;
 use crate::rows::rules::ReaderIndex;
 use crate::schema::source_tables::source_tables;
@@ -15,11 +15,21 @@ use crate::schema::source_tables::source_tables;
 pub struct ClientSchema {
     /// Each table's columns but `id`, in the order in which the queries first give them.
     pub tables: BTreeMap<String, Vec<(String, ClientType)>>,
+    /// The parameters of each stream that an app can subscribe to.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub streams: BTreeMap<String, BTreeMap<String, ParameterType>>,
 }
 
 impl ClientSchema {
+    /// Needs no node.
+    pub async fn read(source: &dyn Source, plan: &Plan) -> Result<Self, Refusal> {
+        Ok(Self::of(plan, &describe(&*source.connect(0).await?, plan).await?.tables))
+    }
+
     pub(super) fn of<'a>(plan: &Plan, tables: impl IntoIterator<Item = &'a Table>) -> Self {
-        let (mut schema, readers) = (Self::default(), ReaderIndex::new(plan));
+        let tables = Vec::from_iter(tables);
+        let streams = plan.stream_parameters(&source_tables(tables.iter().copied()));
+        let (mut schema, readers) = (Self { streams, ..Self::default() }, ReaderIndex::new(plan));
         for table in tables {
             let under_each_name = source_tables([table]);
             let synced = readers.of(table.names()).into_iter();

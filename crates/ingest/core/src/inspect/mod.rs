@@ -2,12 +2,14 @@
 //! pipeline never waits for them.
 
 mod client_schema;
+mod fixture;
 mod gains;
 mod joined;
 mod near_miss;
 mod preview;
 mod regrouping;
 mod row;
+mod row_security;
 mod savings;
 mod tally;
 
@@ -15,16 +17,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{Catalog, Value};
-use bucketsync_postgres_api::{Field, Source, Table, Tuple, ValueOptions};
+use bucketsync_postgres_api::{Connection, Field, Publication, Severity, Source, Table, Tuple, ValueOptions};
 use bucketsync_rules::{BoundTable, Plan, Star};
 use tokio::sync::Mutex;
 
 pub use self::client_schema::ClientSchema;
+pub use self::fixture::{Fixture, FixtureRow, FixtureTable};
 pub use self::gains::{Gains, TableGain};
 pub use self::joined::Unplaced;
 pub use self::near_miss::{DenialRequest, NearMiss, PassedOver};
 pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
+pub use self::row_security::{Exposure, SecurityReport, compare_with_row_security};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
 use crate::index::progress::Progress;
 use crate::rows::rules::{ReaderIndex, decode_row, value_options, views};
@@ -75,6 +79,17 @@ fn active_plan(state: &State) -> Result<(Plan, &Catalog), Refusal> {
     let catalog = state.configs.active.as_ref();
     let catalog = catalog.ok_or_else(|| Refusal::Unavailable("no sync config is active".into()))?;
     Ok((Plan::compile_stored(catalog).map_err(|error| Refusal::Unavailable(error.to_string()))?, catalog))
+}
+
+/// The tables that a plan reads. It fails if a deploy would refuse the plan.
+async fn describe(connection: &dyn Connection, plan: &Plan) -> Result<Publication, Refusal> {
+    let readers = ReaderIndex::new(plan);
+    let publication = connection.describe(&|name| !readers.of([name].into_iter()).is_empty()).await?;
+    let findings = crate::validate::check_plan(plan, &publication);
+    match findings.iter().find(|it| it.severity == Severity::Error || it.is_missing_table) {
+        Some(error) => Err(Refusal::Invalid(error.to_string())),
+        None => Ok(publication),
+    }
 }
 
 async fn in_time<T>(read: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {

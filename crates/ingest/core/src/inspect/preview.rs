@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
-use bucketsync_postgres_api::{Publication, RowScope, Selection, Snapshot, Table, TableName, WhenAwaited};
+use bucketsync_postgres_api::{
+    Publication, RowScope, Selection, Snapshot, Table, TableName, Tuple, WhenAwaited,
+};
 use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, Scratch, StarLimit};
 use foldhash::HashMap;
 use futures::TryStreamExt;
@@ -32,7 +34,7 @@ const FIRST_WHOLE_PASS: usize = 4;
 const MAX_WHOLE_BYTES: usize = 128 << 20;
 const ROW_OVERHEAD_BYTES: usize = 256;
 /// A tablet that has more parents and shares than this is not counted.
-const MAX_PARENTS: usize = 500_000;
+pub(super) const MAX_PARENTS: usize = 500_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PreviewRequest {
@@ -57,16 +59,16 @@ struct Pass {
 }
 
 /// The configs that are compared, the active one first if there is one.
-struct Comparison<'a> {
-    plans: Sides<'a>,
-    publication: Publication,
-    snapshot: Box<dyn Snapshot>,
-    now: i64,
+pub(super) struct Comparison<'a> {
+    pub plans: Sides<'a>,
+    pub publication: Publication,
+    pub snapshot: Box<dyn Snapshot>,
+    pub now: i64,
 }
 
-type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
+pub(super) type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
 
-fn sides<'a>(old: Option<&'a Plan>, new: &'a Plan) -> Sides<'a> {
+pub(super) fn sides<'a>(old: Option<&'a Plan>, new: &'a Plan) -> Sides<'a> {
     let plans = old.into_iter().map(|old| (Side::Old, old)).chain([(Side::New, new)]);
     plans.map(|(side, plan)| (side, plan, ReaderIndex::new(plan))).collect()
 }
@@ -110,7 +112,7 @@ impl Inspector {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
             });
             if differs {
-                comparison.scan(table, |_| true, &mut tally, Tally::add_output, Tally::end_row).await?;
+                comparison.scan(table, |_| true, &mut tally, Tally::add_output, |it, _| it.end_row()).await?;
                 tally.end_table();
             }
         }
@@ -152,7 +154,7 @@ impl<'a> Comparison<'a> {
 
     /// Who reads each bucket on each side, and who would be over a limit under the new config. Each pass reads the
     /// lookups that the last one missed, so there is one for each level of nesting.
-    async fn resolve(&self, request: &PreviewRequest) -> Result<([Readers; 2], Tablets), Refusal> {
+    pub async fn resolve(&self, request: &PreviewRequest) -> Result<([Readers; 2], Tablets), Refusal> {
         let (mut known, stranger) =
             (Lookups::default(), stranger(self.plans.iter().map(|(_, plan, _)| *plan)));
         let (mut whole, mut passes, mut room) = (BTreeSet::new(), 0, Some(MAX_WHOLE_BYTES));
@@ -224,7 +226,7 @@ impl<'a> Comparison<'a> {
                 }
             };
             for table in &self.publication.tables {
-                self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_| {})
+                self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_, _| {})
                     .await?;
             }
             if passes >= FIRST_WHOLE_PASS {
@@ -242,13 +244,13 @@ impl<'a> Comparison<'a> {
     }
 
     /// Gives each row's outputs in the wanted definitions, and then ends the row.
-    async fn scan<T>(
+    pub async fn scan<T>(
         &self,
         table: &Table,
         is_wanted: impl Fn(Fingerprint) -> bool,
         state: &mut T,
         visit: impl Fn(&mut T, Side, Fingerprint, Output),
-        end_row: impl Fn(&mut T),
+        end_row: impl Fn(&mut T, &Tuple),
     ) -> Result<(), Refusal> {
         let mut sides = Vec::new();
         for &(side, plan, ref readers) in &self.plans {
@@ -273,7 +275,7 @@ impl<'a> Comparison<'a> {
                         });
                     }
                 }
-                end_row(state);
+                end_row(state, tuple);
             }
             yield_now().await;
         }

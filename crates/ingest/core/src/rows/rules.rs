@@ -401,7 +401,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
 }
 
 /// `None` unless it is a timestamp.
-fn is_zoned(ty: &Type) -> Option<bool> {
+pub fn is_zoned(ty: &Type) -> Option<bool> {
     match ty {
         Type::Domain(base) => is_zoned(base),
         _ => matches!(ty, Type::Timestamp | Type::TimestampTz).then(|| *ty == Type::TimestampTz),

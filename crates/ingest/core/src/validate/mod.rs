@@ -44,7 +44,13 @@ pub fn check_plan(plan: &Plan, publication: &Publication) -> Vec<Finding> {
     let names = unresolved(plan, publication).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
     let review = plan.review(&source_tables(&publication.tables)).into_iter().map(Finding::from);
     let warnings = [bypassed_row_security(plan, publication), masks::warnings(plan, publication)];
-    names.chain(review).chain(warnings.into_iter().flatten()).collect()
+    let accepted = plan.accepted_warnings();
+    let is_accepted = |it: &Finding| {
+        it.severity == Severity::Warning
+            && !it.is_missing_table
+            && it.place.as_ref().is_some_and(|place| accepted.covers(place.line, &it.problem))
+    };
+    names.chain(review).chain(warnings.into_iter().flatten()).filter(|it| !is_accepted(it)).collect()
 }
 
 /// Policies do not apply to what is synced. A table that has them, and that everyone is sent whole, is probably a leak.

@@ -13,6 +13,7 @@ mod guard;
 mod matching;
 mod plan;
 mod reader;
+mod row_security;
 mod watch;
 
 use std::collections::HashMap;

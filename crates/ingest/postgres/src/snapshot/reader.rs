@@ -70,6 +70,19 @@ impl Pool {
         self.export.send_replace(export);
     }
 
+    /// A connection of its own, in a transaction that has imported the snapshot.
+    pub async fn import(&self) -> Result<crate::Source> {
+        let name =
+            self.export.borrow().name.clone().ok_or_else(|| Error::Busy("the snapshot has ended".into()))?;
+        let (session, name) = (crate::Source::connect(&self.options).await?, escape_literal(&name));
+        session
+            .query(&format!(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT {name}"
+            ))
+            .await?;
+        Ok(session)
+    }
+
     pub fn renewed_end(&self) -> Option<Lsn> {
         self.export.borrow().renewed_end
     }

@@ -44,7 +44,7 @@ mod yaml;
 
 pub use self::dialect::Dialect;
 use self::report::{Problem, Report};
-pub use self::review::{ClientType, ColumnType, Fault, Queries, SourceColumn, SourceTable};
+pub use self::review::{ClientType, ColumnType, Fault, ParameterType, Queries, SourceColumn, SourceTable};
 use crate::{Diagnostic, Diagnostics, Plan, Revision};
 
 const MAX_CONFIG_BYTES: usize = 1 << 20;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use indexmap::IndexSet;
 
-use crate::{Diagnostic, Place, Severity};
+use crate::{Accepted, Diagnostic, Place, Severity};
 
 /// Bytes of the config's text.
 pub type Span = Range<usize>;
@@ -139,6 +139,9 @@ impl<'a> Report<'a> {
             fix: fix.clone(),
             place: self.place(span),
         });
-        diagnostics.collect()
+        let accepted = Accepted::by(self.text);
+        diagnostics
+            .filter(|it| it.severity == Severity::Error || !accepted.covers(it.place.line, &it.message))
+            .collect()
     }
 }

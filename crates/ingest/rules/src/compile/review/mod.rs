@@ -9,6 +9,7 @@ mod comparisons;
 mod differences;
 mod faults;
 mod missing_claims;
+mod parameters;
 mod rivals;
 mod synced;
 mod ties;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use self::comparisons::{Judge, Stake};
 pub use self::faults::Fault;
+pub use self::parameters::ParameterType;
 pub use self::synced::ClientType;
 pub use self::types::{ColumnType, SourceColumn, SourceTable};
 use self::types::{Type, Typed, Typing};

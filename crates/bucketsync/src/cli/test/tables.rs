@@ -1,0 +1,120 @@
+//! Turns a test file's rows into typed columns, and the text that Postgres would send for them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use bucketsync_ingest::FixtureTable;
+use bucketsync_postgres::Type;
+use bucketsync_rules::JsonObject;
+use itertools::Itertools;
+use jiff::civil::{Date, DateTime};
+use jiff::{Timestamp, tz::TimeZone};
+use serde_json::Value;
+use serde_saphyr::Spanned;
+
+use super::file::{Types, at, text_of};
+
+const TYPES: [(&str, Type); 12] = [
+    ("boolean", Type::Bool),
+    ("integer", Type::Integer),
+    ("bigint", Type::Integer),
+    ("real", Type::Float),
+    ("text", Type::Text),
+    ("numeric", Type::Text),
+    ("uuid", Type::Text),
+    ("json", Type::Json),
+    ("jsonb", Type::Json),
+    ("date", Type::Date),
+    ("timestamp", Type::Timestamp),
+    ("timestamptz", Type::TimestampTz),
+];
+
+pub fn schema_and_name(table: &str) -> (&str, &str) {
+    table.split_once('.').unwrap_or(("public", table))
+}
+
+pub fn build<'r>(
+    types: &Types,
+    rows: impl Iterator<Item = (&'r String, &'r Vec<Spanned<JsonObject>>)>,
+) -> Result<Vec<FixtureTable>> {
+    let tables =
+        rows.flat_map(|(table, rows)| rows.iter().map(|row| (schema_and_name(table), row))).into_group_map();
+    let table = |(name, rows): ((&str, &str), Vec<&Spanned<JsonObject>>)| {
+        let declared = types.iter().find(|(table, _)| schema_and_name(table) == name).map(|it| it.1);
+        let names =
+            rows.iter().flat_map(|row| row.value.keys()).chain(declared.into_iter().flat_map(|it| it.keys()));
+        let columns = BTreeSet::from_iter(names).into_iter().map(|column| {
+            let ty = match declared.and_then(|it| it.get(column)) {
+                Some(ty) => named(ty)?,
+                None => implied(&rows, column)?,
+            };
+            anyhow::Ok((column.clone(), ty))
+        });
+        let columns: Vec<_> = columns.try_collect()?;
+        let texts =
+            rows.iter().map(|row| columns.iter().map(|(column, ty)| cell(row, column, ty)).try_collect());
+        Ok(FixtureTable { schema: name.0.into(), name: name.1.into(), rows: texts.try_collect()?, columns })
+    };
+    tables.into_iter().sorted_by_key(|(name, _)| *name).map(table).collect()
+}
+
+fn named(name: &Spanned<String>) -> Result<Type> {
+    let found = TYPES.into_iter().find(|(known, _)| name.value.eq_ignore_ascii_case(known)).map(|it| it.1);
+    found.with_context(|| {
+        format!("{}: use one of the types {}", at(name), TYPES.iter().map(|it| it.0).join(", "))
+    })
+}
+
+fn implied(rows: &[&Spanned<JsonObject>], column: &str) -> Result<Type> {
+    let mut found = None;
+    for row in rows {
+        let ty = match row.value.get(column).unwrap_or(&Value::Null) {
+            Value::Null => continue,
+            Value::Bool(_) => Type::Bool,
+            Value::Number(number) if number.is_i64() => Type::Integer,
+            Value::Number(_) => Type::Float,
+            Value::String(text) => {
+                let mut times = [Type::Date, Type::TimestampTz, Type::Timestamp].into_iter();
+                times.find(|ty| time(text, ty).is_some()).unwrap_or(Type::Text)
+            }
+            Value::Array(_) | Value::Object(_) => Type::Json,
+        };
+        found = Some(match (found.unwrap_or(ty.clone()), ty) {
+            (Type::Integer, Type::Float) | (Type::Float, Type::Integer) => Type::Float,
+            (earlier, ty) => (earlier == ty).then_some(ty).with_context(|| {
+                format!("{}: `{column}` has another type than in the rows before; mend it, or list it under `types`", at(row))
+            })?,
+        });
+    }
+    Ok(found.unwrap_or(Type::Text))
+}
+
+fn cell(row: &Spanned<JsonObject>, column: &str, ty: &Type) -> Result<Option<String>> {
+    let value = row.value.get(column).unwrap_or(&Value::Null);
+    let text = match (ty, value) {
+        (_, Value::Null) => return Ok(None),
+        (Type::Bool, Value::Bool(is_true)) => Some(if *is_true { "t" } else { "f" }.into()),
+        (Type::Integer, Value::Number(number)) => number.as_i64().map(|it| it.to_string()),
+        (Type::Float, Value::Number(_)) | (Type::Json, _) => Some(value.to_string()),
+        (Type::Text, _) => Some(text_of(value)),
+        (Type::Date | Type::Timestamp | Type::TimestampTz, Value::String(text)) => {
+            time(text, ty).or_else(|| matches!(&**text, "infinity" | "-infinity").then(|| text.clone()))
+        }
+        _ => None,
+    };
+    let name = || TYPES.iter().find(|it| it.1 == *ty).map_or("", |it| it.0);
+    text.map(Some).with_context(|| {
+        format!("{}: `{column}` has the type {}, which {value} does not fit", at(row), name())
+    })
+}
+
+fn time(text: &str, ty: &Type) -> Option<String> {
+    let is_day = text.len() == "2027-01-08".len();
+    let local = match ty {
+        _ if text.as_bytes().get("2027".len()) != Some(&b'-') => return None,
+        Type::Date => return text.parse::<Date>().ok().filter(|_| is_day).map(|it| it.to_string()),
+        Type::TimestampTz => TimeZone::UTC.to_datetime(text.parse::<Timestamp>().ok()?),
+        _ => text.parse::<DateTime>().ok()?,
+    };
+    Some(local.strftime("%F %T%.f").to_string())
+}

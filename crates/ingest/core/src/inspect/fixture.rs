@@ -1,0 +1,106 @@
+//! A sync config run on given rows, with no source and no store.
+
+use bucketsync_postgres_api::Type;
+use bucketsync_rules::{Asker, DefinitionKind, Limits, Plan, Scratch, Star, View};
+use foldhash::HashMap;
+use itertools::Itertools;
+
+use crate::rows::rules::{decode_row, is_zoned, value_options};
+
+pub struct FixtureTable {
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<(String, Type)>,
+    /// Each value as Postgres prints it.
+    pub rows: Vec<Vec<Option<String>>>,
+}
+
+/// One copy of a row, as a query gives it.
+pub struct FixtureRow {
+    pub table: String,
+    pub id: String,
+    /// A JSON object.
+    pub data: String,
+    /// Where the config has the query.
+    pub line: usize,
+    order: usize,
+}
+
+pub struct Fixture<'p> {
+    plan: &'p Plan,
+    now: i64,
+    /// For each definition, by parameters.
+    buckets: Vec<HashMap<String, Vec<FixtureRow>>>,
+}
+
+impl<'p> Fixture<'p> {
+    /// `plan` must be [unjoined](Plan::unjoined), and `now` is in microseconds since 1970.
+    pub fn new(plan: &'p Plan, tables: &[FixtureTable], now: i64) -> Result<Self, String> {
+        let mut buckets = plan.definitions().iter().map(|_| HashMap::<_, Vec<_>>::default()).collect_vec();
+        for FixtureTable { schema, name, columns, rows } in tables.iter().filter(|it| !it.rows.is_empty()) {
+            let view = View {
+                schema,
+                table: name,
+                columns: columns.iter().map(|(name, _)| (name.as_str(), Star::Always)).collect(),
+                timestamps: columns
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(nth, it)| Some((nth, is_zoned(&it.1)?)))
+                    .collect(),
+            };
+            let bound = plan.bind_views(&[view], &[], &[], 0..buckets.len());
+            if let Some(missing) = bound.missing_columns().first() {
+                let (column, line) = (&missing.name, missing.place.line);
+                return Err(format!(
+                    "line {line} of the sync config reads `{column}`, which no row of `{name}` has; give it, even as null"
+                ));
+            }
+            let mut scratch = Scratch::at(now);
+            for (row, number) in rows.iter().zip(1..) {
+                let texts = columns.iter().zip(row).map(|((_, ty), text)| (ty, text.as_deref()));
+                let outcome =
+                    bound.evaluate(&decode_row(texts, value_options(plan)), &mut scratch, |output| {
+                        let mut queries = plan.definitions()[output.definition].synced_queries();
+                        let query = queries.find(|it| it.query == output.query);
+                        let (line, order) =
+                            query.map(|it| (it.table.place.line, it.order)).unwrap_or_default();
+                        let (table, id, data) =
+                            (output.object_type.into(), output.object_id.into(), output.data.into());
+                        let bucket = buckets[output.definition].entry(output.parameters.into()).or_default();
+                        bucket.push(FixtureRow { table, id, data, line, order });
+                    });
+                outcome.map_err(|error| format!("row {number} of `{name}`: {error}"))?;
+            }
+        }
+        Ok(Self { plan, now, buckets })
+    }
+
+    /// Every copy that is in some bucket, whether or not anybody reads it.
+    pub fn all_rows(&self) -> impl Iterator<Item = &FixtureRow> {
+        let data =
+            self.plan.definitions().iter().zip(&self.buckets).filter(|it| it.0.kind == DefinitionKind::Data);
+        data.flat_map(|(_, buckets)| buckets.values().flatten())
+    }
+
+    /// Every copy that a tablet would be sent. Of those with one table and id, it shows the last.
+    pub fn rows_of(&self, asker: &Asker) -> Result<Vec<&FixtureRow>, String> {
+        let querier = asker.querier(self.plan, self.now);
+        for stream in querier.streams(self.plan) {
+            if let Some(error) = stream.errors.first() {
+                return Err(format!("the stream `{}` fails: {}", stream.name, error.message));
+            }
+        }
+        let rows = |definition: usize, parameters: &str| {
+            self.buckets[definition].get(parameters).into_iter().flatten()
+        };
+        let buckets = querier.resolve(self.plan, Limits::default(), |definition, key, visit| {
+            rows(definition, key).for_each(|row| visit(&row.data));
+        });
+        let buckets = buckets.map_err(|error| error.to_string())?;
+        Ok(buckets
+            .iter()
+            .flat_map(|it| rows(it.definition, &it.parameters))
+            .sorted_by_key(|it| it.order)
+            .collect())
+    }
+}

@@ -1,0 +1,135 @@
+//! Finds rows that a sync config gives a user, and that the source's own access rules would keep from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_postgres_api::{Source, Tuple, WhenAwaited};
+use bucketsync_rules::{Asker, Limits, Output, Plan};
+use foldhash::HashMap;
+use itertools::Itertools;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::describe;
+use super::preview::{Comparison, MAX_PARENTS, PreviewRequest, SAMPLED_TABLETS, sides};
+use super::tally::{STRANGER, Side, Tablets};
+use crate::Refusal;
+
+#[derive(Debug, Default)]
+pub struct SecurityReport {
+    /// By the line of the query, and its table.
+    pub exposures: BTreeMap<(usize, String), Exposure>,
+    /// The lines of the queries that gave none of the users a row.
+    pub unchecked: BTreeSet<usize>,
+    /// Pairs of a row and a user who gets it.
+    pub compared: u64,
+}
+
+#[derive(Debug)]
+pub struct Exposure {
+    pub rows: u64,
+    /// A bit for each user who gets any of them.
+    pub users: Tablets,
+    /// The index of one such user, and the id of such a row of theirs.
+    pub example: (usize, String),
+}
+
+/// One output of the row at hand.
+struct Given {
+    line: usize,
+    id: String,
+    readers: Tablets,
+}
+
+/// Both sides are read from one snapshot. It takes up to [`SAMPLED_TABLETS`] users, and memory for their rows of one table.
+pub async fn compare_with_row_security(
+    source: &dyn Source,
+    plan: &Plan,
+    role: &str,
+    users: &[Asker],
+    now: i64,
+) -> Result<SecurityReport, Refusal> {
+    assert!(users.len() <= SAMPLED_TABLETS);
+    let (unjoined, connection) = (plan.unjoined(), source.connect(0).await?);
+    let plan = unjoined.as_ref().unwrap_or(plan);
+    let publication = describe(&*connection, plan).await?;
+    let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
+    let comparison = Comparison { plans: sides(None, plan), publication, snapshot, now };
+    let limits = Limits { buckets: MAX_PARENTS, lookup_results: MAX_PARENTS };
+    let request = PreviewRequest {
+        config: String::new(),
+        before_migration: false,
+        tablets: 0,
+        sample: users.into(),
+        limits,
+    };
+    let (readers, refused) = comparison.resolve(&request).await?;
+    if let Some(user) = users.get(refused.trailing_zeros() as usize) {
+        return Err(Refusal::Invalid(format!("{} has too many buckets to compare", user.claims["sub"])));
+    }
+
+    let lines = plan.definitions().iter().flat_map(|definition| {
+        definition.synced_queries().map(|it| ((definition.fingerprint, it.query), it.table.place.line))
+    });
+    let lines = HashMap::from_iter(lines);
+    let claims = users.iter().map(|it| serde_json::Value::from(it.claims.clone()).to_string()).collect_vec();
+    let mut report = SecurityReport { unchecked: lines.values().copied().collect(), ..Default::default() };
+    for table in &comparison.publication.tables {
+        let mut queries = plan.definitions().iter().flat_map(|it| it.synced_queries());
+        if !queries.any(|query| table.names().any(|it| query.table.matches(&it.schema, &it.name))) {
+            continue;
+        }
+        let key = table.identity.key().map_or_else(
+            || (0..table.columns.len()).collect(),
+            |key| key.iter().copied().sorted().collect_vec(),
+        );
+        let mut permitted = HashMap::<u128, Tablets>::default();
+        let mut permit =
+            |user: usize, row: &Tuple| *permitted.entry(digest(row, |_| true)).or_default() |= 1 << user;
+        comparison.snapshot.read_as(role, &claims, table, &key, &mut permit).await?;
+
+        let name = table.names().last().expect("a table has a name").to_string();
+        let note = |(given, _): &mut (Vec<Given>, &mut SecurityReport), _, definition, output: Output| {
+            let readers =
+                readers[Side::New as usize].get(&definition).and_then(|it| it.get(output.parameters));
+            let readers = readers.map_or(0, |it| it & !STRANGER);
+            if readers != 0 {
+                given.push(Given {
+                    line: lines[&(definition, output.query)],
+                    id: output.object_id.into(),
+                    readers,
+                });
+            }
+        };
+        let judge = |(given, report): &mut (Vec<Given>, &mut SecurityReport), row: &Tuple| {
+            if !given.is_empty() {
+                let permitted = permitted.get(&digest(row, |column| key.contains(&column)));
+                report.add_row(&name, std::mem::take(given), permitted.copied().unwrap_or(0));
+            }
+        };
+        let is_read = |definition| readers[Side::New as usize].contains_key(&definition);
+        comparison.scan(table, is_read, &mut (Vec::new(), &mut report), note, judge).await?;
+    }
+    Ok(report)
+}
+
+impl SecurityReport {
+    fn add_row(&mut self, table: &str, given: Vec<Given>, permitted: Tablets) {
+        self.compared += u64::from(given.iter().fold(0, |all, it| all | it.readers).count_ones());
+        for (line, copies) in given.into_iter().into_group_map_by(|it| it.line) {
+            self.unchecked.remove(&line);
+            let Some(first) = copies.iter().find(|it| it.readers & !permitted != 0) else { continue };
+            let example = ((first.readers & !permitted).trailing_zeros() as usize, first.id.clone());
+            let exposure =
+                self.exposures.entry((line, table.into())).or_insert(Exposure { rows: 0, users: 0, example });
+            exposure.rows += 1;
+            exposure.users |= copies.iter().fold(0, |all, it| all | it.readers) & !permitted;
+        }
+    }
+}
+
+fn digest(row: &Tuple, is_key: impl Fn(usize) -> bool) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    for (_, field) in row.fields().enumerate().filter(|(column, _)| is_key(*column)) {
+        hasher.update(format!("{:?}", field.ok()).as_bytes());
+    }
+    hasher.digest128()
+}
