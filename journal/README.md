@@ -62,6 +62,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Trees and denials are routes within a route](trees-and-denials.md) | Current |
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
+| [Time in the rules](time-in-rules.md) | Current |
 
 ## The store and compaction
 
@@ -107,6 +108,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Serving without a majority](serving-without-a-majority.md) | Current |
 | [The tablet says which history it is from](the-tablet-says-which-history-it-is-from.md) | Current |
 | [An archive in object storage](an-archive-in-object-storage.md) | Current |
+| [Serving before the copy arrives](serving-before-the-copy-arrives.md) | Current |
 
 ## Load and memory
 
