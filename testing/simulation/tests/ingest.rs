@@ -25,6 +25,7 @@ fn every_checkpoint_has_the_rows_of_one_commit_and_the_hard_paths_are_reached() 
         "snapshots kept while awaited",
         "snapshots renewed",
         "streams started again in their session",
+        "ticks with a copy's notes on disk",
         "verifications",
         "write checkpoints",
         "writes that were open while their table was published",

@@ -79,13 +79,18 @@ fn describe_source(source: &ingest::Status) -> Vec<String> {
     let (lag, held) = (known(source.lag_bytes, bytes), known(source.retained_wal_bytes, bytes));
     let mut lines: Vec<_> = source.warnings.iter().map(|warning| format!("Warning     {warning}")).collect();
     lines.push(format!("Source      {}, {lag} of WAL unread, {held} held", word(&source.phase)));
+    lines.extend(source.late_because.iter().map(|why| format!("Late        while {why}")));
     lines.extend(source.held_because.iter().map(|why| format!("Holding     its readers while {why}")));
     lines.extend(source.deploy.iter().map(|deploy| format!("Deploying   sync config {}", deploy.version)));
     lines.extend(source.copy.iter().map(|copy| {
+        let time = |seconds| humantime::format_duration(std::time::Duration::from_secs(seconds));
+        let stalled = copy.stalled_seconds.map(|seconds| format!(", stalled for {}", time(seconds)));
+        let outlook = stalled.or(copy.seconds_left.map(|seconds| format!(", about {} left", time(seconds))));
         format!(
-            "Copying     {} of about {} rows: {}",
+            "Copying     {} of about {} rows{}: {}",
             count(copy.rows_copied),
             count(copy.rows_estimated),
+            outlook.unwrap_or_default(),
             copy.reason
         )
     }));

@@ -32,6 +32,7 @@
 mod api;
 mod clock;
 mod config;
+mod delay;
 mod deploy;
 mod driver;
 mod handle;

@@ -8,11 +8,14 @@ use bucketsync_postgres_api::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::delay::Delay;
 use crate::index::progress::Progress;
 use crate::{Counters, Problem, Status};
 
 /// A wait that should end by itself is overdue after this long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// Three heartbeats.
+const LATE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Figures {
@@ -21,6 +24,8 @@ struct Figures {
     fresh_as_of: Option<Instant>,
     /// When this leader first saw each of the holds that end by themselves.
     held_since: BTreeMap<String, Instant>,
+    /// With the time since which there has been one, of any kind.
+    delay: Option<(Delay, Instant)>,
     source_lsn: Option<u64>,
     findings: Vec<String>,
     blockers: Vec<String>,
@@ -38,7 +43,10 @@ impl SharedStatus {
         let mut status = figures.status.clone();
         let overdue = figures.held_since.iter().filter(|(_, since)| since.elapsed() >= PATIENCE);
         status.holds.extend(overdue.map(|(prefix, _)| (prefix.clone(), HoldKind::Overdue)));
+        let is_late =
+            |&(_, since): &(_, Instant)| figures.fresh_as_of.unwrap_or(since).max(since).elapsed() >= LATE;
         Status {
+            late_because: figures.delay.filter(is_late).map(|(delay, _)| delay.to_string()),
             warnings: figures.findings.iter().chain(&figures.blockers).cloned().collect(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
             staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
@@ -63,6 +71,12 @@ impl SharedStatus {
         *held_since =
             brief.map(|(prefix, _)| (prefix.clone(), *held_since.get(prefix).unwrap_or(&now))).collect();
         status.holds = holds;
+    }
+
+    /// `None` while something else says why nothing is published.
+    pub fn delay(&self, delay: Option<Delay>, now: Instant) {
+        let shown = &mut self.0.lock().delay;
+        *shown = delay.zip(Some(shown.map_or(now, |(_, since)| since)));
     }
 
     /// A marker that was sent at this time has been published.

@@ -26,6 +26,13 @@ pub enum Stop {
     Index(#[from] IndexError),
 }
 
+impl Stop {
+    /// What was in the file is needed only by a copy, which starts again.
+    pub fn scratch(error: impl std::fmt::Display) -> Self {
+        Self::Blocked(format!("a scratch file in the row index's directory failed: {error}"))
+    }
+}
+
 pub type Result<T = (), E = Stop> = std::result::Result<T, E>;
 
 impl From<bucketsync_postgres_api::Error> for Stop {

@@ -82,9 +82,17 @@ impl Tuple {
         Fields { rest, text: simdutf8::basic::from_utf8(rest).unwrap_or_default(), left, layout: self.layout }
     }
 
-    /// A copy that does not keep the receive buffer alive.
-    pub fn detached(&self) -> Self {
-        Self { bytes: Bytes::copy_from_slice(&self.bytes), layout: self.layout }
+    /// For scratch files: the form may change with any release.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push((self.layout == Layout::Stream).into());
+        out.extend_from_slice(&self.bytes);
+    }
+
+    /// Reverses [`Self::encode`]. `None` if there are no bytes.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&is_streamed, bytes) = bytes.split_first()?;
+        let layout = if is_streamed == 0 { Layout::Query } else { Layout::Stream };
+        Some(Self { bytes: Bytes::copy_from_slice(bytes), layout })
     }
 
     /// The size on the wire, for bounding memory.

@@ -14,6 +14,7 @@ mod manifest;
 mod merge;
 mod residency;
 mod run;
+mod scratch;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -39,6 +40,7 @@ pub use self::key::{Key, TableId};
 use self::layers::keys_in;
 pub use self::manifest::may_outlast_erasure;
 use self::run::{KeySearch, OnMiss};
+pub use self::scratch::{ScratchMap, ScratchSpace};
 use self::tree::{SUSPECT, Tree};
 
 /// The same number on every Unix.
@@ -106,6 +108,8 @@ pub struct Options {
     pub cache_bytes: usize,
     /// An index with no more keys than this is left to the page cache.
     pub uncached_keys: u64,
+    /// What `buffer_bytes` is to a [`ScratchMap`].
+    pub scratch_bytes: usize,
     /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
     pub has_threads: bool,
 }
@@ -118,6 +122,7 @@ impl Default for Options {
             cache_bytes: 0,
             // About 500 MB, which a default cloud volume reads in 4 s.
             uncached_keys: 8 << 20,
+            scratch_bytes: 4 << 20,
             has_threads: true,
         }
     }
@@ -129,6 +134,7 @@ pub struct RowIndex {
     /// The thread that is writing out the frozen buffer. Held to freeze another.
     spiller: Mutex<Option<JoinHandle<()>>>,
     allowance: Arc<Allowance>,
+    scratch_space: ScratchSpace,
 }
 
 impl RowIndex {
@@ -143,6 +149,7 @@ impl RowIndex {
             tree: Tree::open(dir.clone(), options)?.into(),
             spiller: Mutex::default(),
             allowance: Arc::default(),
+            scratch_space: ScratchSpace::open(dir.clone(), options)?,
         };
         if dir.contains(SUSPECT)? {
             index.scrub()?;
@@ -251,6 +258,10 @@ impl RowIndex {
     /// Also where a copy keeps its scratch files.
     pub fn directory(&self) -> &Path {
         self.tree.dir.path()
+    }
+
+    pub fn scratch_space(&self) -> &ScratchSpace {
+        &self.scratch_space
     }
 
     pub fn get(&self, key: Key) -> Result<Value, IndexError> {

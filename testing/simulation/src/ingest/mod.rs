@@ -113,6 +113,9 @@ impl World {
         }
         server.vacuum();
         server.events.drain(..).for_each(|what| judge.count(what));
+        if self.voters.iter().any(Voter::has_scratch_files) {
+            judge.count("ticks with a copy's notes on disk");
+        }
         let failures = self.voters.iter_mut().filter_map(Voter::failure);
         failures.chain(server.breach.map(str::to_owned)).for_each(|failure| judge.condemn(failure));
         judge.breach.is_none()

@@ -64,6 +64,10 @@ impl Voter {
         }
     }
 
+    pub fn has_scratch_files(&self) -> bool {
+        self.disk.root().list().is_ok_and(|names| names.iter().any(|name| name.starts_with("scratch")))
+    }
+
     /// Catches up with the log, and starts to ingest in a new term.
     pub async fn lead(
         &mut self,
@@ -75,6 +79,8 @@ impl Voter {
         self.tasks.shutdown().await;
         let small = bucketsync_row_index::Options {
             buffer_bytes: 32 << 10,
+            // A copy's notes reach the disk after a few rows.
+            scratch_bytes: 160,
             has_threads: false,
             ..Default::default()
         };

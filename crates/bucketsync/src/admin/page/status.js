@@ -108,7 +108,9 @@ function showStatus(status) {
   const copy = source?.copy;
   part('work').hidden = !copy;
   if (copy) {
-    const progress = `${count(copy.rows_copied)} of about ${count(copy.rows_estimated)} rows: ${copy.reason}`;
+    const left = copy.seconds_left ? `, about ${duration(copy.seconds_left * 1000)} left` : '';
+    const outlook = copy.stalled_seconds ? `, stalled for ${duration(copy.stalled_seconds * 1000)}` : left;
+    const progress = `${count(copy.rows_copied)} of about ${count(copy.rows_estimated)} rows${outlook}: ${copy.reason}`;
     const title = element('h2', '', `Reading ${copy.tables.join(', ')}`, element('small', '', progress));
     update(part('work'), title, bar(copy.rows_copied / Math.max(1, copy.rows_estimated)));
   }

@@ -55,7 +55,14 @@ export interface Status extends Report {
     phase: string;
     held_because: string | null;
     warnings: string[];
-    copy: { reason: string; tables: string[]; rows_copied: number; rows_estimated: number } | null;
+    copy: {
+      reason: string;
+      tables: string[];
+      rows_copied: number;
+      rows_estimated: number;
+      seconds_left?: number | null;
+      stalled_seconds?: number | null;
+    } | null;
   } | null;
   nodes: Member[];
   buckets: {

@@ -29,6 +29,9 @@ pub struct Status {
     /// Why some tablets wait for a copy while checkpoints go on, if any do.
     #[serde(default)]
     pub held_because: Option<String>,
+    /// What every tablet waits for, while checkpoints are late but have not stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_because: Option<String>,
     /// By the prefix of each held definition. Nodes decide from it what held tablets get.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub holds: BTreeMap<String, HoldKind>,
@@ -99,6 +102,12 @@ pub struct CopyStatus {
     pub rows_copied: u64,
     /// From the source's statistics, so it may be far off.
     pub rows_estimated: u64,
+    /// At the rate so far. `None` until that is known, and once there have been more rows than estimated.
+    #[serde(default)]
+    pub seconds_left: Option<u64>,
+    /// How long a copy has made no progress, once that is unusually long.
+    #[serde(default)]
+    pub stalled_seconds: Option<u64>,
 }
 
 /// Totals for this term of leadership.

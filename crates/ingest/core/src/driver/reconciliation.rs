@@ -11,15 +11,17 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::arrivals::Arrivals;
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{RUN_KEYS, Seen, Sorted};
 use crate::Deposed;
 use crate::index::record::RowRecord;
-use crate::reconcile::{Job, Readable, ReconciliationId, Step, TableStep};
+use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Preparer;
+use crate::shared_status::PATIENCE;
 use crate::stop::{Result, Stop};
 
 const KEYS_PER_STEP: usize = 2048;
@@ -149,7 +151,7 @@ impl Task {
             }
             if let Some(mut taken) = seen.take() {
                 let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
-                let extend = move || taken.extend(keys.into_iter()).map(|()| taken).map_err(scratch_failed);
+                let extend = move || taken.extend(keys.into_iter()).map(|()| taken).map_err(Stop::scratch);
                 *seen = Some(blocking(&*self.host, extend).await?);
             }
             self.pass_renewal(reading).await?;
@@ -182,13 +184,12 @@ impl Task {
     }
 
     async fn count_touched(&self, table: TableId, seen: &Sorted) -> Result {
-        let keys = self.ask(|keys| Step::Table(table, TableStep::Recounted(keys))).await?;
-        if keys.is_empty() {
-            return Ok(());
-        }
-        let pairs = keys.into_iter().merge_join_by(counts(seen)?, |&key, seen| Some(key).cmp(&key_of(seen)));
+        let keys: Keys = self.ask(|keys| Step::Table(table, TableStep::Recounted(keys))).await?;
+        let pairs = keys
+            .map_ok(|key| (key, 0))
+            .merge_join_by(counts(seen)?, |key, seen| key_of(key).cmp(&key_of(seen)));
         let found = pairs.map(|pair| match pair {
-            EitherOrBoth::Left(key) => Ok(Some((key, 0))),
+            EitherOrBoth::Left(unseen) => unseen.map(Some),
             EitherOrBoth::Right(seen) => seen.map(|_| None),
             EitherOrBoth::Both(_, seen) => seen.map(Some),
         });
@@ -202,9 +203,12 @@ impl Task {
         step: fn(Vec<(Key, u32)>) -> TableStep,
     ) -> Result {
         let mut chunks = blocking_chunks(self.host.clone(), counts, KEYS_PER_STEP).boxed();
+        let mut sent_at = Instant::now();
         while let Some(counts) = chunks.try_next().await? {
-            if !counts.is_empty() {
+            // An empty step shows that the copy has not stalled.
+            if !counts.is_empty() || sent_at.elapsed() >= PATIENCE / 4 {
                 self.send(Step::Table(table, step(counts))).await?;
+                sent_at = Instant::now();
             }
         }
         Ok(())
@@ -223,16 +227,12 @@ impl Task {
 
 /// Each key that was seen, in order, and how often.
 fn counts(seen: &Sorted) -> Result<impl Iterator<Item = Result<(Key, u32)>> + use<>> {
-    let keys = seen.keys().map_err(scratch_failed)?;
+    let keys = seen.keys().map_err(Stop::scratch)?;
     let counts = keys.dedup_by_with_count(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b));
-    Ok(counts.map(|(count, key)| Ok((key.map_err(scratch_failed)?, count.try_into().unwrap_or(u32::MAX)))))
+    Ok(counts.map(|(count, key)| Ok((key.map_err(Stop::scratch)?, count.try_into().unwrap_or(u32::MAX)))))
 }
 
 /// Errors sort first, so that no record is taken for unseen because its key could not be read.
 fn key_of(entry: &Result<(Key, u32)>) -> Option<Key> {
     entry.as_ref().ok().map(|(key, _)| *key)
-}
-
-fn scratch_failed(error: std::io::Error) -> Stop {
-    Stop::Blocked(format!("a scratch file in the row index's directory failed: {error}"))
 }

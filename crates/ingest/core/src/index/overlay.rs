@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::{IndexError, RowIndex};
 use bucketsync_row_index::Key;
-use bucketsync_row_index::{Buffer, Changes, Value};
+use bucketsync_row_index::{Buffer, Changes, ScratchSpace, Value};
 
 /// A write stays until this much has followed it, and until workers' reads include it. That is about 1,000 rows, so the
 /// overlay usually fits the processor's cache.
@@ -160,6 +160,10 @@ impl Overlay {
         let start = self.open_values.len();
         self.open_values.extend_from_slice(value);
         self.open.push((key, start..self.open_values.len()));
+    }
+
+    pub fn scratch_space(&self) -> &ScratchSpace {
+        self.index.scratch_space()
     }
 
     pub fn open_bytes(&self) -> usize {

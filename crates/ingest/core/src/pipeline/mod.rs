@@ -186,6 +186,7 @@ impl Pipeline {
             (status.phase, status.stopped_because, status.copy) =
                 (Phase::Stopped, Some(reason.clone()), None);
         });
+        self.status.delay(None, writer.now.instant);
         self.copies.end_session(&reason);
         self.recorder.end_session();
         self.markers.end_session();
@@ -338,10 +339,12 @@ impl Pipeline {
         let stalled_rebuild = self.deploys.stalled_rebuild(writer.state(), &failures);
         let invisible = self.session.as_ref().and_then(|session| session.catalog.stalled_at());
         self.waits.show(writer, &self.status, &failures, stalled_rebuild, invisible);
+        let delay = self.session.as_ref().and_then(|session| session.stream.delay(writer, &self.copies));
+        self.status.delay(delay, writer.now.instant);
+        let leftovers = writer.state().leftovers(writer.tables_in_need().next().is_some());
         self.status.update(|status| {
-            status.copy = self.copies.status();
-            status.leftovers =
-                writer.state().leftovers(writer.tables_in_need().next().is_some()).map(String::from);
+            status.copy = self.copies.status(writer.now.instant);
+            status.leftovers = leftovers.or(self.copies.leftovers()).map(String::from);
         });
         self.deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
     }

@@ -12,6 +12,7 @@ use super::relations::{Reading, Relations};
 use super::replay::{may_be_replay, stored_table};
 use super::row::RowWriter;
 use crate::RowIndex;
+use crate::delay::Delay;
 use crate::index::progress::{Progress, Transaction};
 use crate::index::record::RowRecord;
 use crate::reconcile::Copies;
@@ -27,6 +28,8 @@ use crate::writer::Writer;
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
 /// readers wait for it.
 const TRUNCATED_AT_ONCE: usize = 50_000;
+/// `status` names a transaction with this many changes.
+const LARGE_TRANSACTION: u64 = 10_000;
 
 pub struct StreamReader {
     index: Arc<RowIndex>,
@@ -84,6 +87,18 @@ impl StreamReader {
 
     pub fn has_declared(&self, relation: ObjectId) -> bool {
         self.relations.is_declared(relation)
+    }
+
+    /// What the next checkpoint waits for, unless that is something other than the stream.
+    pub fn delay(&self, writer: &Writer, copies: &Copies) -> Option<Delay> {
+        let is_publishing = matches!(writer.clearance(), Clearance::Publish | Clearance::AwaitCommit);
+        is_publishing.then(|| match writer.progress.transaction {
+            Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
+            _ if copies.holds_stream() => Delay::Snapshot,
+            _ if !writer.has_room() => Delay::Log,
+            _ if self.unread.is_some() => Delay::SourceQuery,
+            _ => Delay::Changes,
+        })
     }
 
     /// Applies as much as it may. `pass_marker` gets the content of each of our markers, and returns false to have it
@@ -255,9 +270,6 @@ impl StreamReader {
                     Reading::Mismatch(id) => {
                         self.relations.note_mismatch(writer, copies, id, row.table);
                         self.relations.pass_over(writer, id, row)?;
-                    }
-                    Reading::Follow(layout) if copies.defers_changes_to(layout.table) => {
-                        return Ok(Outcome::Later);
                     }
                     Reading::Follow(layout) => {
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));

@@ -22,9 +22,6 @@ use crate::stop::Stop;
 use crate::table::Urgency;
 use crate::{CopyStatus, Refusal};
 
-/// 3.5 million keys, or over two minutes of 25,000 changes a second. Past it, a reconciliation lets go of the tables that it has
-/// not begun. If one table takes as much, the stream waits for its copy.
-pub(super) const MAX_TOUCHED_BYTES: usize = 70 << 20;
 /// Repairs stop waiting behind a table that takes longer.
 pub(super) const SLOW_TABLE: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -157,10 +154,12 @@ impl Copies {
             || self.reconciliations.values().any(|it| matches!(it.stage, Stage::Snapshotting { .. }))
     }
 
-    pub fn defers_changes_to(&self, id: TableId) -> bool {
-        self.copy_of(id).is_some_and(|(reconciliation, table)| {
-            matches!(reconciliation.stage, Stage::Reading) && table.touched_bytes >= MAX_TOUCHED_BYTES
-        })
+    /// As [`State::leftovers`](crate::state::State::leftovers): scratch files may name rows that have been deleted.
+    pub fn leftovers(&self) -> Option<&'static str> {
+        let has_files = self.reconciliations.values().any(|it| {
+            it.touched.has_files() || matches!(&it.purpose, Purpose::Verify(it) if it.has_scratch_files())
+        });
+        has_files.then_some("tables are being compared with the source")
     }
 
     /// Notes that the stream's transaction has written a row.
@@ -170,9 +169,9 @@ impl Copies {
         {
             let is_in_snapshot = reconciliation.holds(self.xid);
             if let Some(table) =
-                reconciliation.tables.get_mut(&key.table()).filter(|table| table.read_before.is_none())
+                reconciliation.tables.get(&key.table()).filter(|table| table.read_before.is_none())
             {
-                table.touched_bytes += table.touched.note(key, write, is_in_snapshot);
+                reconciliation.touched.note(table.notes, key, write, is_in_snapshot);
             }
         }
     }
@@ -213,7 +212,7 @@ impl Copies {
         waits.chain(self.backoffs.iter().filter_map(|(&id, backoff)| Some((id, backoff.failure.as_deref()?))))
     }
 
-    pub fn status(&self) -> Option<CopyStatus> {
+    pub fn status(&self, now: Instant) -> Option<CopyStatus> {
         let reconciliations =
             self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch());
         let tables = reconciliations.clone().flat_map(|reconciliation| reconciliation.tables.values());
@@ -221,6 +220,8 @@ impl Copies {
             reason: reconciliations.clone().next()?.reason.clone(),
             tables: tables.take(TABLES_SHOWN).map(|table| table.name.to_string()).collect(),
             rows_copied: reconciliations.clone().map(|reconciliation| reconciliation.rows_copied).sum(),
+            seconds_left: reconciliations.clone().filter_map(|it| it.seconds_left(now)).max(),
+            stalled_seconds: reconciliations.clone().filter_map(|it| it.stalled_seconds(now)).max(),
             rows_estimated: reconciliations.map(|reconciliation| reconciliation.rows_estimated).sum(),
         })
     }

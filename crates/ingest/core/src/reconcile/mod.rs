@@ -40,5 +40,5 @@ mod verify;
 pub use self::presumed_key::{ask_for_presumed_key, choose_presumed_keys};
 pub use self::schedule::watch_transient_objects;
 pub use copies::Copies;
-pub use step::{Job, Readable, ReconciliationId, Start, Step, TableStep};
+pub use step::{Job, Keys, Readable, ReconciliationId, Start, Step, TableStep};
 pub use touched::Write;

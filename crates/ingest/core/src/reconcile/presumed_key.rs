@@ -8,6 +8,7 @@ use bucketsync_postgres_api::{Error, Publication, ReplicaIdentity};
 use bucketsync_row_index::{Key, TableId};
 
 use super::Copies;
+use super::reconciliation::ReconciliationTable;
 use super::schedule::require;
 use super::step::ReconciliationId;
 use crate::rows::layout::Layout;
@@ -60,21 +61,16 @@ impl Copies {
         }
         let xid = self.xid;
         let mut copies = self.reconciliations.values_mut().filter(|it| !it.is_refetch());
-        let copy = copies.find_map(|it| Some((it.holds(xid), it.tables.get_mut(&id)?)));
-        match copy.filter(|(_, table)| table.is_counted && table.read_before.is_none()) {
-            Some((false, table)) => table.created.extend(created.filter(|&key| !table.touched.contains(key))),
-            // Of the commits that wrote one row, a snapshot holds a prefix.
-            Some((true, table))
-                if change
-                    .removed
-                    .into_iter()
-                    .chain(change.written)
-                    .any(|key| table.touched.contains(key)) =>
-            {
-                self.lose_track(writer, id, REPEATED);
-                self.abandon_reconciliation_with(writer, id);
-            }
-            _ => {}
+        let is_counting = |table: &ReconciliationTable| table.is_counted && table.read_before.is_none();
+        let Some(copy) = copies.find(|it| it.tables.get(&id).is_some_and(is_counting)) else { return Ok(()) };
+        if !copy.holds(xid) {
+            return created.map_or(Ok(()), |key| copy.touched.note_created(key));
+        }
+        // Of the commits that wrote one row, a snapshot holds a prefix.
+        let keys = Vec::from_iter(change.removed.into_iter().chain(change.written));
+        if copy.touched.contains_each(&keys)?.contains(&true) {
+            self.lose_track(writer, id, REPEATED);
+            self.abandon_reconciliation_with(writer, id);
         }
         Ok(())
     }

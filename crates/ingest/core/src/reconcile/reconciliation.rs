@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use bucketsync_model::OpId;
 use bucketsync_postgres_api::{Position, TableName, Tuple, Visibility};
-use bucketsync_row_index::{Key, TableId};
+use bucketsync_row_index::TableId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::step::{Job, Readable};
-use super::touched::Touched;
+use super::touched::{Notes, Touched};
 use super::verify::Verification;
+use crate::shared_status::PATIENCE;
 
 pub enum Purpose {
     /// To meet its tables' needs.
@@ -42,10 +43,15 @@ pub struct Reconciliation {
     pub stage: Stage,
     /// The tables that are not done yet. They are read in this order.
     pub tables: BTreeMap<TableId, ReconciliationTable>,
+    pub touched: Touched,
     /// The end of a later snapshot, whose rows wait until the stream has passed it.
     pub renewal: Option<(Position, oneshot::Sender<()>)>,
     /// When the task moved on to the table that it is reading.
     pub advanced_at: Instant,
+    /// When it began to read, or else to connect.
+    pub began_at: Instant,
+    /// When its reader last sent a step.
+    pub heard_at: Instant,
     pub reason: String,
     pub rows_copied: u64,
     pub rows_estimated: u64,
@@ -56,12 +62,9 @@ pub struct ReconciliationTable {
     pub name: TableName,
     /// What to read of the table, or `None` if it has left the source.
     pub readable: Option<Readable>,
-    pub touched: Touched,
+    pub notes: Notes,
     /// Whether the copy has to know how many rows have each key.
     pub is_counted: bool,
-    /// If the key is presumed: those that the stream has given to new rows since the snapshot, which must lack them.
-    pub created: Vec<Key>,
-    pub touched_bytes: usize,
     /// Incomplete rows that have been read, and not yet written.
     pub fetched: Vec<Tuple>,
     /// The number of the first read of the catalog after the table's last row. The table is done if that shows no
@@ -86,6 +89,17 @@ impl Reconciliation {
             Stage::Approaching { visibility, .. } => visibility.sees(xid),
             Stage::Reading => false,
         }
+    }
+
+    pub fn seconds_left(&self, now: Instant) -> Option<u64> {
+        let (left, seconds) =
+            (self.rows_estimated.checked_sub(self.rows_copied)?, (now - self.began_at).as_secs_f64());
+        (self.rows_copied > 0 && seconds >= 1.0)
+            .then(|| (seconds * left as f64 / self.rows_copied as f64).ceil() as u64)
+    }
+
+    pub fn stalled_seconds(&self, now: Instant) -> Option<u64> {
+        (now >= self.heard_at + PATIENCE).then(|| (now - self.heard_at).as_secs())
     }
 
     pub fn is_refetch(&self) -> bool {

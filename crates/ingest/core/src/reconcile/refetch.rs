@@ -73,12 +73,12 @@ impl Copies {
         }
 
         let Some(table) = writer.state().tables.get(&id) else { return Ok(true) };
-        let copy = self
-            .copy_of(id)
-            .filter(|(reconciliation, _)| !reconciliation.holds(self.xid))
-            .map(|(_, table)| table);
+        let copy = self.copy_of(id).filter(|(reconciliation, _)| !reconciliation.holds(self.xid));
         // The copy will leave this row to the stream, whose kept values it had not checked.
-        if copy.is_some_and(|copy| copy.read_before.is_none() && !copy.touched.contains(earlier)) {
+        if let Some((reconciliation, copied)) = copy
+            && copied.read_before.is_none()
+            && !reconciliation.touched.contains(earlier)?
+        {
             urgency = urgency.max(table.need_urgency().filter(|&urgency| urgency > Urgency::Extend));
         }
         // Kept values may be older than changes that we missed. Beside new ones, they could pass a filter that the row

@@ -12,7 +12,6 @@ use itertools::Itertools;
 use tokio::sync::oneshot;
 
 use super::Copies;
-use super::copies::MAX_TOUCHED_BYTES;
 use super::reconciliation::{Purpose, ReconciliationTable};
 use super::step::ReconciliationId;
 use crate::writer::Writer;
@@ -46,13 +45,6 @@ impl Copies {
             if let Some((_, arrival)) = reconciliation.renewal.take_if(|(end, _)| *end <= position) {
                 _ = arrival.send(());
             }
-        }
-    }
-
-    /// The stream waits for the copy of a table that has too many touched rows, so that copy cannot wait for the stream.
-    pub(super) fn review_renewal(&mut self, writer: &mut Writer, id: ReconciliationId) {
-        if self.reconciliations.get(&id).is_some_and(|reconciliation| reconciliation.renewal.is_some()) {
-            self.outlive(writer, id, |table| table.touched_bytes >= MAX_TOUCHED_BYTES);
         }
     }
 

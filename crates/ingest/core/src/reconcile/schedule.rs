@@ -13,10 +13,10 @@ use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 
 use super::Copies;
-use super::copies::{MAX_TOUCHED_BYTES, SLOW_TABLE, Wait};
+use super::copies::{SLOW_TABLE, Wait};
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{Readable, ReconciliationId, Start, Step};
-use super::touched::Touched;
+use super::touched::{Notes, Touched};
 use crate::rows::layout::Layout;
 use crate::stop::{Result, Stop};
 use crate::table::{Changeover, Need, Tracked, Urgency};
@@ -52,7 +52,6 @@ impl Copies {
         self.finish_tables(writer)?;
         for reconciliation in self.reconciliations.keys().copied().collect_vec() {
             self.review_reconciliation(writer, reconciliation);
-            self.review_renewal(writer, reconciliation);
         }
         Ok(())
     }
@@ -109,15 +108,11 @@ impl Copies {
                 self.end_reconciliation(id);
             }
         } else if !reconciliation.is_refetch() && reconciliation.advanced_at + SLOW_TABLE <= now {
-            let is_full = reconciliation.tables.values().map(|table| table.touched_bytes).sum::<usize>()
-                >= MAX_TOUCHED_BYTES;
             let is_repair =
                 |id: &TableId| tables.get(id).is_some_and(|it| it.need_urgency() == Some(Urgency::Repair));
             let is_reading = matches!(reconciliation.stage, Stage::Reading);
-            let leaving = reconciliation
-                .unread()
-                .skip(1)
-                .filter(|id| is_reading && (is_full || has_room && is_repair(id)));
+            let leaving =
+                reconciliation.unread().skip(1).filter(|id| is_reading && has_room && is_repair(id));
             for table in leaving.collect_vec() {
                 self.withdraw(id, table);
             }
@@ -200,10 +195,11 @@ impl Copies {
             });
             ReconciliationTable {
                 name: table.name.clone(),
-                touched: Touched::new(is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_key())),
+                notes: match is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_key()) {
+                    true => Notes::Counts,
+                    false => Notes::Keys,
+                },
                 is_counted: is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_unique_key()),
-                created: Vec::new(),
-                touched_bytes: 0,
                 readable,
                 fetched: Vec::new(),
                 read_before: None,
@@ -218,8 +214,11 @@ impl Copies {
             purpose,
             stage: Stage::Connecting,
             tables,
+            touched: Touched::new(writer.scratch_space()),
             renewal: None,
             advanced_at: writer.now.instant,
+            began_at: writer.now.instant,
+            heard_at: writer.now.instant,
             rows_copied: 0,
             rows_estimated: 0,
         };
@@ -234,7 +233,10 @@ impl Copies {
         let Some(reconciliation) = self.reconciliations.remove(&id) else { return };
         match reconciliation.purpose {
             Purpose::Copy => {}
-            Purpose::Verify(verification) => self.verifications.push_front(*verification),
+            Purpose::Verify(mut verification) => {
+                verification.end_pass();
+                self.verifications.push_front(*verification)
+            }
             Purpose::Refetch => {
                 reconciliation.tables.keys().for_each(|&table| self.incomplete.end_snapshot(table));
                 self.paused_until = None;

@@ -9,9 +9,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Rows;
-use crate::stop::Stop;
+use crate::stop::{Result, Stop};
 
 pub type ReconciliationId = u64;
+/// In order. Reading them may block.
+pub type Keys = Box<dyn Iterator<Item = Result<Key>> + Send>;
 
 /// Asks the driver for a reader, which then sends [`Step`]s under this id.
 pub struct Start {
@@ -49,7 +51,7 @@ pub enum TableStep {
     /// Keys of which the snapshot has another number of rows than the record says, and that number.
     Recounts(Vec<(Key, u32)>),
     /// All recounts are sent. Answer with the keys whose counts the stream has changed meanwhile, in order.
-    Recounted(oneshot::Sender<Vec<Key>>),
+    Recounted(oneshot::Sender<Keys>),
     /// How many rows the snapshot has of each of those.
     Counts(Vec<(Key, u32)>),
     Read,

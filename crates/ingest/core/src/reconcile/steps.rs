@@ -10,6 +10,7 @@ use super::Copies;
 use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
+use super::touched::Notes;
 use super::verify::SnapshotRow;
 use crate::index::record::RowRecord;
 use crate::rows::outputs::Outputs;
@@ -25,6 +26,7 @@ const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(250);
 impl Copies {
     pub fn take_step(&mut self, writer: &mut Writer, id: ReconciliationId, step: Step) -> Result {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return Ok(()) };
+        reconciliation.heard_at = writer.now.instant;
         match step {
             Step::Connected(go) => {
                 let until = writer.now.instant + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
@@ -73,7 +75,7 @@ impl Copies {
             TableStep::Recounts(counts)
                 if is_key_presumed && !self.check_key_counts(writer, (id, table), &counts, 1) => {}
             TableStep::Recounted(keys) if is_key_presumed => {
-                _ = keys.send(self.reconciliation_table(id, table).created.drain(..).sorted().collect())
+                _ = keys.send(self.reconciliation(id).touched.created_keys(table)?)
             }
             TableStep::Counts(counts) if is_key_presumed => {
                 _ = self.check_key_counts(writer, (id, table), &counts, 0)
@@ -86,7 +88,8 @@ impl Copies {
                 self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Recounts(rest)));
             }
             TableStep::Recounted(keys) => {
-                _ = keys.send(self.reconciliation_table(id, table).touched.end_recount())
+                self.reconciliation_table(id, table).notes = Notes::KnownCounts;
+                _ = keys.send(self.reconciliation(id).touched.keys(table)?)
             }
             TableStep::Counts(counts) => {
                 let rest = paced(writer, counts, |writer, (key, copies)| {
@@ -137,7 +140,7 @@ impl Copies {
 
     fn begin_reading(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
         let reconciliation = self.reconciliation(id);
-        reconciliation.advanced_at = writer.now.instant;
+        (reconciliation.began_at, reconciliation.advanced_at) = (writer.now.instant, writer.now.instant);
         let Stage::Approaching { arrival, .. } = std::mem::replace(&mut reconciliation.stage, Stage::Reading)
         else {
             unreachable!("only a reconciliation that is approaching arrives")
@@ -161,7 +164,7 @@ impl Copies {
     /// snapshot are counted from their records.
     fn begin_verification(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
         let rules = &self.rules;
-        let Some(Reconciliation { purpose: Purpose::Verify(verification), tables, .. }) =
+        let Some(Reconciliation { purpose: Purpose::Verify(verification), tables, touched, .. }) =
             self.reconciliations.get_mut(&id)
         else {
             return Ok(());
@@ -179,10 +182,14 @@ impl Copies {
                 writer.progress.checkpoint,
                 rules,
                 &writer.state().tables.lapsed_definitions(rules),
+                writer.scratch_space(),
             );
             verification.keep_earlier_records(writer);
-            for key in tables.values().flat_map(|table| table.touched.keys()) {
-                verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
+            for &table in tables.keys() {
+                for key in touched.keys(table)? {
+                    let key = key?;
+                    verification.count_record(key, &RowRecord::decode(&writer.get(key)?)?);
+                }
             }
             self.finish_verification(writer, id);
         }
@@ -203,14 +210,25 @@ impl Copies {
             return Ok(());
         };
         let count = rows.len();
-        writer.warm(rows.iter().map(|(key, _)| *key));
-        let rows = paced(writer, rows, |writer, (key, prepared)| match prepared {
-            Ok(row) => self.compare_row(writer, id, row, &outputs),
-            Err(tuple) => {
-                let mut outputs = Outputs::default();
-                let evaluated =
-                    layout.evaluate(key, &layout.fields(&tuple)?, &mut self.scratch, &mut outputs);
-                self.compare_row(writer, id, PreparedRow { probe: key.into(), evaluated }, &outputs)
+        let keys = rows.iter().map(|(key, _)| *key).collect_vec();
+        let mut touched = self.reconciliation(id).touched.contains_each(&keys)?.into_iter();
+        writer.warm(keys.into_iter());
+        let rows = paced(writer, rows, |writer, (key, prepared)| {
+            let is_touched = touched.next().expect("each row has been looked up");
+            match prepared {
+                Ok(row) => self.compare_row(writer, id, row, &outputs, is_touched),
+                Err(tuple) => {
+                    let mut outputs = Outputs::default();
+                    let evaluated =
+                        layout.evaluate(key, &layout.fields(&tuple)?, &mut self.scratch, &mut outputs);
+                    self.compare_row(
+                        writer,
+                        id,
+                        PreparedRow { probe: key.into(), evaluated },
+                        &outputs,
+                        is_touched,
+                    )
+                }
             }
         })?;
         self.reconciliation(id).rows_copied += (count - rows.len()) as u64;
@@ -229,6 +247,7 @@ impl Copies {
         id: ReconciliationId,
         PreparedRow { probe, evaluated }: PreparedRow,
         outputs: &Outputs,
+        is_touched: bool,
     ) -> Result {
         let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
@@ -239,16 +258,15 @@ impl Copies {
         if let Purpose::Verify(verification) = purpose
             && outputs.are_conditional(evaluated.outputs.clone())
         {
-            let row =
-                SnapshotRow { probe, table: &table.name, has_key, is_touched: table.touched.contains(key) };
+            let row = SnapshotRow { probe, table: &table.name, has_key, is_touched };
             return verification.check_placed(writer, rules, row, evaluated.row(outputs, 1));
         }
         if let Purpose::Verify(verification) = purpose
-            && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()))
+            && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()))?
         {
             return Ok(());
         }
-        if table.touched.contains(key) {
+        if is_touched {
             return Ok(());
         }
         let bytes = writer.get(probe)?;
@@ -272,11 +290,11 @@ impl Copies {
     }
 
     fn recount(&mut self, writer: &mut Writer, id: ReconciliationId, key: Key, copies: u32) -> Result {
-        let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
+        let Some(Reconciliation { purpose, tables, touched, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
         };
         let table = &tables[&key.table()];
-        if table.touched.contains(key) {
+        if touched.contains(key)? {
             return Ok(());
         }
         let Purpose::Verify(verification) = purpose else { return self.set_count(writer, id, key, copies) };
@@ -292,9 +310,9 @@ impl Copies {
         key: Key,
         in_snapshot: u32,
     ) -> Result {
-        let table = self.reconciliation_table(id, key.table());
+        let change = self.reconciliation(id).touched.take_count_change(key)?;
         let (Some(change), Some(Readable { layout, extent, .. })) =
-            (table.touched.take_count_change(key), table.readable.clone())
+            (change, self.reconciliation_table(id, key.table()).readable.clone())
         else {
             return Ok(());
         };

@@ -1,11 +1,15 @@
-//! The rows of one table that the stream has written since a reconciliation's snapshot.
+//! The rows that the stream has written since a reconciliation's snapshot.
+//!
+//! They overflow to scratch files, so the stream never waits for a copy, however long that takes.
 
 use bucketsync_postgres_api::Tuple;
-use bucketsync_row_index::Key;
-use foldhash::{HashMap, HashSet};
+use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
 
-/// A key and its share of the hash table.
-const KEY_BYTES: usize = 20;
+use super::step::Keys;
+use crate::stop::{Result, Stop};
+
+/// The value of a key of which there is no more to say.
+pub const SET: &[u8] = &[1];
 
 /// What the stream did to a row.
 #[derive(Clone, Copy)]
@@ -15,19 +19,24 @@ pub enum Write<'a> {
     Delete(&'a Tuple),
 }
 
-pub enum Touched {
-    /// The stream has given each of these rows a newer version than the snapshot's.
-    Keys(HashSet<Key>),
+/// What is noted of one table's rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Notes {
+    /// That the stream has given a row a newer version than the snapshot's.
+    Keys,
     /// In a table with no key, identical rows are counted, and the stream changes a count that may be wrong. The right
     /// one is the snapshot's plus the change.
-    Counts {
-        changes: HashMap<Key, CountChange>,
-        /// Whether all other counts have been put right, so that changes to them need no note.
-        is_recounted: bool,
-    },
+    Counts,
+    /// All other counts have been put right, so only those that have a note need more.
+    KnownCounts,
 }
 
-#[derive(Default)]
+pub struct Touched {
+    rows: ScratchMap,
+    /// Where a key is presumed: those that the stream has given to new rows, and that the snapshot must therefore lack.
+    created: ScratchMap,
+}
+
 pub struct CountChange {
     pub added: i64,
     /// The row, if the last change was a delete. Its record may then be gone or out of date, though copies remain.
@@ -35,75 +44,74 @@ pub struct CountChange {
 }
 
 impl Touched {
-    pub fn new(is_counted: bool) -> Self {
-        match is_counted {
-            true => Self::Counts { changes: HashMap::default(), is_recounted: false },
-            false => Self::Keys(HashSet::default()),
-        }
+    pub fn new(space: &ScratchSpace) -> Self {
+        Self { rows: space.map(), created: space.map() }
     }
 
-    pub fn contains(&self, key: Key) -> bool {
-        match self {
-            Self::Keys(keys) => keys.contains(&key),
-            Self::Counts { changes, .. } => changes.contains_key(&key),
-        }
+    pub fn has_files(&self) -> bool {
+        self.rows.has_files() || self.created.has_files()
     }
 
-    pub fn keys(&self) -> Vec<Key> {
-        match self {
-            Self::Keys(keys) => keys.iter().copied().collect(),
-            Self::Counts { changes, .. } => changes.keys().copied().collect(),
-        }
+    pub fn contains(&self, key: Key) -> Result<bool> {
+        Ok(!self.rows.get(key).map_err(Stop::scratch)?.is_empty())
     }
 
-    /// Notes a write, and returns about how much memory that took.
-    ///
+    pub fn contains_each(&self, keys: &[Key]) -> Result<Vec<bool>> {
+        self.rows.contains_each(keys).map_err(Stop::scratch)
+    }
+
+    pub fn keys(&mut self, table: TableId) -> Result<Keys> {
+        keys_of(&mut self.rows, table)
+    }
+
+    pub fn created_keys(&mut self, table: TableId) -> Result<Keys> {
+        keys_of(&mut self.created, table)
+    }
+
     /// Of the commits that write one key a snapshot holds a prefix, since each waits for the last one's lock. Identical
     /// rows do not lock each other, so for them a commit that it holds may follow one that it does not.
-    pub fn note(&mut self, key: Key, write: Write, is_in_snapshot: bool) -> usize {
-        match self {
-            Self::Keys(keys) => usize::from(!is_in_snapshot && keys.insert(key)) * KEY_BYTES,
-            Self::Counts { changes, is_recounted } => {
-                let is_new = !changes.contains_key(&key);
-                if is_new && (is_in_snapshot || *is_recounted) {
-                    return 0;
+    pub fn note(&mut self, notes: Notes, key: Key, write: Write, is_in_snapshot: bool) {
+        match notes {
+            Notes::Keys if is_in_snapshot => {}
+            Notes::Keys => self.rows.put(key, SET),
+            Notes::Counts | Notes::KnownCounts => self.rows.update(key, |earlier| {
+                let earlier = earlier.first_chunk().map(|added| i64::from_le_bytes(*added));
+                let earlier = earlier.or((notes == Notes::Counts && !is_in_snapshot).then_some(0))?;
+                let step = if let Write::Put = write { 1 } else { -1 };
+                let mut value = (earlier + if is_in_snapshot { 0 } else { step }).to_le_bytes().to_vec();
+                if let Write::Delete(row) = write {
+                    row.encode(&mut value);
                 }
-                let change = changes.entry(key).or_default();
-                let (added, deleted) = match write {
-                    Write::Put => (1, None),
-                    Write::Delete(row) => (-1, Some(row.detached())),
-                };
-                change.added += if is_in_snapshot { 0 } else { added };
-                let row_bytes =
-                    deleted.as_ref().filter(|_| change.deleted.is_none()).map_or(0, Tuple::byte_len);
-                change.deleted = deleted;
-                usize::from(is_new) * (KEY_BYTES + size_of::<CountChange>()) + row_bytes
-            }
+                Some(value)
+            }),
         }
     }
 
-    /// Stops noting further counts, and returns those that are still to be put right, in order.
-    pub fn end_recount(&mut self) -> Vec<Key> {
-        if let Self::Counts { is_recounted, .. } = self {
-            *is_recounted = true;
+    /// Call it before the write is noted.
+    pub fn note_created(&mut self, key: Key) -> Result {
+        if !self.contains(key)? {
+            self.created.put(key, SET);
         }
-        let mut keys = self.keys();
-        keys.sort_unstable();
-        keys
+        Ok(())
     }
 
-    pub fn take_count_change(&mut self, key: Key) -> Option<CountChange> {
-        match self {
-            Self::Keys(_) => None,
-            Self::Counts { changes, .. } => changes.remove(&key),
-        }
+    pub fn take_count_change(&mut self, key: Key) -> Result<Option<CountChange>> {
+        let value = self.rows.get(key).map_err(Stop::scratch)?;
+        let Some((added, deleted)) = value.split_first_chunk() else { return Ok(None) };
+        self.rows.put(key, &[]);
+        Ok(Some(CountChange { added: i64::from_le_bytes(*added), deleted: Tuple::decode(deleted) }))
     }
+}
+
+fn keys_of(map: &mut ScratchMap, table: TableId) -> Result<Keys> {
+    let keys = map.keys(table.records()).map_err(Stop::scratch)?;
+    Ok(Box::new(keys.map(|key| key.map_err(Stop::scratch))))
 }
 
 #[cfg(test)]
 mod tests {
     use bucketsync_postgres_api::Field;
-    use bucketsync_row_index::TableId;
+    use bucketsync_row_index::RowIndex;
 
     use super::*;
 
@@ -111,14 +119,15 @@ mod tests {
     fn a_count_changes_only_by_commits_that_the_snapshot_lacks() {
         let [key, other] = ["1", "2"].map(|id| Key::record(TableId(1), 0, &[Some(id)]));
         let row = Tuple::from_fields([Field::Text("1")]);
-        let mut touched = Touched::new(true);
-        touched.note(other, Write::Put, true);
-        touched.note(key, Write::Put, false);
-        touched.note(key, Write::Delete(&row), true);
-        assert_eq!(touched.end_recount(), [key]);
-        touched.note(other, Write::Put, false);
-        assert!(!touched.contains(other));
-        let change = touched.take_count_change(key).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let mut touched = Touched::new(RowIndex::open(directory.path()).unwrap().scratch_space());
+        touched.note(Notes::Counts, other, Write::Put, true);
+        touched.note(Notes::Counts, key, Write::Put, false);
+        touched.note(Notes::Counts, key, Write::Delete(&row), true);
+        assert_eq!(Vec::from_iter(touched.keys(TableId(1)).unwrap().map(Result::unwrap)), [key]);
+        touched.note(Notes::KnownCounts, other, Write::Put, false);
+        assert!(!touched.contains(other).unwrap());
+        let change = touched.take_count_change(key).unwrap().unwrap();
         assert_eq!((change.added, change.deleted), (1, Some(row)));
     }
 }

@@ -10,6 +10,7 @@ use bucketsync_postgres_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
+use super::touched::SET;
 use crate::api::request::Responder;
 use crate::index::marks::Marks;
 use crate::index::overlay::Probe;
@@ -20,7 +21,7 @@ use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::{EarlierRecords, NewRow, Writer};
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
-use bucketsync_row_index::{Key, TableId};
+use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
 
 const DIFFERENCES_NAMED: usize = 100;
 /// A migration may lock or rewrite a table while it is being verified.
@@ -46,7 +47,7 @@ struct Pass {
     totals: BTreeMap<DefinitionId, DefinitionTotal>,
     differing: BTreeSet<TableId>,
     /// The rows seen of tables with no key, where identical rows share their ops.
-    keyless: HashSet<Key>,
+    keyless: Option<ScratchMap>,
     /// The rows that are newer in the checkpoint than in the snapshot.
     newer: HashSet<Key>,
     /// As of the checkpoint.
@@ -84,6 +85,15 @@ impl Verification {
         self.failures < ATTEMPTS && matches!(stop, Stop::Source(error) if error.is_transient())
     }
 
+    pub(super) fn has_scratch_files(&self) -> bool {
+        self.pass.keyless.as_ref().is_some_and(ScratchMap::has_files)
+    }
+
+    /// The pass has been cut short.
+    pub(super) fn end_pass(&mut self) {
+        self.pass = Pass::default();
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.responder.is_closed()
     }
@@ -94,13 +104,20 @@ impl Verification {
 
     /// The checkpoint holds every transaction that the snapshot does. The `lapsed` definitions are served to nobody, and
     /// the source has no rows to compare theirs with.
-    pub(super) fn start(&mut self, checkpoint: OpId, rules: &Rules, lapsed: &BTreeSet<DefinitionId>) {
+    pub(super) fn start(
+        &mut self,
+        checkpoint: OpId,
+        rules: &Rules,
+        lapsed: &BTreeSet<DefinitionId>,
+        space: &ScratchSpace,
+    ) {
         let compared = rules.targets().filter(|target| !lapsed.contains(&target.id));
         let total =
             |prefix: &String| DefinitionTotal { prefix: prefix.clone(), ..DefinitionTotal::default() };
         self.pass = Pass {
             report: VerifyReport { checkpoint, ..VerifyReport::default() },
             totals: compared.map(|target| (target.id, total(&target.prefix))).collect(),
+            keyless: Some(space.map()),
             ..Pass::default()
         };
     }
@@ -125,18 +142,24 @@ impl Verification {
         key: Key,
         has_key: bool,
         outputs: impl Iterator<Item = Output<'a>>,
-    ) -> bool {
+    ) -> Result<bool> {
         let pass = &mut self.pass;
         pass.report.rows_checked += 1;
-        if pass.newer.contains(&key) || !has_key && !pass.keyless.insert(key) {
-            return false;
+        if pass.newer.contains(&key) {
+            return Ok(false);
+        }
+        if let Some(seen) = pass.keyless.as_mut().filter(|_| !has_key) {
+            if !seen.get(key).map_err(Stop::scratch)?.is_empty() {
+                return Ok(false);
+            }
+            seen.put(key, SET);
         }
         for output in outputs {
             if let Some(total) = pass.totals.get_mut(&output.place.definition) {
                 total.add(output.bucket, 1, output.digest);
             }
         }
-        true
+        Ok(true)
     }
 
     pub(super) fn compare<'a>(
@@ -187,7 +210,7 @@ impl Verification {
             .earlier_records
             .get(key)
             .or_else(|| (!placed.marks.drafted.is_empty()).then(|| bytes.clone()));
-        if !self.count(key, has_key, placed.outputs().filter(|_| then.is_none())) {
+        if !self.count(key, has_key, placed.outputs().filter(|_| then.is_none()))? {
             return Ok(());
         }
         self.add_record(&RowRecord::decode(&then.unwrap_or_default())?);

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId};
 use bucketsync_postgres_api::Position;
-use bucketsync_row_index::{Changes, Key, TableId, Value};
+use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -204,6 +204,10 @@ impl Writer {
     /// Empty if there is no value.
     pub fn get(&self, probe: impl Into<Probe>) -> Result<Value> {
         Ok(self.overlay.get(probe.into())?)
+    }
+
+    pub fn scratch_space(&self) -> &ScratchSpace {
+        self.overlay.scratch_space()
     }
 
     /// Makes the [`Writer::get`] of each of these keys quicker.
