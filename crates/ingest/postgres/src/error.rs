@@ -27,6 +27,9 @@ pub enum Error {
     /// place, only a new slot gets past it.
     #[error("the stream cannot be decoded: {0}")]
     Undecodable(String),
+    /// Connect again. The next stream has Postgres send the transaction after its commit.
+    #[error("a large transaction could not be spooled, and will be read again: {0}")]
+    Spool(String),
     /// A copy has made way for the application. Try again soon.
     #[error("{0}")]
     Busy(String),
@@ -42,7 +45,11 @@ impl Error {
     /// Whether the same call may succeed later with no one's help.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection(_) | Self::SlotInUse(_) | Self::TableChanged(_) | Self::Busy(_) => true,
+            Self::Connection(_)
+            | Self::SlotInUse(_)
+            | Self::TableChanged(_)
+            | Self::Busy(_)
+            | Self::Spool(_) => true,
             Self::Config(_) | Self::Gap { .. } | Self::Protocol(_) | Self::Undecodable(_) => false,
             // Connection trouble, rollbacks, lack of resources, lock timeouts, shutdowns and cancellations.
             Self::Server { code, .. } => {

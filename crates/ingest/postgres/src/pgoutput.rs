@@ -1,7 +1,6 @@
-//! The parser of a replication stream's messages: pgoutput, protocol version 1.
+//! The parser of pgoutput's messages about committed transactions. Those about open ones go to the [spool](crate::spool).
 //!
-//! Version 1 sends a transaction only once it has committed, whole and in commit order. Parsing copies no row data
-//! and never panics, whatever the bytes.
+//! Parsing copies no row data and never panics, whatever the bytes.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -64,7 +63,7 @@ fn old_tuple(bytes: &mut Bytes) -> Result<OldTuple> {
     }
 }
 
-fn relation(mut bytes: Bytes) -> Result<Relation> {
+pub(crate) fn relation(mut bytes: Bytes) -> Result<Relation> {
     let oid = bytes.try_get_u32()?;
     let name = TableName { schema: string(&mut bytes)?, name: string(&mut bytes)? };
     let full_identity = bytes.try_get_u8()? == b'f';

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::crashes::Attempt;
 use crate::encoding::Encoding;
 use crate::net::{self, Connection, Row};
+use crate::spool::Spool;
 use crate::sql::{as_json, from_json};
 use crate::standbys::FeedbackLimit;
 use crate::{
@@ -167,11 +168,24 @@ impl Replication {
         self.confirmed_position(slot, start).await?;
         // Replication commands have no backslash escapes.
         let publication = escape_identifier(publication).replace('\'', "''");
+        let spool = self.prepare_spool(start, &options).await?;
+        let protocol =
+            if spool.is_some() { "proto_version '2', streaming 'on'" } else { "proto_version '1'" };
         let command = format!(
             "START_REPLICATION SLOT \"{slot}\" LOGICAL {start} \
-             (proto_version '1', publication_names '{publication}', messages 'true')"
+             ({protocol}, publication_names '{publication}', messages 'true')"
         );
-        Stream::start(self, &command, slot.clone(), start, options).await
+        Stream::start(self, &command, slot.clone(), start, options, spool).await
+    }
+
+    async fn prepare_spool(&mut self, start: Lsn, options: &StreamOptions) -> Result<Option<Spool>> {
+        let Some(spooling) = &options.spooling else { return Ok(None) };
+        let version = Row::first(&self.query("SHOW server_version_num").await?)?.get(0)?;
+        if !spooling.applies(start, version) {
+            return Ok(None);
+        }
+        self.query(&format!("SET logical_decoding_work_mem = {}", spooling.piece_bytes >> 10)).await?;
+        Ok(Some(Spool::new(spooling.clone(), version)))
     }
 
     /// How far the slot has been acknowledged. It fails unless the slot can be read from `start`.

@@ -17,6 +17,7 @@ use crate::crashes::Attempt;
 use crate::net::{self, Connection, Frame, Row};
 use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
+use crate::spool::{Spool, Spooling};
 use crate::standbys::{Feedback, FeedbackLimit};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
@@ -38,6 +39,8 @@ pub struct StreamOptions {
     /// How long the server may be silent before the link is suspected. Postgres gives up on us after as long,
     /// whatever its own `wal_sender_timeout`.
     pub silence_limit: Duration,
+    /// Without it, Postgres sends a transaction only after its commit.
+    pub spooling: Option<Spooling>,
 }
 
 impl Default for StreamOptions {
@@ -48,6 +51,7 @@ impl Default for StreamOptions {
             catch_up_pace: Duration::from_millis(20),
             status_interval: Duration::from_secs(1),
             silence_limit: Duration::from_secs(15),
+            spooling: None,
         }
     }
 }
@@ -76,6 +80,7 @@ impl Stream {
         slot: SlotName,
         start: Lsn,
         options: StreamOptions,
+        spool: Option<Spool>,
     ) -> Result<Self> {
         let timeout = options.silence_limit.as_millis();
         let rows = replication
@@ -102,6 +107,7 @@ impl Stream {
             feedback_limit: replication.feedback_limit,
             delivered: start,
             transaction: None,
+            spool,
             batch_bytes: 0,
             reply_due: true,
             reported_at: Instant::now(),
@@ -148,6 +154,7 @@ struct Reader {
     delivered: Lsn,
     /// When the transaction that is being received committed.
     transaction: Option<SystemTime>,
+    spool: Option<Spool>,
     /// The size of the batch that is being gathered.
     batch_bytes: usize,
     pace: Pace,
@@ -184,7 +191,17 @@ impl Reader {
                 () = out.closed() => Ok(()),
                 ended = self.run(out) => ended,
             }
+            .inspect_err(|error| self.suspend_spool_after(error))
         })
+    }
+
+    /// What has failed may be an open transaction, which a stream with no spool would not have decoded. That includes a
+    /// crash of the server, where a stream is known to cause those.
+    fn suspend_spool_after(&self, error: &Error) {
+        let may_recur = matches!(error, Error::Spool(_)) || !error.is_transient() || self.attempt.is_some();
+        if let Some(spool) = self.spool.as_ref().filter(|_| may_recur) {
+            spool.suspend_through(self.delivered);
+        }
     }
 
     async fn run(&mut self, out: &mpsc::Sender<Result<Vec<Message>>>) -> Result<()> {
@@ -205,27 +222,28 @@ impl Reader {
             }
             let places = (self.batch_bytes / BYTES_PER_PLACE).clamp(1, QUEUED_BATCHES);
             tokio::select! {
-                biased;
-                _ = ticks.tick() => {
-                    if !batch.is_empty() {
-                        self.heard_at = Instant::now();
-                    }
-                    self.report().await?;
-                    self.check_silence().await?;
-                    self.parse_received(&mut batch)?;
-                }
-                permits = out.reserve_many(places), if !batch.is_empty() => {
-                    let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
-                    self.batch_bytes = 0;
-                    let next = Vec::with_capacity(batch.len());
-                    permit.send(Ok(std::mem::replace(&mut batch, next)));
-                }
-                received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
-                    self.heard_at = Instant::now();
-                    let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
-                    read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
-                }
-            }
+                            biased;
+                            _ = ticks.tick() => {
+                                if !batch.is_empty() {
+                                    self.heard_at = Instant::now();
+                                }
+                                self.report().await?;
+                                self.check_silence().await?;
+                                self.parse_received(&mut batch)?;
+                            }
+                            permits = out.reserve_many(places), if !batch.is_empty() => {
+                                let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
+                                self.batch_bytes = 0;
+                                let next = Vec::with_capacity(batch.len());
+                                permit.send(Ok(std::mem::replace(&mut batch, next)));
+            self.parse_received(&mut batch)?;
+                            }
+                            received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
+                                self.heard_at = Instant::now();
+                                let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
+                                read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
+                            }
+                        }
         }
     }
 
@@ -253,14 +271,16 @@ impl Reader {
     }
 
     fn parse_received(&mut self, batch: &mut Vec<Message>) -> Result<()> {
-        while let Some(Frame { tag, body }) = self.connection.received_frame()? {
+        while self.unspool(batch)?
+            && let Some(Frame { tag, body }) = self.connection.received_frame()?
+        {
             if let (Some(attempt), Frame::ERROR | Frame::NOTICE) = (&self.attempt, tag) {
                 attempt.note_report(&net::server_error(&body));
             }
             match tag {
                 Frame::COPY_DATA => {
-                    self.batch_bytes += body.len();
-                    batch.extend(self.parse(body)?);
+                    let bytes = body.len();
+                    batch.extend(self.parse(body)?.inspect(|_| self.batch_bytes += bytes));
                 }
                 Frame::ERROR => {
                     let error = net::server_error(&body);
@@ -285,19 +305,38 @@ impl Reader {
         Ok(())
     }
 
+    /// Adds as much of a spooled transaction that has committed as the batch has room for. Returns whether none is left.
+    fn unspool(&mut self, batch: &mut Vec<Message>) -> Result<bool> {
+        while let Some(spool) = self.spool.as_mut().filter(|spool| spool.has_committed()) {
+            if self.batch_bytes >= BYTES_PER_PLACE {
+                return Ok(false);
+            }
+            if let Some(message) = spool.next_committed(&mut self.batch_bytes)? {
+                self.note_delivered(&message);
+                batch.push(message);
+            }
+        }
+        Ok(true)
+    }
+
+    fn note_delivered(&mut self, message: &Message) {
+        match *message {
+            Message::Begin { committed_at, .. } => self.transaction = Some(committed_at),
+            Message::Commit { end_lsn, .. } => (self.transaction, self.delivered) = (None, end_lsn),
+            _ => {}
+        }
+    }
+
     fn parse(&mut self, mut body: Bytes) -> Result<Option<Message>> {
         let (kind, position) = (body.try_get_u8()?, Lsn(body.try_get_u64()?));
         match kind {
             b'w' => {
                 let (_wal_end, sent_at) = (body.try_get_u64()?, pgoutput::time(&mut body)?);
-                let message = parse_message(body)?;
-                match message {
-                    Some(Message::Begin { committed_at, .. }) => self.transaction = Some(committed_at),
-                    Some(Message::Commit { end_lsn, .. }) => {
-                        (self.transaction, self.delivered) = (None, end_lsn)
-                    }
-                    _ => {}
-                }
+                let message = match &mut self.spool {
+                    Some(spool) => spool.take(body)?,
+                    None => parse_message(body)?,
+                };
+                message.iter().for_each(|message| self.note_delivered(message));
                 self.pace.received(sent_at, self.transaction);
                 Ok(message)
             }

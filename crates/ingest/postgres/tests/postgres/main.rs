@@ -9,6 +9,7 @@ mod setups;
 mod slots;
 mod snapshot;
 mod snapshot_ddl;
+mod spool;
 mod stranded;
 mod stream;
 mod support;

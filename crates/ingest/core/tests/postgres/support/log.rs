@@ -30,7 +30,9 @@ impl Disks {
     pub fn holding(entries: &[(Bytes, Bytes)]) -> Arc<Self> {
         let directory = tempfile::tempdir().unwrap();
         let (model, depose_when, stall_when) = Default::default();
-        let index = RowIndex::open(directory.path()).unwrap();
+        // A copy's notes reach the disk after a hundred rows.
+        let options = bucketsync_row_index::Options { scratch_bytes: 16 << 10, ..Default::default() };
+        let index = RowIndex::open_in(bucketsync_disk::Dir::existing(&directory), options).unwrap();
         let disks =
             Self { model, index, entries: Mutex::default(), depose_when, stall_when, _directory: directory };
         entries.iter().cloned().for_each(|entry| disks.commit(entry));

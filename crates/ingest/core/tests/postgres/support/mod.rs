@@ -10,7 +10,7 @@ use bucketsync_ingest::{
     DeployReply, Handle, Host, Options, Refusal, Reply, Request, Status, Surroundings, System, VerifyReport,
 };
 use bucketsync_model::WriteRequest;
-use bucketsync_postgres::{ConnectOptions, Database, SslMode};
+use bucketsync_postgres::{ConnectOptions, Database, Spooling, SslMode};
 use bucketsync_testkit::{Postgres, wait_for};
 use itertools::Itertools;
 use serde_json::Value;
@@ -118,7 +118,10 @@ impl Rig {
             first_reservation: 1 << 17,
             ..Options::default()
         };
-        let source = Database::new(source);
+        let (mut source, mut spooling) = (Database::new(source), Spooling::new(std::env::temp_dir()));
+        // The least that Postgres allows, so that many transactions are spooled.
+        spooling.piece_bytes = 64 << 10;
+        source.stream.spooling = Some(spooling);
         let mut rig = Self {
             postgres,
             disks: Disks::holding(&[]),

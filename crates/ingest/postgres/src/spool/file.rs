@@ -1,0 +1,89 @@
+//! One transaction's messages: the latest in memory, and the rest in a file with no name.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+const BLOCK_BYTES: usize = 256 << 10;
+
+/// It is written, and then read once.
+#[derive(Default)]
+pub struct SpoolFile {
+    file: Option<File>,
+    /// Those in the file that have not been read.
+    blocks: VecDeque<Block>,
+    /// The messages after those.
+    tail: Vec<u8>,
+    /// What is left of the block that is being read.
+    unread: Bytes,
+}
+
+/// Whole messages, each after its length.
+struct Block {
+    start: u64,
+    len: usize,
+    hash: u64,
+}
+
+impl SpoolFile {
+    /// Where the next message would be.
+    pub fn len(&self) -> u64 {
+        self.tail_start() + self.tail.len() as u64
+    }
+
+    pub fn push(&mut self, tag: u8, body: &[u8], directory: &Path) -> io::Result<()> {
+        self.tail.put_u32(1 + body.len() as u32);
+        self.tail.put_u8(tag);
+        self.tail.put_slice(body);
+        if self.tail.len() >= BLOCK_BYTES {
+            let block = Block { start: self.tail_start(), len: self.tail.len(), hash: xxh3_64(&self.tail) };
+            let file = self.file.take().map_or_else(|| tempfile::tempfile_in(directory), Ok)?;
+            self.file.insert(file).write_all_at(&self.tail, block.start)?;
+            self.blocks.push_back(block);
+            self.tail.clear();
+            self.tail.shrink_to(2 * BLOCK_BYTES);
+        }
+        Ok(())
+    }
+
+    /// Forgets the message at `place`, and all after it.
+    pub fn truncate(&mut self, place: u64) -> io::Result<()> {
+        if place < self.tail_start() {
+            self.blocks.truncate(self.blocks.partition_point(|block| block.start <= place));
+            let last = self.blocks.pop_back().expect("the first block starts at 0");
+            self.tail = self.read(&last)?;
+            self.file.iter().try_for_each(|file| file.set_len(last.start))?;
+        }
+        self.tail.truncate((place - self.tail_start()) as usize);
+        Ok(())
+    }
+
+    /// Takes the first message.
+    pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
+        if self.unread.is_empty() {
+            self.unread = match self.blocks.pop_front() {
+                Some(block) => self.read(&block)?.into(),
+                None => std::mem::take(&mut self.tail).into(),
+            };
+        }
+        Ok(self.unread.try_get_u32().ok().map(|len| self.unread.split_to(len as usize)))
+    }
+
+    fn tail_start(&self) -> u64 {
+        self.blocks.back().map_or(0, |last| last.start + last.len as u64)
+    }
+
+    fn read(&self, block: &Block) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; block.len];
+        self.file.as_ref().expect("blocks are in a file").read_exact_at(&mut bytes, block.start)?;
+        match xxh3_64(&bytes) == block.hash {
+            true => Ok(bytes),
+            false => Err(io::Error::other("the disk gave back other bytes than were written")),
+        }
+    }
+}

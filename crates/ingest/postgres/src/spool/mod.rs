@@ -1,0 +1,258 @@
+//! Keeps what Postgres sends of large transactions while they are open, and gives it back when they commit.
+//!
+//! Postgres would otherwise decode a transaction only after its commit, while every later one waits. The stream's caller
+//! sees no difference: it gets the same messages, in commit order, and nothing of what was rolled back.
+//!
+//! Where that is in doubt, or there is no room, the stream fails, and the next one asks only for committed transactions.
+
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::{Buf, Bytes};
+
+use self::file::SpoolFile;
+use crate::pgoutput::{self, parse_message};
+use crate::{Error, Lsn, Message, Relation, Result};
+
+/// About 12 million rows of 300 bytes.
+const MAX_BYTES: u64 = 4 << 30;
+/// The spool takes no more than this part of the disk's free space.
+const FREE_SPACE_DIVISOR: u64 = 4;
+/// From this release on, Postgres leaves out a committed transaction that has nothing for us.
+const SKIPS_EMPTY: u32 = 150_000;
+
+/// Where, and whether, a database's streams spool. Clones share the latter.
+#[derive(Clone, Debug)]
+pub struct Spooling {
+    /// Its files have no names, so they go with their transaction or with the process.
+    pub directory: PathBuf,
+    /// For all open transactions together.
+    pub max_bytes: u64,
+    /// Postgres sends open transactions once it has decoded this much of them. Commits wait for one such piece.
+    pub piece_bytes: u64,
+    /// Streams that start below this position do not spool.
+    suspended_below: Arc<AtomicU64>,
+}
+
+impl Spooling {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, max_bytes: MAX_BYTES, piece_bytes: 8 << 20, suspended_below: Arc::default() }
+    }
+
+    /// Before 14.7 and 15.2, Postgres never says that a transaction which it has begun to send was ended by a crash.
+    pub(crate) fn applies(&self, start: Lsn, server_version: u32) -> bool {
+        matches!(server_version, 140_007..150_000 | 150_002..)
+            && start.0 >= self.suspended_below.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) struct Spool {
+    options: Spooling,
+    server_version: u32,
+    open: HashMap<u32, Transaction>,
+    /// The transaction of which a piece is arriving. It is not among the `open` meanwhile.
+    arriving: Option<(u32, Transaction)>,
+    /// How large that one may grow.
+    room: u64,
+    committed: Option<Committed>,
+}
+
+#[derive(Default)]
+struct Transaction {
+    messages: SpoolFile,
+    /// Each subtransaction whose id is above all before it, and where its first message is.
+    starts: Vec<(u32, u64)>,
+    /// Where its first change to a row is.
+    first_change: Option<u64>,
+    declared: Vec<Arc<Relation>>,
+    has_rolled_back: bool,
+    /// Why it cannot be given back.
+    lost: Option<String>,
+}
+
+/// A transaction that is being given back.
+struct Committed {
+    begin: Option<Message>,
+    transaction: Transaction,
+    commit: Message,
+}
+
+impl Spool {
+    pub fn new(options: Spooling, server_version: u32) -> Self {
+        Self { options, server_version, open: HashMap::new(), arriving: None, room: 0, committed: None }
+    }
+
+    /// Has streams do without a spool until they have got past `position`.
+    pub fn suspend_through(&self, position: Lsn) {
+        self.options.suspended_below.store(position.0 + 1, Ordering::Relaxed);
+    }
+
+    /// Takes a pgoutput message, and returns it unless it is of an open transaction. Call [`Self::next_committed`] until
+    /// that has nothing, before taking another.
+    pub fn take(&mut self, mut bytes: Bytes) -> Result<Option<Message>> {
+        let tag = *bytes.first().ok_or_else(|| Error::protocol("a message is empty"))?;
+        match (tag, &mut self.arriving) {
+            (b'E', Some(_)) => self.open.extend(self.arriving.take()),
+            (b'O' | b'Y', Some(_)) => {}
+            (b'R' | b'I' | b'U' | b'D' | b'T' | b'M', Some((_, transaction))) => {
+                transaction.push(bytes, &self.options, self.room)?
+            }
+            (_, Some(_)) => return Err(Error::protocol(format!("message {tag:#04x} is inside a piece"))),
+            (b'S' | b'A' | b'c', None) => {
+                bytes.advance(1);
+                let xid = bytes.try_get_u32()?;
+                match tag {
+                    b'S' => self.begin_piece(xid, bytes.try_get_u8()? != 0)?,
+                    b'A' => self.abort(xid, bytes.try_get_u32()?),
+                    _ => self.commit(xid, bytes)?,
+                }
+            }
+            (_, None) => return self.deliver(bytes),
+        }
+        Ok(None)
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.committed.is_some()
+    }
+
+    /// The next message of a transaction that has just committed. Its size is added to `batch_bytes`.
+    pub fn next_committed(&mut self, batch_bytes: &mut usize) -> Result<Option<Message>> {
+        while let Some(Committed { begin, transaction, .. }) = &mut self.committed {
+            if begin.is_some() {
+                return Ok(begin.take());
+            }
+            let Some(bytes) = transaction.messages.pop().map_err(|error| Error::Spool(error.to_string()))?
+            else {
+                return Ok(self.committed.take().map(|it| it.commit));
+            };
+            let len = bytes.len();
+            // Postgres does not say which subtransaction a marker is of. Ours have none.
+            if !(transaction.has_rolled_back && bytes.starts_with(b"M"))
+                && let Some(message) = self.deliver(bytes)?
+            {
+                *batch_bytes += len;
+                return Ok(Some(message));
+            }
+        }
+        Ok(None)
+    }
+
+    fn deliver(&mut self, bytes: Bytes) -> Result<Option<Message>> {
+        let message = parse_message(bytes)?;
+        if let Some(Message::Relation(relation)) = &message {
+            // Its older declaration would come last, and Postgres would not repeat this one.
+            let is_outdated = |it: &Arc<Relation>| it.oid == relation.oid && it != relation;
+            for transaction in self.open.values_mut().filter(|it| it.declared.iter().any(is_outdated)) {
+                transaction.lose(format!("{} changed while it was open", relation.name));
+            }
+        }
+        Ok(message)
+    }
+
+    fn begin_piece(&mut self, xid: u32, is_first: bool) -> Result<()> {
+        let transaction = match (self.open.remove(&xid), is_first) {
+            (None, true) => Transaction::default(),
+            (Some(transaction), false) => transaction,
+            _ => return Err(Error::Spool(format!("the pieces of transaction {xid} are out of order"))),
+        };
+        let others: u64 = self.open.values().map(|it| it.messages.len()).sum();
+        let free = bucketsync_disk::Dir::existing(&self.options.directory).free_bytes().unwrap_or(0);
+        let share = (free + others + transaction.messages.len()) / FREE_SPACE_DIVISOR;
+        self.room = self.options.max_bytes.min(share).saturating_sub(others);
+        self.arriving = Some((xid, transaction));
+        Ok(())
+    }
+
+    fn abort(&mut self, xid: u32, subtransaction: u32) {
+        if xid == subtransaction {
+            self.open.remove(&xid);
+        } else if let Some(transaction) = self.open.get_mut(&xid) {
+            transaction.roll_back(subtransaction);
+        }
+    }
+
+    fn commit(&mut self, xid: u32, mut bytes: Bytes) -> Result<()> {
+        let _flags = bytes.try_get_u8()?;
+        let (commit_lsn, end_lsn) = (Lsn(bytes.try_get_u64()?), Lsn(bytes.try_get_u64()?));
+        let begin = Some(Message::Begin { commit_lsn, committed_at: pgoutput::time(&mut bytes)?, xid });
+        let lost = |why: &str| Err(Error::Spool(format!("transaction {xid}: {why}")));
+        let Some(transaction) = self.open.remove(&xid) else { return lost("no piece of it came") };
+        if let Some(why) = &transaction.lost {
+            return lost(why);
+        }
+        // The proof of continuity needs any stream to send exactly the same commits.
+        if transaction.first_change.is_none() && self.server_version >= SKIPS_EMPTY {
+            if transaction.messages.len() == 0 {
+                return Ok(());
+            } else if transaction.has_rolled_back {
+                return lost("it has only messages, which may have been rolled back");
+            }
+        }
+        self.committed =
+            Some(Committed { begin, transaction, commit: Message::Commit { commit_lsn, end_lsn } });
+        Ok(())
+    }
+}
+
+impl Transaction {
+    /// 32 MB of them.
+    const MAX_STARTS: usize = 2 << 20;
+
+    /// Keeps a message as it would have come after the commit, which is without its subtransaction.
+    fn push(&mut self, mut bytes: Bytes, options: &Spooling, room: u64) -> Result<()> {
+        let (tag, subtransaction, place) = (bytes.try_get_u8()?, bytes.try_get_u32()?, self.messages.len());
+        if place + bytes.len() as u64 > room || self.starts.len() == Self::MAX_STARTS {
+            self.lose(format!("it outgrew the spool at {place} bytes"));
+        }
+        if self.lost.is_some() {
+            return Ok(());
+        }
+        match tag {
+            b'R' => {
+                let relation = Arc::new(pgoutput::relation(bytes.clone())?);
+                if !self.declared.contains(&relation) {
+                    self.declared.push(relation);
+                }
+            }
+            b'M' => {}
+            _ => _ = self.first_change.get_or_insert(place),
+        }
+        if self.starts.last().is_none_or(|&(highest, _)| precedes(highest, subtransaction)) {
+            self.starts.push((subtransaction, place));
+        }
+        if let Err(error) = self.messages.push(tag, &bytes, &options.directory) {
+            self.lose(error.to_string());
+        }
+        Ok(())
+    }
+
+    /// Ids are given out in order, and a parent's before its children's. So from a subtransaction's first write until its
+    /// abort, every message has its id or a later one, and none before that has.
+    fn roll_back(&mut self, subtransaction: u32) {
+        self.has_rolled_back = true;
+        let kept = self.starts.partition_point(|&(id, _)| precedes(id, subtransaction));
+        let Some(&(_, place)) = self.starts.get(kept) else { return };
+        self.starts.truncate(kept);
+        self.first_change.take_if(|first| *first >= place);
+        if let Err(error) = self.messages.truncate(place) {
+            self.lose(error.to_string());
+        }
+    }
+
+    /// That matters only if it commits.
+    fn lose(&mut self, why: String) {
+        *self = Self { lost: self.lost.take().or(Some(why)), ..Self::default() };
+    }
+}
+
+/// Ids wrap around.
+fn precedes(xid: u32, other: u32) -> bool {
+    (xid.wrapping_sub(other) as i32) < 0
+}
