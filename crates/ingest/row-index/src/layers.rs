@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use super::block::Entries;
 use super::buffer::Buffer;
+use super::hot::HotRecords;
 use super::merge::{Block, Blocks, Merged};
 use super::run::Run;
-use crate::key::Key;
+use crate::{Key, Options};
 
 pub struct Layers {
     /// The last log entry in them.
@@ -17,13 +18,30 @@ pub struct Layers {
     pub frozen: Option<Arc<Buffer>>,
     /// The frozen buffer once it is a run, until the next is frozen. It spares lookups a read, and the next buffer new pages.
     pub spilled: Option<Arc<Buffer>>,
+    /// Some of the runs' records, if the runs are too large to be cached whole.
+    pub hot: Option<Arc<HotRecords>>,
     /// Newest first.
     pub runs: Arc<[Arc<Run>]>,
 }
 
 impl Layers {
-    pub fn of_runs(applied: u64, runs: Arc<[Arc<Run>]>) -> Self {
-        Self { applied, active: Buffer::default(), frozen: None, spilled: None, runs }
+    pub fn of_runs(applied: u64, runs: Arc<[Arc<Run>]>, options: &Options) -> Self {
+        let mut layers =
+            Self { applied, active: Buffer::default(), frozen: None, spilled: None, hot: None, runs };
+        layers.choose_cache(options);
+        layers
+    }
+
+    /// Gives the cache's memory to whole runs or to single records. The runs swell by half between merges, which must not
+    /// change the choice each time.
+    pub fn choose_cache(&mut self, options: &Options) {
+        let (bytes, room) = (self.disk_bytes(), options.cache_bytes as u64);
+        if room == 0 || bytes <= room || keys_in(&self.runs) <= options.uncached_keys {
+            self.hot = None;
+        } else if self.hot.is_none() && bytes / 3 * 2 > room {
+            self.runs.iter().for_each(|run| run.drop_cache());
+            self.hot = Some(HotRecords::new(options.cache_bytes, &self.runs).into());
+        }
     }
 
     pub fn disk_bytes(&self) -> u64 {

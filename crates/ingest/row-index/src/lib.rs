@@ -8,6 +8,7 @@ mod block;
 mod buffer;
 mod cache;
 mod fences;
+mod hot;
 mod key;
 mod layers;
 mod manifest;
@@ -104,8 +105,10 @@ impl IndexError {
 pub struct Options {
     /// The most memory that changes take before they are written out. Two such buffers exist at most.
     pub buffer_bytes: usize,
-    /// The most of the runs that is kept in memory.
+    /// The most of the runs, or of their records, that is kept in memory.
     pub cache_bytes: usize,
+    /// What the runs' filters and fences should fit in. New runs get coarser ones if need be.
+    pub trailer_bytes: usize,
     /// An index with no more keys than this is left to the page cache.
     pub uncached_keys: u64,
     /// What `buffer_bytes` is to a [`ScratchMap`].
@@ -120,6 +123,7 @@ impl Default for Options {
             // About 350,000 records.
             buffer_bytes: 32 << 20,
             cache_bytes: 0,
+            trailer_bytes: usize::MAX,
             // About 500 MB, which a default cloud volume reads in 4 s.
             uncached_keys: 8 << 20,
             scratch_bytes: 4 << 20,
@@ -270,6 +274,9 @@ impl RowIndex {
         if let Some(value) = layers.in_memory().find_map(|buffer| buffer.get(key)) {
             return Ok(Value::from_slice(value));
         }
+        if let Some(value) = layers.hot.as_ref().and_then(|hot| hot.get(key)) {
+            return Ok(value);
+        }
         let (runs, signature) = (layers.runs.clone(), key.signature());
         drop(layers);
         for run in runs.iter().filter(|run| run.may_hold(signature)) {
@@ -310,8 +317,14 @@ impl RowIndex {
                 answers[place].is_none()
             });
         }
-        let runs = layers.runs.clone();
+        let (runs, hot) = (layers.runs.clone(), layers.hot.clone());
         drop(layers);
+        if let Some(hot) = &hot {
+            open.retain(|&place| {
+                answers[place] = hot.get(keys[place]);
+                answers[place].is_none()
+            });
+        }
         let lookup = |place: usize| KeySearch {
             key: keys[place],
             signature: keys[place].signature(),
@@ -320,7 +333,7 @@ impl RowIndex {
         };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
-        self.allowance.size_for(keys_in(&runs), &self.tree.options);
+        self.allowance.size_for(if hot.is_some() { 0 } else { keys_in(&runs) }, &self.tree.options);
         let mut matched = Vec::with_capacity(lookups.len());
         for run in &*runs {
             run.look_up(&mut lookups, &mut matched, &self.allowance, on_miss, answers)?;
@@ -368,9 +381,15 @@ impl RowIndex {
     /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not
     /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
     ///
-    /// If the whole index would not fit, the room is left to the rows that are looked up.
+    /// If the whole index would not fit, it caches the records that were written last instead.
     pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
-        let runs = self.tree.layers.read().runs.clone();
+        let layers = self.tree.layers.read();
+        let (runs, hot) = (layers.runs.clone(), layers.hot.clone());
+        drop(layers);
+        if let Some(hot) = hot {
+            let keys = hot.warm_up.lock().next_keys(&runs)?;
+            return hot.offer(&keys, |keys| self.get_many(keys)).map(|()| !keys.is_empty());
+        }
         self.allowance.size_for(keys_in(&runs), &self.tree.options);
         if runs.iter().map(|run| run.listing.block_bytes).sum::<u64>() > self.allowance.limit() as u64 {
             return Ok(false);

@@ -166,7 +166,6 @@ impl Run {
         })
     }
 
-    #[cfg(test)]
     pub fn drop_cache(&self) {
         self.chunks.lock().take();
     }
@@ -235,6 +234,14 @@ impl Run {
         self.filter.may_hold(signature)
     }
 
+    /// The last key of the block that ends about `bytes` after the start of the one for `key`, if that exists.
+    pub fn key_after(&self, key: Key, bytes: u64) -> Option<Key> {
+        let (first, span) = (self.fences.block_of(key), |blocks| self.fences.span(blocks));
+        let near =
+            (first..self.fences.len()).take_while(|&block| span(first..block).count() < bytes as usize);
+        near.last().map(|block| self.fences.last_key(block))
+    }
+
     /// The blocks that may hold any of `keys`, in order.
     pub fn blocks(
         self: Arc<Self>,
@@ -245,7 +252,7 @@ impl Run {
         let (limit, mut span, mut span_start) = (fences.span(blocks.clone()).end, Vec::new(), 0);
         blocks.map(move |block| {
             let Range { start, end } = self.fences.span(block..block + 1);
-            // Only a block of one value is much over `BLOCK_BYTES`.
+            // Only a block of one value is this large.
             if end - start > SPAN_BYTES as u64 {
                 let run = self.clone();
                 let read = move || Ok(Entries::framed(read(&run.file, start..end)?)?);
@@ -274,9 +281,31 @@ pub enum Depth {
     AboveOthers,
 }
 
+/// How much memory a run's trailer spends to make lookups cheap.
+#[derive(Clone, Copy)]
+pub struct Grain {
+    block_bytes: usize,
+    has_full_filter: bool,
+}
+
+impl Grain {
+    /// The finest at which trailers for this many keys fit in `bytes`, or else the coarsest, which takes 1.2 bytes a key.
+    pub fn within(bytes: usize, keys: u64) -> Self {
+        let (blocks, has_full_filter) = match bytes as f64 / keys.max(1) as f64 {
+            3.7.. => (1, true),
+            2.9.. => (2, true),
+            2.5.. => (4, true),
+            1.5.. => (4, false),
+            _ => (8, false),
+        };
+        Self { block_bytes: blocks * BLOCK_BYTES, has_full_filter }
+    }
+}
+
 pub struct Writer {
     listing: Listing,
     keeps_removals: bool,
+    block_bytes: usize,
     out: BufWriter<Appender>,
     block: Builder,
     last_key: Option<Key>,
@@ -287,15 +316,24 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn create(dir: &Dir, number: u64, depth: Depth, most_keys: u64) -> Result<Self, IndexError> {
+    pub fn create(
+        dir: &Dir,
+        number: u64,
+        depth: Depth,
+        grain: Grain,
+        most_keys: u64,
+    ) -> Result<Self, IndexError> {
         let file = Appender::new(dir.open(&run_name(number), Mode::New)?);
-        let (keeps_removals, filter) = match depth {
-            Depth::Oldest => (false, Filter::with_room_for(most_keys.div_ceil(2))),
-            Depth::AboveOthers => (true, Filter::with_room_for(most_keys)),
-        };
+        let keeps_removals = matches!(depth, Depth::AboveOthers);
+        let filter = Filter::with_room_for(most_keys.div_ceil(if keeps_removals && grain.has_full_filter {
+            1
+        } else {
+            2
+        }));
         Ok(Self {
             listing: Listing { number, ..Listing::default() },
             keeps_removals,
+            block_bytes: grain.block_bytes,
             out: BufWriter::with_capacity(SPAN_BYTES, file),
             block: Builder::default(),
             last_key: None,
@@ -313,7 +351,7 @@ impl Writer {
         if value.is_empty() && !self.keeps_removals {
             return Ok(());
         }
-        if self.block.bytes().len() + value.len() > BLOCK_BYTES {
+        if self.block.bytes().len() + value.len() > self.block_bytes {
             self.end_block()?;
         }
         self.block.put(key, value);

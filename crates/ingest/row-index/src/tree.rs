@@ -16,7 +16,7 @@ use super::buffer::Buffer;
 use super::layers::{Layers, blocks_of, keys_in};
 use super::manifest::{self, Manifest, run_name};
 use super::merge::{self, Merged};
-use super::run::{Depth, Run, Writer};
+use super::run::{Depth, Grain, Run, Writer};
 use super::{IndexError, Options, WARMED_AT_ONCE};
 use crate::key::Key;
 
@@ -50,7 +50,7 @@ impl Tree {
         let next_number = runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into();
         let open = runs.iter().map(|&run| Run::open(&dir, run).map(Arc::new));
         Ok(Self {
-            layers: RwLock::new(Layers::of_runs(index, open.try_collect()?)),
+            layers: RwLock::new(Layers::of_runs(index, open.try_collect()?, &options)),
             dir,
             options,
             durable: index.into(),
@@ -94,6 +94,7 @@ impl Tree {
         let successor = layers.active.successor(spare.unwrap_or_default());
         let frozen = Arc::new(std::mem::replace(&mut layers.active, successor));
         layers.frozen = Some(frozen.clone());
+        layers.hot.iter().for_each(|hot| hot.note_freeze());
         Frozen(frozen, layers.applied)
     }
 
@@ -110,6 +111,8 @@ impl Tree {
                     std::hint::black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
                     entries.iter().try_for_each(|(key, value)| run.put(*key, value))?;
                 }
+                let hot = self.layers.read().hot.clone();
+                hot.iter().for_each(|hot| entries.iter().for_each(|(key, value)| hot.put(*key, value)));
                 run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key)));
                 Ok(())
             };
@@ -153,7 +156,8 @@ impl Tree {
         let _merges = self.cancel_merges();
         self.commit(index, [run].into(), |layers| {
             assert!(layers.frozen.is_none(), "a frozen buffer would outlive what replaces it");
-            (layers.applied, layers.active, layers.spilled) = (index, Buffer::default(), None)
+            (layers.applied, layers.active, layers.spilled, layers.hot) =
+                (index, Buffer::default(), None, None)
         })
     }
 
@@ -271,7 +275,8 @@ impl Tree {
         fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
     ) -> Result<Arc<Run>, IndexError> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let mut writer = Writer::create(&self.dir, number, depth, most_keys)?;
+        let grain = Grain::within(self.options.trailer_bytes, keys_in(&self.runs()).max(most_keys));
+        let mut writer = Writer::create(&self.dir, number, depth, grain, most_keys)?;
         fill(&mut writer)
             .and_then(|()| writer.finish())
             .map(Arc::new)
@@ -289,8 +294,11 @@ impl Tree {
         let manifest = Manifest { index, runs: runs.iter().map(|run| run.listing).collect() };
         manifest.commit(&self.dir).map_err(|error| self.fail(error.into()))?;
         let mut layers = self.layers.write();
+        // If it is replaced, it is freed after the lock.
+        let _hot = layers.hot.clone();
         change(&mut layers);
         let replaced = std::mem::replace(&mut layers.runs, runs);
+        layers.choose_cache(&self.options);
         self.durable.store(index, Ordering::Release);
         drop(layers);
         // A scan that is still reading one keeps it open.
