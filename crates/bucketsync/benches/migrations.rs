@@ -2,18 +2,19 @@
 //!
 //! `cargo bench -p bucketsync --bench migrations -- waits [ROWS [WORDS]]`, or `-- tables`.
 
+mod support;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use bucketsync_client::{Connection, Event, Mode, Tablet, Transport};
-use bucketsync_testkit::{Cluster, Node, Postgres};
-use serde_json::Value;
+use anyhow::{Result, bail};
+use bucketsync_testkit::{Cluster, Postgres};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_bucketsync");
+use self::support::{BINARY, Seen, cpu_seconds, follow, keep_time, rows_copied, settle};
+
 /// The reader has crew 0, whose rows the writer leaves alone. A user with no `crew` claim reads only the clock.
 const CONFIG: &str = "
 config: {edition: 3}
@@ -47,23 +48,6 @@ async fn main() -> Result<()> {
         ["waits", rows, words] => waits(rows.parse()?, words).await,
         ["tables"] => tables().await,
         _ => bail!("give `waits [ROWS [WORDS]]` or `tables`"),
-    }
-}
-
-/// What has been seen since it was last taken.
-#[derive(Default)]
-struct Seen {
-    longest_micros: AtomicU64,
-    rows: AtomicU64,
-}
-
-impl Seen {
-    fn note(&self, wait: Duration) {
-        self.longest_micros.fetch_max(wait.as_micros() as u64, Relaxed);
-    }
-
-    fn take_seconds(&self) -> f64 {
-        self.longest_micros.swap(0, Relaxed) as f64 / 1e6
     }
 }
 
@@ -112,15 +96,7 @@ async fn waits(rows: u64, words: &str) -> Result<()> {
     });
 
     // Apart from the writer, which waits while a migration has its table locked.
-    let client = postgres.client().await?;
-    tasks.spawn(async move {
-        loop {
-            client
-                .batch_execute(&format!("UPDATE clock SET micros = {}", epoch.elapsed().as_micros()))
-                .await?;
-            sleep(Duration::from_millis(10)).await;
-        }
-    });
+    tasks.spawn(keep_time(postgres.client().await?, epoch));
 
     println!(
         "| Migration | Other tablets wait | Its readers wait | Ops sent to a reader | Rows copied | Longest statement | Over in |"
@@ -156,31 +132,6 @@ async fn waits(rows: u64, words: &str) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Notes, at each checkpoint, how old the one before it has become.
-async fn follow(url: String, token: String, epoch: Instant, seen: Arc<Seen>) -> Result<()> {
-    let (mut tablet, mut written) = (Tablet::new("bench", Mode::Full), Duration::ZERO);
-    let url = url.parse().map_err(anyhow::Error::msg)?;
-    loop {
-        let mut connection = Connection::open(&url, &token, &tablet.connect(), Transport::default()).await?;
-        while let Some(line) = connection.next_line().await? {
-            match tablet.receive(Transport::default().format(), line)? {
-                Event::Data(data) if data.bucket.starts_with("jobs") => {
-                    seen.rows.fetch_add(data.ops.len() as u64, Relaxed);
-                }
-                Event::Complete(_) => {
-                    seen.note(epoch.elapsed() - written);
-                    let (_, clock) =
-                        tablet.rows().find(|(row, _)| &*row.table == "clock").context("no clock")?;
-                    let micros =
-                        serde_json::from_str::<Value>(clock)?["micros"].as_u64().context("no time")?;
-                    written = Duration::from_micros(micros);
-                }
-                _ => {}
-            }
-        }
-    }
 }
 
 async fn tables() -> Result<()> {
@@ -228,28 +179,4 @@ async fn start(postgres: &Postgres, config: &str) -> Result<Cluster> {
         sleep(Duration::from_millis(100)).await;
     }
     Ok(cluster)
-}
-
-/// Waits until the node has had nothing to copy or deploy for three seconds, and returns when those began.
-async fn settle(node: &Node) -> Result<Instant> {
-    let mut since = Instant::now();
-    while since.elapsed() < Duration::from_secs(3) {
-        let source = node.status().await?["source"].take();
-        if ["copy", "deploy", "held_because", "stopped_because"].iter().any(|key| !source[key].is_null()) {
-            since = Instant::now();
-        }
-        sleep(Duration::from_millis(200)).await;
-    }
-    Ok(since)
-}
-
-async fn rows_copied(node: &Node) -> Result<u64> {
-    node.status().await?["source"]["counters"]["rows_copied"].as_u64().context("no count of rows copied")
-}
-
-fn cpu_seconds(node: &Node) -> Result<f64> {
-    let stat =
-        std::fs::read_to_string(format!("/proc/{}/stat", node.process_id().context("the node is down")?))?;
-    let ticks = stat.split_whitespace().skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
-    Ok(ticks / 100.0)
 }
