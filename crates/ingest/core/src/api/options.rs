@@ -55,7 +55,7 @@ impl Default for Options {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
-            workers: cores.clamp(2, 8),
+            workers: cores.clamp(2, 16),
             // Enough to keep a log with a 50 ms round trip busy, and little enough that a small transaction behind a copy
             // waits tens of milliseconds at most.
             in_flight_bytes: 8 << 20,

@@ -24,6 +24,7 @@ mod reconciliation;
 mod record;
 mod seen;
 mod teardown;
+mod unchanged;
 
 use std::convert::Infallible;
 use std::sync::Arc;

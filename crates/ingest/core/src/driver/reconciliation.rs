@@ -1,12 +1,15 @@
 //! A reconciliation's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bucketsync_postgres_api::{
     Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited,
 };
 use bucketsync_row_index::{Key, TableId};
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
@@ -16,6 +19,7 @@ use tokio::time::Instant;
 use super::arrivals::Arrivals;
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{RUN_KEYS, Seen, Sorted};
+use super::unchanged;
 use crate::Deposed;
 use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
@@ -25,6 +29,8 @@ use crate::shared_status::PATIENCE;
 use crate::stop::{Result, Stop};
 
 const KEYS_PER_STEP: usize = 2048;
+/// How often unchanged rows are reported.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Task {
     pub reconciliation: ReconciliationId,
@@ -108,14 +114,16 @@ impl Task {
                     self.send(Step::Table(id, TableStep::Fetched(tuples))).await?;
                 }
             } else {
-                self.compare(reading, copy, layout, !has_records && !job.is_counted, &mut seen).await?;
+                self.compare(reading, copy, (job, layout), !has_records && !job.is_counted, &mut seen)
+                    .await?;
             }
             self.pass_renewal(reading).await?;
         }
         let Some(seen) = seen else { return Ok(()) };
         let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
         let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_unique_key());
-        self.recount(id, &seen, is_whole, has_key).await?;
+        let parts = seen.split(id.records(), self.workers.div_ceil(4));
+        try_join_all(parts.into_iter().map(|keys| self.recount(id, keys, &seen, is_whole, has_key))).await?;
         if job.is_counted { self.count_touched(id, &seen).await } else { Ok(()) }
     }
 
@@ -132,43 +140,67 @@ impl Task {
         &self,
         reading: &mut Reading<'_>,
         copy: BoxStream<'static, bucketsync_postgres_api::Result<Vec<Tuple>>>,
-        layout: &Arc<Layout>,
+        (job, layout): (&Job, &Arc<Layout>),
         are_new: bool,
         seen: &mut Option<Seen>,
     ) -> Result {
         let (host, preparer, shared) = (self.host.clone(), self.preparer.clone(), layout.clone());
         let (mut arrivals, are_new) = (are_new.then(Arrivals::new), &AtomicBool::new(are_new));
+        let wants_every_row = job.wants_every_row;
         let prepared = copy.err_into::<Stop>().map_ok(move |tuples| {
             let (preparer, layout) = (preparer.clone(), shared.clone());
             let are_new = are_new.load(Ordering::Relaxed);
-            blocking(&*host, move || Ok(preparer.rows(tuples, &layout, are_new)?))
+            blocking(&*host, move || {
+                let mut rows = preparer.rows(tuples, &layout, are_new)?;
+                let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
+                if !wants_every_row && !are_new {
+                    unchanged::remove_from(&mut rows);
+                }
+                Ok((rows, keys))
+            })
         });
         let mut prepared = prepared.try_buffered(self.workers).boxed();
-        while let Some(mut rows) = prepared.try_next().await? {
+        let (mut unchanged, mut reported_at) = (0, Instant::now());
+        while let Some((mut rows, keys)) = prepared.try_next().await? {
+            unchanged += (keys.len() - rows.rows.len()) as u64;
             if let Some(arrivals) = &mut arrivals {
                 rows.doubt_absence(|key| !arrivals.insert(key));
                 are_new.store(!arrivals.is_full(), Ordering::Relaxed);
             }
-            if let Some(mut taken) = seen.take() {
-                let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
-                let extend = move || taken.extend(keys.into_iter()).map(|()| taken).map_err(Stop::scratch);
+            if let Some(mut full) = seen.take_if(|seen| !seen.has_room_for(keys.len())) {
+                let extend = move || full.extend(keys.into_iter()).map(|()| full).map_err(Stop::scratch);
                 *seen = Some(blocking(&*self.host, extend).await?);
+            } else if let Some(seen) = seen {
+                seen.extend(keys.into_iter()).map_err(Stop::scratch)?;
             }
             self.pass_renewal(reading).await?;
-            self.send(Step::Table(layout.table, TableStep::Rows(rows))).await?;
+            if !rows.rows.is_empty() || rows.may_name_unwatched {
+                self.send(Step::Table(job.table, TableStep::Rows(rows))).await?;
+            }
+            if unchanged > 0 && reported_at.elapsed() >= PROGRESS_INTERVAL {
+                self.send(Step::Table(job.table, TableStep::Unchanged(unchanged))).await?;
+                (unchanged, reported_at) = (0, Instant::now());
+            }
         }
-        Ok(())
+        self.send(Step::Table(job.table, TableStep::Unchanged(unchanged))).await
     }
 
-    /// Walks the table's records beside the keys seen. A record that the copy has only just written may not be in the
+    /// Walks some of the table's records beside the keys seen. A record that the copy has only just written may not be in the
     /// index yet, and says that there is one row. The index may then still show one that has been tidied away, so no
     /// higher count is trusted. If the table `has_key`, a row that was seen twice is still one.
-    async fn recount(&self, table: TableId, seen: &Sorted, removes_unseen: bool, has_key: bool) -> Result {
-        let records = self.preparer.index.records(table).map(|entry| -> Result<_> {
+    async fn recount(
+        &self,
+        table: TableId,
+        keys: RangeInclusive<Key>,
+        seen: &Sorted,
+        removes_unseen: bool,
+        has_key: bool,
+    ) -> Result {
+        let records = self.preparer.index.range(keys.clone()).map(|entry| -> Result<_> {
             let (key, bytes) = entry?;
             Ok((key, RowRecord::decode(&bytes)?.copies))
         });
-        let seen = counts(seen)?.map_ok(move |(key, count)| (key, if has_key { 1 } else { count }));
+        let seen = counts(seen, keys).map_ok(move |(key, count)| (key, if has_key { 1 } else { count }));
         let recounts = records.merge_join_by(seen, |record, seen| key_of(record).cmp(&key_of(seen)));
         let recounts = recounts.map(move |pair| {
             Ok(match pair {
@@ -187,7 +219,7 @@ impl Task {
         let keys: Keys = self.ask(|keys| Step::Table(table, TableStep::Recounted(keys))).await?;
         let pairs = keys
             .map_ok(|key| (key, 0))
-            .merge_join_by(counts(seen)?, |key, seen| key_of(key).cmp(&key_of(seen)));
+            .merge_join_by(counts(seen, table.records()), |key, seen| key_of(key).cmp(&key_of(seen)));
         let found = pairs.map(|pair| match pair {
             EitherOrBoth::Left(unseen) => unseen.map(Some),
             EitherOrBoth::Right(seen) => seen.map(|_| None),
@@ -225,11 +257,10 @@ impl Task {
     }
 }
 
-/// Each key that was seen, in order, and how often.
-fn counts(seen: &Sorted) -> Result<impl Iterator<Item = Result<(Key, u32)>> + use<>> {
-    let keys = seen.keys().map_err(Stop::scratch)?;
-    let counts = keys.dedup_by_with_count(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b));
-    Ok(counts.map(|(count, key)| Ok((key.map_err(Stop::scratch)?, count.try_into().unwrap_or(u32::MAX)))))
+/// Each of these keys that was seen, in order, and how often.
+fn counts(seen: &Sorted, keys: RangeInclusive<Key>) -> impl Iterator<Item = Result<(Key, u32)>> + use<> {
+    let counts = seen.keys(keys).dedup_by_with_count(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b));
+    counts.map(|(count, key)| Ok((key.map_err(Stop::scratch)?, count.try_into().unwrap_or(u32::MAX))))
 }
 
 /// Errors sort first, so that no record is taken for unseen because its key could not be read.

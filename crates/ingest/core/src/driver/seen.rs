@@ -1,7 +1,9 @@
 //! The keys that a copy has seen, sorted in bounded memory.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,13 +13,22 @@ use bucketsync_row_index::Key;
 
 /// 32 MB of keys. A billion rows make 500 runs.
 pub const RUN_KEYS: usize = 2 << 20;
+/// 16 kB, which are read at once.
+const BLOCK_KEYS: usize = if cfg!(test) { 3 } else { 1024 };
 
 pub struct Seen {
     directory: PathBuf,
     run_keys: usize,
     keys: Vec<Key>,
-    /// Sorted runs, in files with no name, which go when they are closed.
-    runs: Vec<File>,
+    runs: Vec<Arc<Run>>,
+}
+
+/// Sorted keys, in a file with no name, which goes when it is closed.
+struct Run {
+    file: File,
+    len: usize,
+    /// Of each block.
+    last_keys: Vec<Key>,
 }
 
 impl Seen {
@@ -25,7 +36,11 @@ impl Seen {
         Self { directory: directory.to_owned(), run_keys, keys: Vec::new(), runs: Vec::new() }
     }
 
-    /// Blocks now and then, to write a run.
+    pub fn has_room_for(&self, keys: usize) -> bool {
+        self.keys.len() + keys <= self.run_keys
+    }
+
+    /// Blocks to write a run, unless it [has room](Self::has_room_for).
     pub fn extend(&mut self, keys: impl Iterator<Item = Key>) -> io::Result<()> {
         for key in keys {
             if self.keys.len() == self.run_keys {
@@ -38,40 +53,67 @@ impl Seen {
 
     fn spill(&mut self) -> io::Result<()> {
         self.keys.sort_unstable();
-        let mut run = BufWriter::new(tempfile::tempfile_in(&self.directory)?);
-        self.keys.drain(..).try_for_each(|key| run.write_all(&key.bits().to_le_bytes()))?;
-        self.runs.push(run.into_inner()?);
+        let last_keys = self.keys.chunks(BLOCK_KEYS).filter_map(|block| block.last().copied()).collect();
+        let (len, mut out) =
+            (self.keys.len(), BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&self.directory)?));
+        self.keys.drain(..).try_for_each(|key| out.write_all(&key.bits().to_le_bytes()))?;
+        self.runs.push(Run { file: out.into_inner()?, len, last_keys }.into());
         Ok(())
     }
 
     pub fn sort(mut self) -> Sorted {
         self.keys.sort_unstable();
-        Sorted { run_keys: self.run_keys, keys: self.keys.into(), runs: self.runs }
+        Sorted { keys: self.keys.into(), runs: self.runs }
     }
 }
 
+#[derive(Clone)]
 pub struct Sorted {
-    run_keys: usize,
     keys: Arc<Vec<Key>>,
-    runs: Vec<File>,
+    runs: Vec<Arc<Run>>,
 }
 
 impl Sorted {
-    /// Every key in order, repeats included, for one pass at a time. An error comes as soon as it is met, before any key
-    /// that a full read might have had to precede.
-    pub fn keys(&self) -> io::Result<impl Iterator<Item = io::Result<Key>> + use<>> {
-        let keys = self.keys.clone();
-        let mut runs = vec![Either::Right((0..keys.len()).map(move |nth| Ok(keys[nth])))];
-        for run in &self.runs {
-            let mut run = BufReader::new(run.try_clone()?);
-            run.rewind()?;
-            runs.push(Either::Left((0..self.run_keys).map(move |_| {
-                let mut bytes = [0; 16];
-                run.read_exact(&mut bytes)?;
-                Ok(Key::from_bits(u128::from_le_bytes(bytes)))
-            })));
-        }
-        Ok(runs.into_iter().kmerge_by(|a: &io::Result<Key>, b| a.as_ref().ok() < b.as_ref().ok()))
+    /// Cuts a range that has every key into at most this many, with about as many keys in each.
+    pub fn split(&self, all: RangeInclusive<Key>, parts: usize) -> Vec<RangeInclusive<Key>> {
+        let sample =
+            self.runs.iter().flat_map(|run| &run.last_keys).chain(self.keys.iter().step_by(BLOCK_KEYS));
+        let sample = sample.copied().sorted_unstable().collect_vec();
+        let ends = (1..parts).filter_map(|part| sample.get(sample.len() * part / parts)).chain([all.end()]);
+        let mut start = *all.start();
+        let part =
+            |&end: &Key| std::mem::replace(&mut start, Key::from_bits(end.bits().wrapping_add(1)))..=end;
+        ends.dedup().map(part).collect()
+    }
+
+    /// The keys in this range in order, repeats included. An error comes as soon as it is met, before any key that a full
+    /// read might have had to precede. Nothing is read until the first is asked for.
+    pub fn keys(&self, range: RangeInclusive<Key>) -> impl Iterator<Item = io::Result<Key>> + use<> {
+        let (Self { keys, runs }, (first, last)) = (self.clone(), range.into_inner());
+        let merged = std::iter::once_with(move || {
+            let in_memory =
+                (keys.partition_point(|&key| key < first)..keys.len()).map(move |nth| Ok(keys[nth]));
+            let runs = runs.into_iter().map(|run| Either::Left(run.keys_from(first)));
+            runs.chain([Either::Right(in_memory)])
+                .kmerge_by(|a: &io::Result<Key>, b| a.as_ref().ok() < b.as_ref().ok())
+        });
+        merged.flatten().take_while(move |key| !key.as_ref().is_ok_and(|&key| key > last))
+    }
+}
+
+impl Run {
+    fn keys_from(self: Arc<Self>, first: Key) -> impl Iterator<Item = io::Result<Key>> {
+        let blocks = self.last_keys.partition_point(|&key| key < first)..self.last_keys.len();
+        blocks
+            .map(move |block| self.read(block * BLOCK_KEYS))
+            .flatten_ok()
+            .filter_ok(move |&key| key >= first)
+    }
+
+    fn read(&self, start: usize) -> io::Result<Vec<Key>> {
+        let mut keys = vec![[0; 16]; BLOCK_KEYS.min(self.len - start)];
+        self.file.read_exact_at(keys.as_flattened_mut(), start as u64 * 16)?;
+        Ok(keys.into_iter().map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))).collect())
     }
 }
 
@@ -89,8 +131,8 @@ mod tests {
             let mut seen = Seen::new(&std::env::temp_dir(), run_keys);
             seen.extend(keys.clone()).unwrap();
             let seen = seen.sort();
-            for _ in 0..2 {
-                let sorted = seen.keys().unwrap().map(Result::unwrap).collect_vec();
+            for parts in [1, 2, 7] {
+                let sorted = seen.split(Key::ALL, parts).into_iter().flat_map(|part| seen.keys(part)).map(Result::unwrap).collect_vec();
                 prop_assert_eq!(sorted, keys.clone().sorted().collect_vec());
             }
         }

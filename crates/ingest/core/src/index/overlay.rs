@@ -44,6 +44,10 @@ impl Probe {
         self.found.is_some()
     }
 
+    pub fn value(&self) -> Option<&[u8]> {
+        self.found.as_ref().map(|(value, _)| &**value)
+    }
+
     /// For a key that the caller knows no entry to have written.
     pub fn absent(key: Key) -> Self {
         Self::found(key, Value::default(), EntryNumber::MAX)

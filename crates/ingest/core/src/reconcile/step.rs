@@ -46,6 +46,8 @@ pub enum Step {
 
 pub enum TableStep {
     Rows(Rows),
+    /// How many more rows a worker has found to be as their records say.
+    Unchanged(u64),
     /// Rows that were asked for by key.
     Fetched(Vec<Tuple>),
     /// Keys of which the snapshot has another number of rows than the record says, and that number.
@@ -72,5 +74,7 @@ pub struct Job {
     pub readable: Option<Readable>,
     /// Whether identical rows have to be counted.
     pub is_counted: bool,
+    /// Whether unchanged rows have to be sent too.
+    pub wants_every_row: bool,
     pub withdrawn: CancellationToken,
 }

@@ -81,6 +81,7 @@ impl Copies {
                 _ = self.check_key_counts(writer, (id, table), &counts, 0)
             }
             TableStep::Rows(rows) => self.compare_rows(writer, id, table, rows)?,
+            TableStep::Unchanged(rows) => self.count_copied(writer, id, rows),
             TableStep::Fetched(tuples) => self.accept_fetched(writer, id, table, tuples)?,
             TableStep::Recounts(counts) => {
                 let rest =
@@ -104,6 +105,11 @@ impl Copies {
             TableStep::Failed(stop) => self.fail_tables(writer, id, &[table], &stop),
         }
         Ok(())
+    }
+
+    fn count_copied(&mut self, writer: &mut Writer, id: ReconciliationId, rows: u64) {
+        self.reconciliation(id).rows_copied += rows;
+        writer.counters.rows_copied += rows;
     }
 
     fn reconciliation(&mut self, id: ReconciliationId) -> &mut Reconciliation {
@@ -150,6 +156,7 @@ impl Copies {
             table,
             readable: it.readable.clone(),
             is_counted: it.is_counted,
+            wants_every_row: !matches!(reconciliation.purpose, Purpose::Copy),
             withdrawn: it.withdrawn.clone(),
         });
         let mut jobs = jobs.collect_vec();
@@ -231,8 +238,7 @@ impl Copies {
                 }
             }
         })?;
-        self.reconciliation(id).rows_copied += (count - rows.len()) as u64;
-        writer.counters.rows_copied += (count - rows.len()) as u64;
+        self.count_copied(writer, id, (count - rows.len()) as u64);
         self.unfinished = (!rows.is_empty()).then_some((
             id,
             table,

@@ -1,0 +1,28 @@
+//! Finds, on a worker, the rows of a copy that call for no write. In a repair that is nearly all of them, and the ordered
+//! stage would set its pace.
+//!
+//! The record was read after the stream had passed the snapshot. So it is as if the ordered stage had compared the row then.
+
+use crate::index::record::RowRecord;
+use crate::rows::outputs::{Comparison, Outputs, compare};
+use crate::rows::prepare::{PreparedRow, Rows};
+use crate::writer::NewRow;
+
+pub fn remove_from(Rows { rows, outputs, .. }: &mut Rows) {
+    rows.retain(|(_, row)| !row.as_ref().is_ok_and(|row| is_unchanged(row, outputs)));
+}
+
+/// Only for a row that has outputs and nothing else.
+fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Outputs) -> bool {
+    let (
+        Some(Ok(stored)),
+        NewRow { outputs, kept: [], inputs: [], marks_key: false, omission: None, lapsed: [], copies: _ },
+    ) = (probe.value().map(RowRecord::decode), evaluated.row(outputs, 1))
+    else {
+        return false;
+    };
+    matches!(
+        stored,
+        RowRecord { copies: 1, marks_key: false, kept: None, inputs: [], is_left_out: false, outputs: _ }
+    ) && compare(&stored, outputs).all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
+}
