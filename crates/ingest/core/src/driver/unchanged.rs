@@ -16,13 +16,30 @@ pub fn remove_from(Rows { rows, outputs, .. }: &mut Rows) {
 fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Outputs) -> bool {
     let (
         Some(Ok(stored)),
-        NewRow { outputs, kept: [], inputs: [], marks_key: false, omission: None, lapsed: [], copies: _ },
+        NewRow {
+            outputs,
+            is_conditional: false,
+            kept: [],
+            inputs: [],
+            marks_key: false,
+            omission: None,
+            lapsed: [],
+            copies: _,
+        },
     ) = (probe.value().map(RowRecord::decode), evaluated.row(outputs, 1))
     else {
         return false;
     };
     matches!(
         stored,
-        RowRecord { copies: 1, marks_key: false, kept: None, inputs: [], is_left_out: false, outputs: _ }
+        RowRecord {
+            copies: 1,
+            marks_key: false,
+            kept: None,
+            inputs: [],
+            marks: [],
+            is_left_out: false,
+            outputs: _
+        }
     ) && compare(&stored, outputs).all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
 }

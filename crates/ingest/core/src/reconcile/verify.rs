@@ -51,7 +51,7 @@ struct Pass {
     /// The rows that are newer in the checkpoint than in the snapshot.
     newer: HashSet<Key>,
     /// As of the checkpoint.
-    earlier_records: Arc<EarlierRecords>,
+    earlier_records: Option<Arc<EarlierRecords>>,
 }
 
 pub(super) struct SnapshotRow<'a> {
@@ -87,6 +87,7 @@ impl Verification {
 
     pub(super) fn has_scratch_files(&self) -> bool {
         self.pass.keyless.as_ref().is_some_and(ScratchMap::has_files)
+            || self.pass.earlier_records.as_ref().is_some_and(|it| it.has_files())
     }
 
     /// The pass has been cut short.
@@ -190,7 +191,7 @@ impl Verification {
     }
 
     pub(super) fn keep_earlier_records(&mut self, writer: &mut Writer) {
-        self.pass.earlier_records = writer.keep_earlier_records();
+        self.pass.earlier_records = Some(writer.keep_earlier_records());
     }
 
     /// Counts and compares a row whose outputs have to be placed. Its parents and the time have moved on since the checkpoint. So it is
@@ -205,11 +206,8 @@ impl Verification {
         let (key, bytes, mut drafts) = (probe.key, writer.get(probe)?, new.outputs.clone());
         let stored = RowRecord::decode(&bytes)?;
         let placed = writer.place(rules, &table.name, key, &stored, new)?;
-        let then = self
-            .pass
-            .earlier_records
-            .get(key)
-            .or_else(|| (!placed.marks.drafted.is_empty()).then(|| bytes.clone()));
+        let noted = self.pass.earlier_records.as_ref().map_or(Ok(None), |it| it.get(key))?;
+        let then = noted.or_else(|| (!placed.marks.drafted.is_empty()).then(|| bytes.clone()));
         if !self.count(key, has_key, placed.outputs().filter(|_| then.is_none()))? {
             return Ok(());
         }

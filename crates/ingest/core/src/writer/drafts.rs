@@ -1,10 +1,9 @@
 //! Writes the rows that have [drafts](crate::placement), and keeps the links and the ordered index in step with them.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use bucketsync_row_index::{Key, Value};
-use foldhash::HashMap;
+use bucketsync_row_index::{Key, ScratchMap, Value};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -16,7 +15,7 @@ use crate::rows::layout::Room;
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::Output;
 use crate::rows::rules::Rules;
-use crate::stop::Result;
+use crate::stop::{Result, Stop};
 
 /// What a row with drafts is to become.
 pub struct PlacedRow<'a> {
@@ -32,21 +31,31 @@ pub struct PlacedRow<'a> {
 }
 
 /// The records that rows with drafts had at some moment, if they have changed since.
-#[derive(Default)]
-pub struct EarlierRecords(Mutex<HashMap<Key, Value>>);
+pub struct EarlierRecords(Mutex<ScratchMap>);
 
 impl EarlierRecords {
-    pub fn get(&self, key: Key) -> Option<Value> {
-        self.0.lock().expect("one thread uses it").get(&key).cloned()
+    pub fn get(&self, key: Key) -> Result<Option<Value>> {
+        Ok(self.map().get(key).map_err(Stop::scratch)?.get(1..).map(Value::from_slice))
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.map().has_files()
     }
 
     fn note(&self, key: Key, record: &RowRecord) {
-        self.0.lock().expect("one thread uses it").entry(key).or_insert_with(|| {
-            let mut bytes = Vec::new();
-            RowRecord { copies: 1, outputs: record.outputs.clone(), ..RowRecord::default() }
-                .encode(&mut bytes);
-            Value::from_slice(&bytes)
+        self.map().update(key, |noted| {
+            noted.is_empty().then(|| {
+                // The first byte tells an empty record from none.
+                let mut bytes = vec![0];
+                RowRecord { copies: 1, outputs: record.outputs.clone(), ..RowRecord::default() }
+                    .encode(&mut bytes);
+                bytes
+            })
         });
+    }
+
+    fn map(&self) -> MutexGuard<'_, ScratchMap> {
+        self.0.lock().expect("one thread uses it")
     }
 }
 
@@ -61,7 +70,7 @@ impl PlacedRow<'_> {
 impl Writer {
     /// Notes records from now on, for as long as the result is held.
     pub fn keep_earlier_records(&mut self) -> Arc<EarlierRecords> {
-        let records = Arc::default();
+        let records = Arc::new(EarlierRecords(self.scratch_space().map().into()));
         self.earlier_records = Arc::downgrade(&records);
         records
     }
