@@ -1,0 +1,36 @@
+# Spooling open transactions
+
+## The problem
+
+A commit of a million rows delayed every tablet by about 4 s on four cores, against a target of 2. With version 1 of pgoutput, Postgres
+first spills a large transaction to its disk, and reads and prints it only after the commit. One WAL sender does that at about 250,000 rows a
+second, so no work on our side could meet the target.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Publish later commits first, and hold the large one's readers | A checkpoint would no longer be a prefix of the commits, and a hold stops every tenant of the table. Not built. |
+| Append an open transaction's ops to the log | Entries are never undone, and a later checkpoint would publish them. Not built. |
+| **Spool its messages, and replay them at the commit** | Chosen. It stays inside the Postgres crate: the core sees the same messages as before, so resuming, holds and the catalog's checks are untouched. |
+| Also evaluate the rules while it is open | Workers are about 1.5 of a row's 6.3 µs, and reading their outputs back would cost a part of that again. The layout is certain only at the commit. Not built. |
+
+## What has to be the same as without a spool
+
+A new leader resumes by count within a transaction, and proves continuity by meeting the last commit again. Its stream may not spool
+what ours did, so both must give the same.
+
+- **Savepoints.** An abort names a subtransaction. We cut the spool at the first message whose id is that or a later one, so a child that
+  wrote before its parent goes too. Only rising ids are remembered.
+- **Empty transactions.** From version 15 on, Postgres leaves out a commit that has nothing for us, unless it has begun to send it. We drop
+  those ourselves. Otherwise the next connection would miss our last commit, and take the server for a restored one.
+- **Logical messages** carry the top transaction's id, even inside a savepoint. After a rollback we drop them all; ours never have savepoints.
+- **Declarations.** At the commit, Postgres takes a table that the transaction declared for known. If another transaction has declared it
+  otherwise meanwhile, our replay would put the older form last. The stream fails instead.
+
+Every doubt ends the same way: the next stream does not spool. That also covers a full spool, a failed file, and a value that cannot be
+printed in a transaction that may yet abort. A transaction that outgrows the spool and then aborts costs nothing.
+
+Postgres sends a piece when its buffer passes `logical_decoding_work_mem`, and other commits wait behind that piece. The default of 64 MB is
+about half a second, so our session sets 8 MB. All of ingest's tests against Postgres run with 64 kB, the least, so that migrations, crashes and
+changes of leader meet the spool. The simulation's source is above this layer, and does not exercise it.
