@@ -177,13 +177,13 @@ mod tests {
     #[test]
     fn a_follower_answers_for_busy_rows_from_memory_also_after_a_restart_and_a_merge() {
         let directory = tempfile::tempdir().unwrap();
-        let mut index = open(&directory, 20_000 * 66 / 10);
-        for (count, byte) in [(20_000, 1), (1000, 2)] {
+        let mut index = open(&directory, 60_000 * 66 / 10);
+        for (count, byte) in [(60_000, 1), (3000, 2)] {
             write(&index, (0..count).map(|row| (row, vec![byte; 50])));
             index.flush().unwrap();
         }
         drop(index);
-        index = open(&directory, 20_000 * 66 / 10);
+        index = open(&directory, 60_000 * 66 / 10);
         while index.fill_cache(|| true).unwrap() {}
         write(&index, (0..500).map(|row| (row, vec![3; 50])));
         index.purge().unwrap();
@@ -193,9 +193,9 @@ mod tests {
             .read_dir()
             .unwrap()
             .for_each(|file| std::fs::write(file.unwrap().path(), "").unwrap());
-        let answers = (0..1000).filter_map(|row| Some((row, index.get_many(&[key(row)]).ok()?)));
+        let answers = (0..3000).filter_map(|row| Some((row, index.get_many(&[key(row)]).ok()?)));
         let right = answers.inspect(|(row, values)| assert_eq!(*values[0], [2 + u8::from(*row < 500); 50]));
-        assert!(right.count() > 980);
+        assert!(right.count() > 2940);
     }
 
     #[test]

@@ -410,6 +410,7 @@ impl RowIndex {
         runs.iter().for_each(|run| run.drop_cache());
     }
 
+    /// Of whole runs, not of single records.
     pub fn cached_bytes(&self) -> usize {
         self.allowance.used()
     }

@@ -46,6 +46,7 @@ pub struct Run {
     file: File,
     fences: Fences,
     filter: Filter,
+    /// It only guides prefetching, so no lookup waits for it.
     residency: Mutex<Residency>,
     /// From the first use of the cache on.
     chunks: Mutex<Option<Arc<Chunks>>>,
@@ -208,13 +209,15 @@ impl Run {
     ) -> Result<Option<Vec<u8>>, IndexError> {
         let block = self.fences.span(block..block + 1);
         let parts = block.start / PART_BYTES..=(block.end - 1) / PART_BYTES;
-        for part in parts.clone().filter(|&part| self.residency.lock().claim(part)) {
+        for part in
+            parts.clone().filter(|&part| self.residency.try_lock().is_some_and(|mut it| it.claim(part)))
+        {
             self.file.prefetch(part * PART_BYTES..(part + 1) * PART_BYTES);
             *claimed = Some(part);
         }
         let framed = self.read_span(block, on_miss)?;
         if matches!(on_miss, OnMiss::Prefetch) && *claimed < Some(*parts.start()) {
-            self.residency.lock().note_read(framed.is_none());
+            self.residency.try_lock().into_iter().for_each(|mut it| it.note_read(framed.is_none()));
         }
         Ok(framed)
     }
