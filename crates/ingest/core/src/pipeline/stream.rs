@@ -1,6 +1,7 @@
 //! Applies the stream's messages to the writer, in order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_postgres_api::{CommitId, Error, Message, ObjectId, Position, Publication};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,6 +31,8 @@ use crate::writer::Writer;
 const TRUNCATED_AT_ONCE: usize = 50_000;
 /// `status` names a transaction with this many changes.
 const LARGE_TRANSACTION: u64 = 10_000;
+/// It names the log, whatever else is going on, once an entry has taken this long.
+const SLOW_LOG: Duration = Duration::from_secs(1);
 
 pub struct StreamReader {
     index: Arc<RowIndex>,
@@ -93,6 +96,7 @@ impl StreamReader {
     pub fn delay(&self, writer: &Writer, copies: &Copies) -> Option<Delay> {
         let is_publishing = matches!(writer.clearance(), Clearance::Publish | Clearance::AwaitCommit);
         is_publishing.then(|| match writer.progress.transaction {
+            _ if writer.log_wait() >= SLOW_LOG => Delay::Log,
             Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
             _ if copies.holds_stream() => Delay::Snapshot,
             _ if !writer.has_room() => Delay::Log,

@@ -257,6 +257,11 @@ impl Writer {
         self.overlay.last_sealed() - self.window.len() as EntryNumber
     }
 
+    /// How long the oldest entry in flight has waited for the log.
+    pub fn log_wait(&self) -> Duration {
+        self.window.oldest().map_or(Duration::ZERO, |entry| self.now.instant - entry.sealed_at)
+    }
+
     /// The last id that the log has committed, published or not.
     pub fn committed_id(&self) -> OpId {
         self.committed_id
@@ -411,6 +416,7 @@ impl Writer {
             waiters.append(&mut self.awaiting_checkpoint);
         }
         self.window.push(InFlight {
+            sealed_at: self.sealed_at,
             bytes,
             progress: self.progress,
             counters: self.counters,

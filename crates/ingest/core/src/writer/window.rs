@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use bucketsync_model::OpId;
+use tokio::time::Instant;
 
 use crate::index::progress::Progress;
 use crate::{Counters, Problem};
@@ -14,6 +15,7 @@ pub type Waiter = Box<dyn FnOnce(OpId) + Send>;
 
 /// What becomes true once an entry is committed.
 pub struct InFlight {
+    pub sealed_at: Instant,
     pub bytes: usize,
     pub progress: Progress,
     pub counters: Counters,
@@ -35,6 +37,10 @@ impl Window {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn oldest(&self) -> Option<&InFlight> {
+        self.entries.front()
     }
 
     pub fn has_room(&self) -> bool {

@@ -236,3 +236,20 @@ async fn what_needs_one_snapshot_still_ends_beside_concurrent_indexes() {
     rig.sql("DELETE FROM items WHERE ctid = '(0,1)'");
     rig.assert_serves("by_list", &ITEMS_BY_LIST.replace("SELECT", "SELECT DISTINCT")).await;
 }
+
+#[tokio::test]
+async fn status_names_a_log_that_delays_checkpoints_and_a_copy_that_it_stalls() {
+    let rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 9)), BY_LIST).await;
+    rig.stall_when(|_| true);
+    rig.sql(&insert_items(10, 10));
+    let watch = async {
+        rig.status_until("the delay to be named", |status| {
+            status.late_because.as_ref().is_some_and(|why| why.starts_with("the log"))
+                && status.copy.as_ref().is_some_and(|copy| copy.stalled_seconds.is_some())
+        })
+        .await;
+        rig.unstall();
+    };
+    assert_eq!(tokio::join!(rig.verify(false), watch).0.differences, []);
+    rig.status_until("the delay to end", |status| status.late_because.is_none()).await;
+}
