@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const BLOCK_BYTES: usize = 256 << 10;
 
@@ -39,15 +39,20 @@ impl SpoolFile {
     pub fn push(&mut self, tag: u8, body: &[u8], directory: &Path) -> io::Result<()> {
         self.tail.put_u32(1 + body.len() as u32);
         self.tail.put_u8(tag);
-        self.tail.put_slice(body);
-        if self.tail.len() >= BLOCK_BYTES {
-            let block = Block { start: self.tail_start(), len: self.tail.len(), hash: xxh3_64(&self.tail) };
-            let file = self.file.take().map_or_else(|| tempfile::tempfile_in(directory), Ok)?;
-            self.file.insert(file).write_all_at(&self.tail, block.start)?;
-            self.blocks.push_back(block);
-            self.tail.clear();
-            self.tail.shrink_to(2 * BLOCK_BYTES);
+        let (start, len) = (self.tail_start(), self.tail.len() + body.len());
+        if len < BLOCK_BYTES {
+            self.tail.put_slice(body);
+            return Ok(());
         }
+        // The body may be very large, so it is not copied.
+        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(directory), Ok)?;
+        let (file, mut hasher) = (self.file.insert(file), Xxh3::new());
+        for (part, offset) in [(&*self.tail, 0), (body, self.tail.len())] {
+            file.write_all_at(part, start + offset as u64)?;
+            hasher.update(part);
+        }
+        self.blocks.push_back(Block { start, len, hash: hasher.digest() });
+        self.tail.clear();
         Ok(())
     }
 
