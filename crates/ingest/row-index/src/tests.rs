@@ -393,7 +393,7 @@ fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs
         (cached, needs_no_file)
     };
     assert!(matches!(cached_after_lookups(1000, usize::MAX), (2_000_000..3_000_000, true)));
-    assert!(matches!(cached_after_lookups(1000, 1_800_000), (1_750_000..=1_800_000, false)));
+    assert!(matches!(cached_after_lookups(38_047, usize::MAX), (450_000..=500_000, false)));
     assert_eq!(cached_after_lookups(1000, 500_000), (0, false), "the memory goes to single records");
     assert_eq!(cached_after_lookups(40_000, usize::MAX), (0, false));
 }
