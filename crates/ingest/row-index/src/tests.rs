@@ -115,13 +115,20 @@ proptest! {
 
 #[test]
 fn a_lookup_beside_spills_and_merges_is_never_older_than_the_entry_applied_before_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let (index, is_done) = (with_buffer(directory.path(), 20_000), AtomicBool::new(false));
+    // With no cache, and with one of single records.
+    [0, 25_000].into_iter().for_each(look_up_beside_spills_and_merges);
+}
+
+fn look_up_beside_spills_and_merges(cache_bytes: usize) {
+    let (directory, is_done) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
+    let options = Options { buffer_bytes: 20_000, cache_bytes, uncached_keys: 0, ..Options::default() };
+    let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
     // Entry n writes n into the rows of group n % 50.
     let rows = |entry: u64| (entry % 50) as u32 * 100..(entry % 50 + 1) as u32 * 100;
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Ordering::Relaxed) {
+                index.fill_cache(|| true).unwrap();
                 let applied = index.applied();
                 for entry in applied.saturating_sub(49).max(1)..=applied {
                     assert!(Reader(&index.get(key(1, rows(entry).start)).unwrap()).u64().unwrap() >= entry);
