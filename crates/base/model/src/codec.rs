@@ -3,7 +3,6 @@
 pub use uuid::Uuid;
 
 const MAX_VARINT_LEN: usize = 10;
-const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
 pub const UUID_LEN: usize = 36;
 
 /// A failure to decode: the bytes ended early, or hold something that no writer produces.
@@ -13,15 +12,6 @@ pub struct Malformed(pub &'static str);
 
 #[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    if value >= 0x80 && value < 1 << 56 && out.capacity() - out.len() >= 8 {
-        // No processor predicts the length of an op's distance, so this takes no branch for each byte.
-        let (len, start) = (value.ilog2() / 7 + 1, out.len());
-        let fours = value & 0x0fff_ffff | (value >> 28) << 32;
-        let twos = fours & 0x3fff_0000_3fff | (fours & 0x0fff_c000_0fff_c000) << 2;
-        let sevens = twos & 0x007f_007f_007f_007f | (twos & 0x3f80_3f80_3f80_3f80) << 1;
-        out.extend_from_slice(&(sevens | HIGH_BITS >> (72 - 8 * len)).to_le_bytes());
-        return out.truncate(start + len as usize);
-    }
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
         value >>= 7;
@@ -44,7 +34,6 @@ pub fn uuid_text(uuid: Uuid) -> [u8; UUID_LEN] {
     text
 }
 
-#[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
@@ -89,19 +78,6 @@ impl<'a> Reader<'a> {
     // Always, or the reader lives in memory rather than in registers for the whole of a decoding loop.
     #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
-        if let Some(word) = self.0.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) {
-            let ends = !word & HIGH_BITS;
-            if word & 0x80 == 0 {
-                self.0 = &self.0[1..];
-                return Ok(word & 0x7f);
-            } else if ends != 0 {
-                self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
-                let sevens = word & (ends ^ (ends - 1));
-                let twos = sevens & 0x007f_007f_007f_007f | (sevens & 0x7f00_7f00_7f00_7f00) >> 1;
-                let fours = twos & 0x3fff_0000_3fff | (twos & 0x3fff_0000_3fff_0000) >> 2;
-                return Ok(fours & 0x0fff_ffff | (fours >> 32) << 28);
-            }
-        }
         let mut value = 0;
         for (at, &byte) in self.0.iter().take(MAX_VARINT_LEN).enumerate() {
             value |= u64::from(byte & 0x7f) << (7 * at);
