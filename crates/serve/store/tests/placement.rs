@@ -255,21 +255,25 @@ fn opening_reads_no_index_and_any_memory_for_indexes_gives_the_same_rows() {
     node.store.scrub().unwrap();
 }
 
-#[test]
-fn with_too_little_memory_for_a_regrouping_buckets_are_grouped_in_batches() {
+/// Returns how many tables of groups it wrote. Lookups grant a quarter of the buckets.
+fn regroup_within(index_bytes: u64) -> usize {
     let mut node = Node::new();
-    node.store = Store::open(&node.home, Options { index_bytes: 50_000, ..options() }).unwrap();
-    node.add_trips(0..DEPOTS * VANS_PER_DEPOT);
-    node.grant(
-        (0..USERS)
-            .flat_map(|user| vans_of(user).map(move |van| (format!("vans#2[\"{user}\"]"), van.to_string()))),
-    );
+    node.store = Store::open(&node.home, Options { index_bytes, ..options() }).unwrap();
+    node.add_trips(0..4 * DEPOTS * VANS_PER_DEPOT);
+    let grants = |user| vans_of(user).map(move |van| (format!("vans#2[\"{user}\"]"), van.to_string()));
+    node.grant((0..USERS).flat_map(grants));
     let mut tables = std::collections::BTreeSet::new();
     while node.store.compact_step().unwrap() {
         let names =
             std::fs::read_dir(node.home.path().join("current")).unwrap().flatten().map(|it| it.file_name());
         tables.extend(names.filter(|name| name.to_string_lossy().starts_with("placement")));
     }
-    assert!(tables.len() > 1, "each batch writes a table");
     assert_eq!(node.most_cost(|user| vans_of(user).map(van)).0, 1);
+    tables.len()
+}
+
+#[test]
+fn with_little_memory_a_regrouping_counts_only_granted_buckets_and_with_less_it_goes_in_batches() {
+    assert_eq!(regroup_within(100_000), 1);
+    assert!(regroup_within(50_000) > 1);
 }

@@ -73,6 +73,11 @@ impl AffinityCounts {
         self.tidy
     }
 
+    /// As of the last [`AffinityCounts::tidy_up`].
+    pub fn has(&self, affinity: Affinity) -> bool {
+        self.nodes[..self.tidy].binary_search_by_key(&affinity, |node| node.affinity()).is_ok()
+    }
+
     fn push(&mut self, node: Node) {
         self.nodes.push(node);
         if self.nodes.len() > self.tidy + self.tidy / 2 + (1 << 12) {
@@ -80,7 +85,7 @@ impl AffinityCounts {
         }
     }
 
-    fn tidy_up(&mut self) {
+    pub fn tidy_up(&mut self) {
         self.nodes.sort_unstable();
         self.nodes.dedup_by(|next, kept| {
             let is_same = next.affinity() == kept.affinity();

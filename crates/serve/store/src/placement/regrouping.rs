@@ -1,7 +1,8 @@
 //! Reads the whole store, a segment's worth at a step: first to count buckets and readers, and then to group them. Lookups
 //! that other lookups lead to take up to two more passes.
 //!
-//! That takes memory for every bucket. Where there is too little, it makes one pass instead, and has what it reads
+//! That takes memory for every bucket. Where there is too little, it counts only the buckets that lookups grant, which takes
+//! one more pass. If those are too many as well, it has what it reads
 //! [adopted](super::adoption) in batches. That gives a group to the buckets that have none, and moves no others.
 
 use bucketsync_model::{OpId, Row};
@@ -36,18 +37,25 @@ pub struct Regrouping {
 }
 
 enum Phase {
-    Counting(AffinityCounts),
+    Counting(AffinityCounts, Counted),
     Grouping(Grouping),
     Adopting(Readings),
 }
 
+/// Which buckets a pass counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Counted {
+    All,
+    LookupsAndGrouped,
+    /// Those of the rest that the pass before found readers of.
+    Granted,
+}
+
 impl Regrouping {
     pub fn begin(parts: Parts, version: &Version) -> Self {
-        // Several buckets may share an affinity, so a store that is near the limit has to be counted.
-        let phase = match fits(parts, version.buckets() as usize / 4) {
-            true => Phase::Counting(AffinityCounts::default()),
-            false => Phase::Adopting(Readings::default()),
-        };
+        let counted =
+            if fits(parts, version.buckets() as usize) { Counted::All } else { Counted::LookupsAndGrouped };
+        let phase = Phase::Counting(AffinityCounts::default(), counted);
         Self { schedule: version.schedule, phase, next_key: Key(0) }
     }
 
@@ -56,7 +64,7 @@ impl Regrouping {
         let (from, bytes) = (self.next_key, parts.options.segment_bytes);
         let mut adoption = None;
         let next_key = match &mut self.phase {
-            Phase::Counting(census) => count(parts, version, from, census)?,
+            Phase::Counting(census, counted) => count(parts, version, from, census, *counted)?,
             Phase::Grouping(grouping) => visit_readers(version, from, bytes, |reader, granted| {
                 grouping.reader(reader, granted);
                 true
@@ -75,14 +83,18 @@ impl Regrouping {
         };
         let current = version.placement.current.as_deref();
         self.phase = match self.phase {
-            Phase::Counting(census) if !fits(parts, census.distinct()) => {
+            Phase::Counting(census, _) if !fits(parts, census.distinct()) => {
                 return Ok((
                     Some(Self { phase: Phase::Adopting(Readings::default()), next_key: Key(0), ..self }),
                     None,
                 ));
             }
             phase if next_key.is_some() => phase,
-            Phase::Counting(census) => {
+            Phase::Counting(mut census, Counted::LookupsAndGrouped) => {
+                census.tidy_up();
+                Phase::Counting(census, Counted::Granted)
+            }
+            Phase::Counting(census, _) => {
                 Phase::Grouping(Table::read(current, |table| Grouping::new(census, table))?)
             }
             Phase::Grouping(mut grouping) => match grouping.begin_next_pass() {
@@ -121,8 +133,20 @@ fn finish(
     Ok(())
 }
 
-fn count(parts: Parts, version: &Version, from: Key, census: &mut AffinityCounts) -> Result<Option<Key>> {
+fn count(
+    parts: Parts,
+    version: &Version,
+    from: Key,
+    census: &mut AffinityCounts,
+    counted: Counted,
+) -> Result<Option<Key>> {
     version.scan_from(from, parts.options.segment_bytes, |key, records| {
+        let is_of_rest = key.group().is_default() && !is_lookup(version, &records[0]);
+        match counted {
+            Counted::LookupsAndGrouped if is_of_rest => return Ok(true),
+            Counted::Granted if !is_of_rest || !census.has(key.affinity()) => return Ok(true),
+            _ => {}
+        }
         let head = heads_of(records, OpId::MAX).newest;
         let is_large = records.iter().map(BucketRecord::stored_bytes).sum::<u64>() > MOST_MOVED_BYTES;
         if head.live_rows > 0 || is_large {
@@ -159,15 +183,18 @@ fn visit_readers(
     Ok(next_key)
 }
 
+fn is_lookup(version: &Version, record: &BucketRecord) -> bool {
+    version.prefixes.of_packed(record.name()).is_some_and(|prefix| prefix.is_lookup)
+}
+
 /// If the bucket is a lookup, visits what its live rows may grant, and whether that is the only reading of the row.
 fn visit_grants(
     version: &Version,
     records: &[BucketRecord],
     mut visit: impl FnMut(Affinity, bool),
 ) -> Result<()> {
-    let is_lookup = version.prefixes.of_packed(records[0].name()).is_some_and(|prefix| prefix.is_lookup);
     let is_small = || records.iter().map(BucketRecord::stored_bytes).sum::<u64>() <= MOST_MOVED_BYTES;
-    if !is_lookup
+    if !is_lookup(version, &records[0])
         || !(1..=MOST_GRANTS).contains(&heads_of(records, OpId::MAX).newest.live_rows)
         || !is_small()
     {

@@ -22,8 +22,8 @@ const TABLETS: u32 = 2000;
 pub struct Size {
     #[arg(long, default_value_t = 10_000_000)]
     rows: u64,
-    /// The share of the buckets that lookups grant, in percent.
-    #[arg(long, default_value_t = 25)]
+    /// The share of the buckets that lookups grant, in percent. A million tablets read 7% of 100 million.
+    #[arg(long, default_value_t = 7)]
     granted: u64,
     /// The store gets what a node with this budget gives it.
     #[arg(long, default_value_t = 256)]
