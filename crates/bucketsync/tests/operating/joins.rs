@@ -293,7 +293,29 @@ async fn explain_names_the_missing_parent_and_status_a_key_with_too_many() {
     postgres.sql("ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (serial)").unwrap();
     commit(&postgres, 2, "INSERT INTO orders SELECT 5, n, n, true FROM generate_series(1000, 1999) n");
     tablet.reach(&cluster, 2).await;
-    let is_named =
-        async || node.status().await.ok()?.to_string().contains("over 1,000 rows have the key").then_some(());
+    let is_named = async || {
+        node.status().await.ok()?.to_string().contains("over 1,000 different rows have the key").then_some(())
+    };
     wait_for("the row to be named", is_named).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_is_too_large_or_too_widely_shared_to_copy_still_reaches_everyone() {
+    let (cluster, postgres) = start(&config(&[SHARED]), 1).await;
+    let mut tablet = Follower::new(&cluster);
+    tablet.reach(&cluster, 0).await;
+    let changes = [
+        ("INSERT INTO shares SELECT u, n FROM generate_series(1, 250) u, generate_series(1000, 1063) n", 0),
+        ("INSERT INTO shares SELECT generate_series(1, 250), 701; INSERT INTO shares VALUES ('ada', 701)", 1),
+        ("INSERT INTO shares SELECT generate_series(1, 100), 703; INSERT INTO shares VALUES ('ada', 703)", 0),
+        ("UPDATE jobs SET title = repeat('x', 1000000) WHERE id = 703", 1),
+        ("DELETE FROM shares WHERE who = 'ada' AND item > 700", -2),
+    ];
+    for ((change, more), number) in changes.into_iter().zip(1..) {
+        let before = buckets(&tablet).len() as isize;
+        commit(&postgres, number, change);
+        assert!(*tablet.reach(&cluster, number).await == expected(&postgres, &[SHARED]).await, "{change}");
+        assert_eq!(buckets(&tablet).len() as isize, before + more, "{change}");
+    }
+    cluster.node(0).admin(&["verify"]).await.unwrap();
 }

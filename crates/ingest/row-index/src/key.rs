@@ -107,6 +107,11 @@ impl Key {
         Self(xxh3_128_with_seed(key.as_bytes(), seed) & WITHIN_KIND | LINK)
     }
 
+    /// A link with no value, whose readers are this one's members.
+    pub fn members(self) -> Self {
+        Self(self.0 ^ 1 << 119)
+    }
+
     /// A row's place among this link's [`Key::readers`].
     pub fn reader(self, row: Self) -> Self {
         Self(self.readers().start().0 | u128::from(xxh3_64_with_seed(&row.to_bytes(), self.0 as u64)))

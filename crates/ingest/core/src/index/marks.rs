@@ -11,8 +11,10 @@ use crate::index::record::DefinitionId;
 pub enum Mark {
     /// It is among the readers of this link.
     Reads(Key),
-    /// It has a result in this link, of this definition.
-    Member(Key, DefinitionId),
+    /// It gives this link, of this definition, the result with this hash.
+    Member(Key, DefinitionId, u64),
+    /// It is to be placed again if this link is closed.
+    Copied(Key),
     /// It is among this user's direct grants.
     Counted(Key),
     /// It is to be placed again at this time.
@@ -51,9 +53,10 @@ impl Marks {
         while !reader.is_empty() {
             marks.marks.push(match reader.u8()? {
                 0 => Mark::Reads(Key::read(&mut reader)?),
-                1 => Mark::Member(Key::read(&mut reader)?, reader.varint32()?),
+                1 => Mark::Member(Key::read(&mut reader)?, reader.varint32()?, reader.u64()?),
                 2 => Mark::Counted(Key::read(&mut reader)?),
                 3 => Mark::Due(reader.u64()?.cast_signed()),
+                4 => Mark::Copied(Key::read(&mut reader)?),
                 _ => return Err(Malformed("a row has an unknown mark")),
             });
         }
@@ -75,10 +78,12 @@ impl Marks {
         for &mark in &self.marks {
             match mark {
                 Mark::Reads(key) => out.extend([0].into_iter().chain(key.to_bytes())),
-                Mark::Member(key, definition) => {
+                Mark::Member(key, definition, result) => {
                     out.extend([1].into_iter().chain(key.to_bytes()));
                     put_varint(&mut out, definition.into());
+                    out.extend(result.to_le_bytes());
                 }
+                Mark::Copied(key) => out.extend([4].into_iter().chain(key.to_bytes())),
                 Mark::Counted(key) => out.extend([2].into_iter().chain(key.to_bytes())),
                 Mark::Due(time) => out.extend([3].into_iter().chain(time.to_le_bytes())),
             }

@@ -224,6 +224,40 @@ mod tests {
     }
 
     #[test]
+    fn a_scan_gives_a_links_readers_whether_they_are_sealed_applied_or_on_disk() {
+        use rand::{Rng, SeedableRng};
+        let directory = tempfile::tempdir().unwrap();
+        let (index, mut random) =
+            (RowIndex::open(directory.path()).unwrap(), rand::rngs::StdRng::seed_from_u64(1));
+        let (mut overlay, mut expected, mut unapplied) =
+            (Overlay::new(index.clone()), BTreeMap::new(), Vec::new());
+        let links = ["a", "b", "c"].map(|key| Key::link(0, 1, key));
+        for entry in 1..=60 {
+            for _ in 0..400 {
+                let key =
+                    links[random.random_range(..3usize)].reader(Key::from_bits(random.random_range(0..2000)));
+                let value = Value::from_elem(entry as u8, random.random_range(..2usize));
+                overlay.put(key, &value);
+                expected.insert(key, value);
+            }
+            let (mut found, mut rest) = (Vec::new(), Some(links[0].readers()));
+            while let Some(keys) = rest {
+                let entries;
+                (entries, rest) = overlay.scan(keys, 1 + entry as usize % 40).unwrap();
+                found.extend(entries);
+            }
+            let live = expected.range(links[0].readers()).filter(|(_, value)| !value.is_empty());
+            assert_eq!(found, Vec::from_iter(live.map(|(key, value)| (*key, value.clone()))));
+            index.apply(entry - 1, &unapplied).unwrap();
+            unapplied = overlay.seal(entry - 1).finish();
+            if entry % 7 == 0 {
+                index.flush().unwrap();
+            }
+        }
+        assert!(overlay.evicted_through > 0);
+    }
+
+    #[test]
     fn a_write_goes_soon_but_not_while_workers_still_bring_reads_from_before_it() {
         let directory = tempfile::tempdir().unwrap();
         let mut overlay = Overlay::new(RowIndex::open(directory.path()).unwrap());

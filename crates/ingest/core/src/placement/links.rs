@@ -2,6 +2,7 @@
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_row_index::Key;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Link {
@@ -9,17 +10,17 @@ pub struct Link {
     pub count: u64,
     /// Whether its members are to be served directly. It stays so for as long as any row reads it.
     pub is_closed: bool,
-    /// The key of each row that is filed here, and its result.
-    pub members: Vec<(Key, String)>,
+    /// Each distinct result of the rows that are filed here, and how many of them give it.
+    pub results: Vec<(String, u64)>,
 }
 
 impl Link {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let header = if reader.is_empty() { 0 } else { reader.varint()? };
-        let mut link = Self { count: header >> 1, is_closed: header & 1 != 0, members: Vec::new() };
+        let mut link = Self { count: header >> 1, is_closed: header & 1 != 0, results: Vec::new() };
         while !reader.is_empty() {
-            link.members.push((Key::read(&mut reader)?, reader.str()?.to_owned()));
+            link.results.push((reader.str()?.to_owned(), reader.varint()?));
         }
         Ok(link)
     }
@@ -27,13 +28,41 @@ impl Link {
     /// Empty if there is nothing to remember.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        if self.count > 0 || !self.members.is_empty() {
+        if self.count > 0 || !self.results.is_empty() {
             put_varint(&mut out, self.count << 1 | u64::from(self.is_closed));
         }
-        for (row, result) in &self.members {
-            out.extend(row.to_bytes());
+        for (result, members) in &self.results {
             put_bytes(&mut out, result.as_bytes());
+            put_varint(&mut out, *members);
         }
         out
+    }
+
+    /// How a member's mark names its result in the link with this key.
+    pub fn hash(key: Key, result: &str) -> u64 {
+        xxh3_64_with_seed(result.as_bytes(), key.bits() as u64)
+    }
+
+    /// Whether it would have no more than `most` results with this one.
+    pub fn has_room(&self, result: &str, most: usize) -> bool {
+        self.results.len() < most || self.results.iter().any(|(it, _)| it == result)
+    }
+
+    /// Adds a member. Returns whether its result is new.
+    pub fn add(&mut self, result: &str) -> bool {
+        let known = self.results.iter_mut().find(|(it, _)| it == result);
+        let is_new = known.map(|(_, members)| *members += 1).is_none();
+        self.results.extend(is_new.then(|| (result.to_owned(), 1)));
+        is_new
+    }
+
+    /// Removes a member. Returns whether its result has gone with it.
+    pub fn remove(&mut self, key: Key, hash: u64) -> bool {
+        let before = self.results.len();
+        self.results.retain_mut(|(result, members)| {
+            *members -= u64::from(Self::hash(key, result) == hash);
+            *members > 0
+        });
+        self.results.len() < before
     }
 }

@@ -13,7 +13,6 @@ use std::collections::btree_map::Entry;
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
 use bucketsync_rules::{MAX_PARAMETER_BYTES, Role};
-use itertools::Itertools;
 
 pub use self::drafts::Draft;
 pub use self::links::Link;
@@ -34,7 +33,7 @@ const MAX_SHARED_BYTES: usize = 4 << 20;
 /// Under one key, which should have one.
 const MAX_PARENTS: usize = 1000;
 
-const TOO_MANY_PARENTS: &str = "over 1,000 rows have the key by which children find it";
+const TOO_MANY_PARENTS: &str = "over 1,000 different rows have the key by which children find it";
 const TOO_LONG: &str = "its bucket's parameters are over 8 KiB";
 const TOO_LARGE: &str = "its copies in all its buckets add up to over 30 MiB, or 4 MiB of names";
 
@@ -125,17 +124,15 @@ impl Placer<'_> {
                 let link = self.link(key, &mut placement.links)?;
                 let readers = link.count + u64::from(!self.marks.has(Mark::Reads(key)));
                 let is_costly =
-                    readers > MAX_SHARED_ROWS || link.members.len() * draft.data.len() > MAX_SHARED_BYTES;
-                if link.is_closed || link.members.is_empty() {
+                    readers > MAX_SHARED_ROWS || link.results.len() * draft.data.len() > MAX_SHARED_BYTES;
+                if link.is_closed || link.results.is_empty() {
                     continue;
                 }
                 if is_share && is_costly {
                     placement.closes.push((*definition, key));
                 } else {
                     let start = next.len();
-                    next.extend(
-                        link.members.iter().filter_map(|(_, result)| hop.apply(parameters, result)).dedup(),
-                    );
+                    next.extend(link.results.iter().filter_map(|(result, _)| hop.apply(parameters, result)));
                     if !next[start..].iter().all(|it| room.take([it], "")) {
                         placement.failures.push((TOO_LARGE, draft.definition));
                         return Ok(Vec::new());
@@ -161,10 +158,14 @@ impl Placer<'_> {
                 placement.marks.extend(is_direct.then(|| Mark::Counted(self.key_of(draft))));
                 return Ok(is_direct);
             }
-            Some(Role::Share { direct, .. }) => self.is_copied(Some(draft), twin(direct), placement)?,
+            Some(Role::Share { direct, .. }) => {
+                let is_copied = self.is_copied(Some(draft), twin(direct), placement)?;
+                placement.marks.extend(is_copied.then(|| Mark::Copied(self.key_of(draft))));
+                is_copied
+            }
             Some(Role::Parent) => {
                 let link = self.link(self.key_of(draft), &mut placement.links)?;
-                let is_full = link.members.len() >= MAX_PARENTS && !self.marks.has(self.membership(draft));
+                let is_full = !link.has_room(draft.data, MAX_PARENTS);
                 let failure = if draft.data.len() > MAX_PARAMETER_BYTES {
                     Some(TOO_LONG)
                 } else {
@@ -201,7 +202,7 @@ impl Placer<'_> {
         }
         let link = self.link(self.key_of(share), &mut placement.links)?;
         Ok(!link.is_closed
-            && (was_copied || link.members.len() < MAX_SHARES && link.count <= MAX_SHARED_ROWS))
+            && (was_copied || link.has_room(share.data, MAX_SHARES) && link.count <= MAX_SHARED_ROWS))
     }
 
     fn key_of(&self, draft: &Draft) -> Key {
@@ -209,7 +210,8 @@ impl Placer<'_> {
     }
 
     fn membership(&self, draft: &Draft) -> Mark {
-        Mark::Member(self.key_of(draft), draft.definition)
+        let key = self.key_of(draft);
+        Mark::Member(key, draft.definition, Link::hash(key, draft.data))
     }
 
     fn link<'l>(&self, key: Key, links: &'l mut BTreeMap<Key, Link>) -> Result<&'l mut Link> {

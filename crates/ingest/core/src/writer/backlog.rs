@@ -12,7 +12,6 @@ use bucketsync_row_index::{Changes, Key};
 
 use super::Writer;
 use crate::RowIndex;
-use crate::placement::Link;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 
@@ -133,14 +132,11 @@ impl Writer {
 
     fn work_off(&mut self, queue: impl Fn(&mut Backlog) -> &mut Queue) -> Result<bool> {
         while !queue(&mut self.backlog).is_empty() {
-            if let Queue { current: None, waiting } = queue(&mut self.backlog)
-                && let Some(&key) = waiting.first()
-            {
-                let link = Link::decode(&self.get(key)?)?;
-                let leaving = link.members.iter().filter(|_| link.is_closed).map(|(row, _)| *row);
-                let queue = queue(&mut self.backlog);
-                queue.waiting.remove(&key);
-                queue.current = Some((key, Search { found: leaving.collect(), rest: Some(key.readers()) }));
+            let Queue { current, waiting } = queue(&mut self.backlog);
+            if current.is_none() {
+                *current = waiting
+                    .pop_first()
+                    .map(|key| (key, Search { found: Vec::new(), rest: Some(key.readers()) }));
             }
             if !self.search(|backlog| &mut queue(backlog).current.as_mut().expect("it has begun").1)? {
                 return Ok(false);

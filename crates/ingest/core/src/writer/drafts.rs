@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::{NewRow, Writer};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
-use crate::placement::{Draft, Placement, Placer, load_link};
+use crate::placement::{Draft, Link, Placement, Placer, load_link};
 use crate::rows::layout::Room;
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::Output;
@@ -207,32 +207,30 @@ impl Writer {
     /// It reads all that it needs before it writes.
     fn move_marks(&mut self, rules: &Rules, row: Key, placed: &mut PlacedRow) -> Result {
         let PlacedRow { placement: Placement { links, results, closes, .. }, earlier, marks, .. } = placed;
-        let all = || earlier.marks.iter().merge_join_by(&marks.marks, Ord::cmp);
-        for moved in all().filter(|it| !it.is_both()) {
-            if let Mark::Reads(key) | Mark::Member(key, _) | Mark::Counted(key) = *moved.into_left() {
+        let moved = || earlier.marks.iter().merge_join_by(&marks.marks, Ord::cmp).filter(|it| !it.is_both());
+        for pair in moved() {
+            if let Mark::Reads(key) | Mark::Member(key, ..) | Mark::Counted(key) = *pair.into_left() {
                 load_link(key, links, &|key| self.overlay.get(key.into()))?;
             }
         }
-        let (mut edited, mut changed, seed) = (BTreeSet::new(), closes.clone(), self.state.seed);
-        for pair in all() {
+        let closed =
+            closes.iter().flat_map(|&(definition, key)| [(definition, key), (definition, key.members())]);
+        let (mut edited, mut changed, seed) = (BTreeSet::new(), Vec::from_iter(closed), self.state.seed);
+        for pair in moved() {
             let (was, is) = (pair.has_left(), pair.has_right());
             let entry = if is { &row.to_bytes()[..] } else { &[] };
             match *pair.into_left() {
-                Mark::Member(key, definition) => {
-                    let members = &mut links.get_mut(&key).expect("it has been read").members;
-                    let ours = || results.iter().filter(|(link, _)| *link == key).map(|(_, result)| result);
-                    if members
-                        .iter()
-                        .filter(|(member, _)| *member == row)
-                        .map(|(_, result)| result)
-                        .ne(ours())
-                    {
-                        members.retain(|(member, _)| *member != row);
-                        members.extend(ours().map(|result| (row, result.clone())));
-                        changed.push((definition, key));
-                    }
+                Mark::Member(key, definition, hash) => {
+                    let link = links.get_mut(&key).expect("it has been read");
+                    let has_changed =
+                        match results.iter().find(|(of, it)| *of == key && Link::hash(key, it) == hash) {
+                            Some((_, result)) => link.add(result),
+                            None => link.remove(key, hash),
+                        };
+                    edited.insert(key);
+                    changed.extend((has_changed && link.count > 0).then_some((definition, key)));
                 }
-                _ if was == is => {}
+                Mark::Copied(key) => self.overlay.put(key.members().reader(row), entry),
                 mark @ (Mark::Reads(key) | Mark::Counted(key)) => {
                     let link = links.get_mut(&key).expect("it has been read");
                     link.count = (link.count + u64::from(is)).saturating_sub(was.into());
@@ -255,10 +253,12 @@ impl Writer {
                 }
             }
         }
-        closes.iter().for_each(|(_, key)| links.get_mut(key).expect("it has been read").is_closed = true);
+        for (_, key) in closes {
+            links.get_mut(key).expect("it has been read").is_closed = true;
+            edited.insert(*key);
+        }
         for (definition, key) in changed {
-            edited.insert(key);
-            if let Some(target) = rules.target(definition).filter(|_| links[&key].count > 0) {
+            if let Some(target) = rules.target(definition) {
                 self.backlog.add(key, target.is_active);
             }
         }
