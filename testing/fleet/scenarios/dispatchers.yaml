@@ -1,4 +1,4 @@
-# Eight dispatchers follow every open order, a bucket each. Each commit opens one and closes another.
+# Eight dispatchers follow every open order. Each commit opens one and closes another.
 grows: orders
 size: 900
 setup: |

@@ -1,4 +1,4 @@
-# Users reach documents through folders, with one small lookup for each folder. Each commit adds a document.
+# Users reach documents through folders. Each commit adds a document.
 grows: folders
 size: 900
 setup: |

@@ -152,29 +152,6 @@ async fn every_checkpoint_is_what_postgres_answers_through_moves_shares_folds_an
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_leader_finishes_moving_a_large_family_and_no_checkpoint_shows_a_part_of_it() {
-    let (cluster, postgres) = start(&config(&[CHILD]), 3).await;
-    let mut tablet = Follower::new(&cluster);
-    commit(
-        &postgres,
-        1,
-        "INSERT INTO jobs SELECT n, 2, 0, repeat(md5(n::text), 30) FROM generate_series(2000, 41999) n",
-    );
-    let before = tablet.reach(&cluster, 1).await.len();
-    let leader = cluster.leader().await.unwrap();
-    let ops = async || leader.status().await.unwrap()["source"]["counters"]["ops"].as_u64().unwrap();
-    let (ops_before, client) = (ops().await, postgres.client().await.unwrap());
-    client
-        .batch_execute("UPDATE orders SET crew = 1 WHERE id = 2; UPDATE commits SET title = 2")
-        .await
-        .unwrap();
-    while ops().await < ops_before + 100 {}
-    leader.restart().unwrap();
-    assert_eq!(tablet.reach(&cluster, 2).await.len(), before + 40_002);
-    assert!(tablet.seen.iter().all(|(commit, rows)| *commit == 2 || rows.len() == before));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_row_that_arrives_through_its_parent_does_not_displace_a_later_querys_columns() {
     let queries = [
         &format!("SELECT id, 'hidden' AS title FROM jobs WHERE {CHILD}"),

@@ -14,7 +14,7 @@ use super::touched::SET;
 use crate::api::request::Responder;
 use crate::index::marks::Marks;
 use crate::index::overlay::Probe;
-use crate::index::record::{DefinitionId, Live, OutputKey, RowRecord};
+use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
 use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::overlaps::Overlaps;
 use crate::rows::rules::Rules;
@@ -232,7 +232,21 @@ impl Verification {
 
     /// A row whose count is wrong leaves its buckets at another delete than its last.
     pub(super) fn compare_count(&mut self, id: TableId, table: &TableName, stored: &RowRecord, copies: u32) {
-        if copies == 0 {
+        if copies != stored.copies && stored.outputs.is_empty() {
+            // Its drafts would reach a bucket once it has a parent, or its time has come.
+            let drafted = Marks::decode(stored.marks).unwrap_or_default().drafted.into_iter();
+            let places = drafted.map(|(definition, _)| {
+                let unknown = Name::Borrowed("");
+                OutputKey {
+                    definition,
+                    parameters: unknown,
+                    object_type: None,
+                    object_id: unknown,
+                    discriminator: 0,
+                }
+            });
+            self.report(id, table, places.map(|place| (DifferenceKind::Extra, place)), None);
+        } else if copies == 0 {
             self.compare(id, table, stored, std::iter::empty(), &Overlaps::default());
         } else if copies != stored.copies {
             let places = stored.outputs.iter().map(|live| (DifferenceKind::Stale, live.place));

@@ -12,6 +12,7 @@ mod faults;
 mod holds;
 mod identity;
 mod ids;
+mod joins;
 mod leaving;
 mod left_out;
 mod masks;
