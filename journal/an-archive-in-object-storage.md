@@ -56,3 +56,26 @@ settings, the start time of Postgres, and whether the archive moves on without u
 
 My first rule let a cluster at the same address take over any archive that had been quiet for 10 s. Staging in another namespace would have waited for production's
 first hiccup, and taken it then. Now the archive must also hold nothing that the claimant lacks.
+
+## Restoring on demand
+
+A chunk is stored as blocks of 64 KiB, each with a hash that is seeded by the chunk's checksum. So one ranged read can be checked against the image. A list
+of every block's hash would have been 23 MB for 186 GB, in each image.
+
+A copy from a voter that is still fetching would wait for all of it, and the leader cannot commit alone. So each voter restores by itself. The leader asks the
+voters whether any is still fetching before it replaces the image. A lease in the archive would also have done, but staging could then have held up production's erasures.
+
+| Three empty voters, 2 million rows in 311 MB, MinIO on loopback | Until a tablet is served |
+| --- | --- |
+| Whole, checked, and then copied to the others | 9.7 s, 9.7 s |
+| On demand | 3.5 s, 2.8 s |
+
+That is a debug build on a busy machine. An update of 1% of those rows uploaded 2 MB.
+
+## What is left
+
+- Nothing larger was run. At a billion rows and 25,000 changes a second, catching up with Postgres needs most of the row index: 66 GB, or nine minutes of a
+  default cloud volume, by arithmetic. Serving the archive's checkpoint meanwhile would serve access that may have been revoked.
+- The first image after an election uploads everything, and the log to replay grows meanwhile.
+- One repair in the lost stretch spoils the sum for every later checkpoint. A sum for each definition would confine that.
+- The simulation has no archive. The model, a test of rival writers and the checker cover it.

@@ -97,3 +97,52 @@ async fn a_thousand_flaky_tablets_end_with_the_rows_of_postgres_through_compacti
     }
     assert!(cluster.node(0).metric("bucketsync_compaction_folded_ops_total").await.unwrap() > 0.0);
 }
+
+/// Each tablet gets changes at Fieldline's rate. It prints the figures of docs/archive.md, for `ARCHIVE_TABLETS` tablets.
+#[tokio::test(flavor = "multi_thread")]
+async fn losing_every_disk_beside_an_archive_costs_the_fleet_far_less_than_a_first_download() {
+    let tablets = std::env::var("ARCHIVE_TABLETS").map_or(TABLETS, |count| count.parse().unwrap());
+    let (postgres, archive) = (Postgres::start().unwrap(), tempfile::tempdir().unwrap());
+    let database = Database::load(&postgres.url(), Layout::fieldline(tablets)).await.unwrap();
+    let (rules, url) =
+        (database.layout().rules(Rules::Buckets), format!("file://{}", archive.path().display()));
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_bucketsync"), &postgres, rules);
+    let cluster = cluster.configure(|config| config["archive"]["url"] = url.into()).start().await.unwrap();
+    let service = Service::new(&cluster.urls(), cluster.signer().clone()).unwrap();
+    let connect = async |devices| {
+        let fleet = Fleet::start(devices, &service, Habits::default(), Arrival::now(STAGE / 3));
+        fleet.wait_arrived(PATIENCE).await.unwrap();
+        (fleet.take_tally(), fleet)
+    };
+    let (first, mut fleet) =
+        connect((0..tablets).map(|it| Device::sampled(database.layout(), it, 0.2)).collect()).await;
+    println!("first download: {} bytes, {} rows", first.wire_bytes, first.counters.puts);
+
+    for loses_disks in [false, true] {
+        let writer = Writer::start(&database, Pace::steady(tablets as f64 / 12.0), 8).await.unwrap();
+        sleep(STAGE).await;
+        let leader = cluster.leader().await.unwrap();
+        // Its end is then about as far back as it usually gets.
+        let is_due = async || {
+            leader.metric("bucketsync_archive_lag_seconds").await.ok().filter(|lag| (0.9..2.0).contains(lag))
+        };
+        let lag = wait_for("the archive", is_due).await.unwrap();
+        cluster.nodes().iter().try_for_each(Node::pause).unwrap();
+        let (_, (devices, before)) = (writer.stop().await.unwrap(), fleet.stop().await);
+        cluster.nodes().iter().for_each(|node| if loses_disks { node.wipe().unwrap() } else { node.kill() });
+        cluster.nodes().iter().try_for_each(Node::start).unwrap();
+        cluster.wait_ready().await.unwrap();
+
+        let tally;
+        (tally, fleet) = connect(devices).await;
+        fleet.judge(&database, PATIENCE).await.unwrap();
+        let (bytes, rows, resets) = (tally.wire_bytes, tally.counters.puts, tally.counters.resets);
+        println!(
+            "disks lost: {loses_disks}, lag {lag:.2} s: {bytes} bytes, {rows} rows, {resets} buckets reset"
+        );
+        for tally in [&before, &tally, &fleet.tally()] {
+            assert!(tally.wrong.is_empty() && tally.counters.mismatches == 0, "{tally:?}");
+        }
+        assert!((resets > 0) == loses_disks && resets < 10 * tablets, "a tablet has about 40 buckets");
+    }
+}

@@ -119,7 +119,7 @@ sections! {
 
     Tls { certificate_file: Scalar, private_key_file: Scalar }
 
-    Archive { url: Scalar, max_wal_mb: Scalar }
+    Archive { url: Scalar, max_wal_mb: Scalar, on_demand_from_mb: Scalar }
 
     Tuning {
         memory_mb: Scalar,

@@ -195,7 +195,12 @@ impl Reader<'_> {
             return self.error(at, "`archive` needs a `url`");
         }
         let max_wal_mb: u64 = self.number(&keys.max_wal_mb, 0..=1 << 20).unwrap_or(1024);
-        Some(Archive { url: url?, max_wal_bytes: max_wal_mb << 20 })
+        let on_demand_from_mb: u64 = self.number(&keys.on_demand_from_mb, 0..=1 << 30).unwrap_or(1024);
+        Some(Archive {
+            url: url?,
+            max_wal_bytes: max_wal_mb << 20,
+            on_demand_from_bytes: on_demand_from_mb << 20,
+        })
     }
 
     fn tuning(&mut self, keys: file::Tuning) -> Tuning {

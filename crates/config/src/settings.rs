@@ -34,6 +34,8 @@ pub struct Archive {
     pub url: String,
     /// The most WAL that Postgres keeps for changes that the archive lacks.
     pub max_wal_bytes: u64,
+    /// Nodes that restore this much serve before all of it has arrived.
+    pub on_demand_from_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

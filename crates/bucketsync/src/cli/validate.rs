@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bucketsync_config::{self as config, Config, Invalid};
 use bucketsync_ingest as ingest;
 use bucketsync_postgres::{Replication, Source};
@@ -24,7 +24,7 @@ pub struct Validate {
     file: Option<PathBuf>,
     #[command(flatten)]
     config: ConfigFile,
-    /// Do not connect to the source
+    /// Do not connect to the source or the archive
     #[arg(long, conflicts_with = "against_rls")]
     offline: bool,
     /// Fail on warnings too
@@ -143,10 +143,17 @@ impl Validate {
                 Err(error) => findings.plain(Severity::Error, ROW_SECURITY, format!("{error:#}"), None),
             }
         }
+        let archived = config.as_ref().filter(|config| config.archive.is_some());
+        if let Some(config) = archived
+            && let Err(error) = check_archive(config, source.is_some()).await
+        {
+            findings.plain(Severity::Error, "archive", format!("{error:#}"), None);
+        }
         let parts = [
             ("the service config", config.is_some()),
             ("the sync config", file.is_some()),
             ("the source", source.is_some()),
+            ("the archive", archived.and(source).is_some()),
         ];
         Ok(parts.into_iter().filter_map(|(name, checked)| checked.then_some(name)).collect())
     }
@@ -182,6 +189,15 @@ impl Validate {
         }
         Ok(config)
     }
+}
+
+async fn check_archive(config: &Config, may_connect: bool) -> Result<()> {
+    let archive = settings::archiving(config)?.context("there is none")?.archive;
+    archive.check_environment()?;
+    if may_connect {
+        archive.head().await?.header?;
+    }
+    Ok(())
 }
 
 async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, findings: &mut Findings) {

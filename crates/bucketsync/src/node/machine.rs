@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use bucketsync_cluster::{Entry, Export};
-use bucketsync_disk::{Dir, FileSet};
+use bucketsync_disk::{Dir, FileSet, Fill};
 use bucketsync_ingest::{DefinitionTotal, RowIndex};
 use bucketsync_model::{Batch, OpId};
 use bucketsync_store::{Failure, Store};
@@ -126,6 +126,13 @@ impl bucketsync_cluster::Machine for Machine {
         let unknown =
             || io::Error::other("a peer's copy has a part that this release lacks; upgrade this node");
         Ok(self.parts(true).find(|(name, _)| *name == part).ok_or_else(unknown)?.1.staging().dir()?)
+    }
+
+    fn begin_fill(&self, part: &str, files: &[(String, u64)], chunk_bytes: u64) -> io::Result<Arc<Fill>> {
+        match part {
+            INDEX => self.index.begin_fill(files, chunk_bytes),
+            _ => Ok(Fill::begin(&self.staging(part)?, "", files, chunk_bytes)?),
+        }
     }
 
     fn forget_voter_part(&self) -> io::Result<()> {

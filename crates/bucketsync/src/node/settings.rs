@@ -108,7 +108,11 @@ pub fn archiving(config: &Config) -> anyhow::Result<Option<Archiving>> {
     let Some(archive) = &config.archive else { return Ok(None) };
     let source_address =
         format!("{}, slot prefix {:?}", config.source.connection.label(), config.source.slot_name_prefix);
-    Ok(Some(Archiving { archive: Archive::open(&archive.url)?, source_address }))
+    Ok(Some(Archiving {
+        archive: Archive::open(&archive.url)?,
+        source_address,
+        on_demand_from_bytes: archive.on_demand_from_bytes,
+    }))
 }
 
 pub fn cluster(config: &Config) -> bucketsync_cluster::Tuning {

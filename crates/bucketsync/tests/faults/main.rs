@@ -4,6 +4,7 @@
 
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
+mod archive;
 mod disks;
 mod fills;
 mod holds;

@@ -387,7 +387,8 @@ async fn an_erasure_leaves_no_object_from_before_it() {
     let (kept, gone): (Vec<_>, Vec<_>) = chunks.iter().chain(&segments).partition(|(path, _)| path.exists());
     assert!(gone.len() > segments.len());
     for (path, bytes) in kept {
-        assert!(files.contains(bytes), "{} is not among the erased node's files", path.display());
+        let without_hash = bytes[..bytes.len() - 8].to_vec();
+        assert!(files.contains(&without_hash), "{} is not among the erased node's files", path.display());
     }
     bucket.assert_sound(&cluster);
 }
@@ -404,4 +405,145 @@ async fn a_damaged_node_with_no_peer_repairs_itself() {
     start_again(node).await;
     assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
     node.admin(&["verify"]).await.unwrap();
+}
+
+/// With 30 MB of rows that are not Ada's, which are fetched on demand.
+async fn start_large(bucket: &Bucket, voters: usize) -> (Cluster, Postgres) {
+    let postgres = postgres();
+    let title = "(SELECT string_agg(md5(n || '/' || k), '') FROM generate_series(1, 16) k)";
+    postgres
+        .sql(&format!(
+            "INSERT INTO jobs SELECT n, 'crew ' || n % 999, {title} FROM generate_series(401, 100000) n"
+        ))
+        .unwrap();
+    let builder =
+        bucket.builder(&postgres, voters).configure(|it| it["archive"]["on_demand_from_mb"] = 1.into());
+    let cluster = builder.start().await.unwrap();
+    cluster.node(0).admin(&["archive", "reset", "--yes"]).await.unwrap();
+    (cluster, postgres)
+}
+
+async fn is_filling(node: &Node) -> bool {
+    node.metric("bucketsync_fill_remaining_bytes").await.unwrap() > 0.0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MinIO"]
+async fn voters_serve_and_commit_before_a_large_image_has_arrived_even_after_a_crash_on_s3() {
+    let bucket = Bucket::s3().await;
+    let (Bucket::S3(s3), (cluster, postgres)) = (&bucket, start_large(&bucket, 3).await) else {
+        unreachable!()
+    };
+    let mut device = Device::new(&cluster);
+    let before = rows_sent(&mut device, cluster.node(0), &postgres).await;
+    for round in 1..=2 {
+        await_archive(&cluster).await;
+        cluster.nodes().iter().for_each(Node::kill);
+        if round == 1 {
+            cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+        }
+        s3.link.throttle(Some(100_000));
+        cluster.nodes().iter().try_for_each(Node::start).unwrap();
+        cluster.wait_ready().await.unwrap();
+        postgres.sql("UPDATE jobs SET title = md5(title) WHERE id = 2").unwrap();
+        let leader = cluster.leader().await.unwrap();
+        assert_eq!(rows_sent(&mut device, leader, &postgres).await, before + round);
+        assert!(is_filling(leader).await);
+    }
+    s3.link.throttle(None);
+    for node in cluster.nodes() {
+        wait_for("the image to arrive", async || (!is_filling(node).await).then_some(())).await.unwrap();
+    }
+    cluster.node(0).admin(&["erase"]).await.unwrap();
+    cluster.nodes().iter().try_for_each(Node::restart).unwrap();
+    cluster.wait_ready().await.unwrap();
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+    assert_no_fault(&device);
+    bucket.assert_sound(&cluster);
+}
+
+/// The manual's drill. The standby has no slot, and its voters have new names.
+async fn lose_the_region(loses_commits: bool) {
+    let bucket = Bucket::folder();
+    let (old, mut primary) = bucket.start(3).await;
+    let mut standby = primary.standby().unwrap();
+    let (mut offline, mut online) = (Device::new(&old), Device::new(&old));
+    let before = rows_sent(&mut offline, old.node(0), &primary).await;
+    let has_it = format!(
+        "SELECT pg_last_wal_replay_lsn() >= '{}'",
+        primary.sql("SELECT pg_current_wal_lsn()").unwrap()
+    );
+    wait_for("the standby", async || standby.sql(&has_it).ok().filter(|it| it == "t")).await.unwrap();
+    online.sync(old.node(0), &primary).await;
+    if loses_commits {
+        standby.stop().unwrap();
+        primary.sql("UPDATE jobs SET title = 'archived, and lost' WHERE id = 2").unwrap();
+        offline.sync(old.node(0), &primary).await;
+    }
+    await_archive(&old).await;
+    if loses_commits {
+        bucket.set_away(true);
+        primary.sql("UPDATE jobs SET title = 'lost' WHERE id = 4").unwrap();
+    }
+    let online_before = rows_sent(&mut online, old.node(0), &primary).await;
+    old.nodes().iter().for_each(Node::kill);
+    primary.stop().unwrap();
+    bucket.set_away(false);
+
+    if loses_commits {
+        standby.restart().unwrap();
+    }
+    standby.promote().unwrap();
+    let builder =
+        bucket.builder(&standby, 3).configure(|config| config["client_auth"] = old.signer().client_auth());
+    let new = builder.build().unwrap();
+    new.nodes().iter().try_for_each(Node::start).unwrap();
+    for node in new.nodes() {
+        await_problem(node, "voters recover").await;
+    }
+    new.node(1).admin(&["voters", "recover"]).await.unwrap();
+    new.wait_ready().await.unwrap();
+    let (changed, everything) = if loses_commits { (2, before) } else { (0, 0) };
+    assert_eq!(rows_sent(&mut offline, new.node(0), &standby).await - before, changed);
+    assert_eq!(rows_sent(&mut online, new.node(2), &standby).await - online_before, everything);
+    [&offline, &online].into_iter().for_each(assert_no_fault);
+    new.node(0).admin(&["archive", "reset", "--yes"]).await.unwrap();
+
+    primary.restart().unwrap();
+    old.nodes().iter().try_for_each(Node::start).unwrap();
+    await_problem(old.node(0), "nothing is written to the archive").await;
+    assert!(old.nodes().iter().all(|node| !node.log().contains("restored from")));
+    await_archive(&new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_region_that_lost_nothing_costs_no_download() {
+    lose_the_region(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_region_that_lost_commits_takes_them_off_the_tablets() {
+    lose_the_region(true).await;
+}
+
+#[test]
+fn validate_checks_each_providers_variables_with_no_connection() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), bucketsync_testkit::Port::reserve().unwrap());
+    let (file, endpoint) = (dir.path().join("service.yaml"), format!("http://{}", port.address()));
+    let validate = |url: &str, variables: &[(&str, &str)]| {
+        let source = json!({ "connections": [{ "uri": format!("postgres://app@{}/main", port.address()) }] });
+        fs::write(&file, json!({ "replication": source, "archive": { "url": url } }).to_string()).unwrap();
+        let mut command = Command::new(BINARY);
+        command.env_clear().envs(variables.iter().copied());
+        command.args(["validate", "--offline", "--config"]).arg(&file).output().unwrap()
+    };
+    let key = json!({ "gcs_base_url": endpoint, "disable_oauth": true, "client_email": "", "private_key": "", "private_key_id": "" });
+    let azure = [
+        ("AZURE_STORAGE_ENDPOINT", &*endpoint),
+        ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5"),
+        ("AZURE_STORAGE_ACCOUNT_NAME", "tester"),
+    ];
+    assert!(validate("az://sync/a", &azure).status.success());
+    assert_has(&failure(validate("az://sync/a", &azure[..2])), "error: archive");
+    assert!(validate("gs://sync/a", &[("GOOGLE_SERVICE_ACCOUNT_KEY", &key.to_string())]).status.success());
 }

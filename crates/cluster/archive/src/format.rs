@@ -12,6 +12,7 @@ use bucketsync_transfer::Listed;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::stored_bytes;
 use crate::{Error, Result};
 
 const FORMAT: u32 = 1;
@@ -75,14 +76,18 @@ impl Image {
         self.files.iter().map(|(file, _)| file.bytes).sum()
     }
 
+    pub fn listing(&self) -> Vec<Listed> {
+        self.files.iter().map(|(file, _)| file.clone()).collect()
+    }
+
     pub fn end(&self) -> u64 {
         self.base.last.map_or(0, |last| last.index + 1)
     }
 
-    /// Each with its size.
+    /// Each with the size of its object.
     pub(crate) fn chunks(&self) -> impl Iterator<Item = (Chunk, u64)> {
         self.files.iter().flat_map(|(file, chunks)| {
-            chunks.iter().copied().zip(pieces(file.bytes).map(|(_, bytes)| bytes.into()))
+            chunks.iter().copied().zip(pieces(file.bytes).map(|(_, bytes)| stored_bytes(bytes.into())))
         })
     }
 }

@@ -68,8 +68,8 @@ impl Archive {
     }
 
     async fn chunk(&self, chunk: Chunk) -> Result<Bytes> {
-        let bytes = Some(self.get(&chunk.name()).await?).filter(|it| checksum(it) == chunk.checksum);
-        bytes.ok_or_else(|| Error::Damaged(format!("{} fails its checksum", chunk.name())))
+        let bytes = chunk.decode(0, &self.get(&chunk.name()).await?)?;
+        if checksum(&bytes) == chunk.checksum { Ok(bytes.into()) } else { Err(chunk.damage()) }
     }
 
     pub(crate) async fn image(&self, head: &Header) -> Result<Image> {
@@ -160,6 +160,7 @@ impl Archive {
         if let Some(&held) = reusable.get(&chunk.checksum) {
             return Ok(held);
         }
+        let bytes = chunk.encode(&bytes);
         for _ in 1..ATTEMPTS {
             match self.create(&chunk.name(), bytes.clone()).await {
                 Ok(_) => return Ok(chunk),
@@ -178,7 +179,7 @@ impl Archive {
         staging: impl Fn(&str) -> io::Result<Dir> + Send + 'static,
         on_piece: impl Fn(u32) + Sync,
     ) -> Result<()> {
-        let listing: Vec<_> = image.files.iter().map(|(file, _)| file.clone()).collect();
+        let listing = image.listing();
         let pace = Pace { piece_bytes: CHUNK_BYTES, depth: DOWNLOADS_AT_ONCE };
         let mut download = workers.run(move || Download::prepare(&listing, pace, staging)).await?;
         let on_piece = &on_piece;

@@ -18,6 +18,7 @@
 //!
 //! [`ownership`] decides who may write at all.
 
+mod blocks;
 mod format;
 mod image;
 mod objects;
@@ -27,6 +28,7 @@ mod read;
 mod tests;
 mod write;
 
+pub use blocks::{BLOCK_BYTES, ImagePart};
 pub use format::{Chunk, Header, Image, ImageLink, Segment, Source};
 pub use image::{KnownFiles, Uploaded};
 pub use objects::Archive;

@@ -1,5 +1,6 @@
 //! The object store, and the four calls that are made of it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
 
 use crate::{Error, Result};
 
@@ -22,7 +23,8 @@ pub struct Archive(Arc<Inner>);
 
 struct Inner {
     url: String,
-    store: Box<dyn ObjectStore>,
+    /// Or what is wrong with the environment. A read replica may lack those variables, and must start all the same.
+    store: std::result::Result<Box<dyn ObjectStore>, String>,
     uploaded_bytes: AtomicU64,
     has_versions: AtomicBool,
 }
@@ -58,14 +60,25 @@ impl Archive {
             ("file", true) => Ok(boxed(LocalFileSystem::new().with_fsync(true))),
             _ => return Err(invalid(&"it must start with s3://, gs://, az:// or file:///")),
         };
-        let (store, prefix) =
-            (store.map_err(|why| invalid(&why))?, Path::parse(prefix).map_err(|why| invalid(&why))?);
-        Ok(Self::on(url, PrefixStore::new(store, prefix)))
+        let prefix = Path::parse(prefix).map_err(|why| invalid(&why))?;
+        Ok(Self::on(
+            url,
+            store.map(|store| boxed(PrefixStore::new(store, prefix))).map_err(|why| why.to_string()),
+        ))
     }
 
-    pub(crate) fn on(url: &str, store: impl ObjectStore) -> Self {
+    pub(crate) fn on(url: &str, store: std::result::Result<Box<dyn ObjectStore>, String>) -> Self {
         let (uploaded_bytes, has_versions) = Default::default();
-        Self(Arc::new(Inner { url: url.to_owned(), store: Box::new(store), uploaded_bytes, has_versions }))
+        Self(Arc::new(Inner { url: url.to_owned(), store, uploaded_bytes, has_versions }))
+    }
+
+    fn store(&self) -> Result<&dyn ObjectStore> {
+        self.0.store.as_deref().map_err(|why| Error::Unavailable(why.clone()))
+    }
+
+    /// Fails if the provider's variables are incomplete or malformed. It makes no connection.
+    pub fn check_environment(&self) -> Result<()> {
+        self.store().map(drop)
     }
 
     pub fn url(&self) -> &str {
@@ -85,7 +98,7 @@ impl Archive {
     /// Returns false if there is such an object already.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let size = bytes.len() as u64;
-        match self.0.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+        match self.store()?.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
             Ok(created) => {
                 self.0.uploaded_bytes.fetch_add(size, Relaxed);
                 self.0.has_versions.store(created.version.is_some(), Relaxed);
@@ -97,7 +110,11 @@ impl Archive {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
-        match self.0.store.get(&name.into()).await {
+        self.get_part(name, None).await
+    }
+
+    pub(crate) async fn get_part(&self, name: &str, bytes: Option<Range<u64>>) -> Result<Bytes> {
+        match self.store()?.get_opts(&name.into(), GetOptions::new().with_range(bytes)).await {
             Ok(found) => found.bytes().await.map_err(unavailable),
             Err(object_store::Error::NotFound { .. }) => Err(missing(name)),
             Err(error) => Err(unavailable(error)),
@@ -110,7 +127,7 @@ impl Archive {
         folder: &str,
         parse: fn(&str, u64) -> Option<T>,
     ) -> Result<C> {
-        let (mut objects, mut found) = (self.0.store.list(Some(&folder.into())), C::default());
+        let (mut objects, mut found) = (self.store()?.list(Some(&folder.into())), C::default());
         while let Some(object) = objects.try_next().await.map_err(unavailable)? {
             found.extend(parse(object.location.as_ref(), object.size));
         }
@@ -119,7 +136,7 @@ impl Archive {
 
     pub(crate) async fn delete(&self, names: Vec<String>) -> Result<()> {
         let mut outcomes =
-            self.0.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+            self.store()?.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}

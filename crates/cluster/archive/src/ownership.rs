@@ -49,17 +49,17 @@ impl Claimant<'_> {
                 "its writer read {}, and this cluster reads {}, which may be a copy",
                 head.source.address, self.address
             )),
-            Some(_) if self.continues(head) => Right::OnceQuiet,
+            Some(_) if continues(self.lineage, head) => Right::OnceQuiet,
             Some(_) => {
                 refused("it has changes that this cluster lacks, so another deployment may be writing it")
             }
         }
     }
+}
 
-    /// Whether the claimant's log has, or had, every entry in the archive.
-    pub fn continues(&self, head: &Header) -> bool {
-        head.lineage.fork(self.lineage).is_none_or(|fork| head.last.is_some_and(|last| fork.keeps(last)))
-    }
+/// Whether the log of a cluster with this lineage has, or had, every entry in the archive.
+pub fn continues(lineage: &Lineage, head: &Header) -> bool {
+    head.lineage.fork(lineage).is_none_or(|fork| head.last.is_some_and(|last| fork.keeps(last)))
 }
 
 /// Whether a voter should take the archive's log before a cold start. `address` is that of its source.

@@ -62,7 +62,7 @@ fn first_segment(sequence: u64, list: Chunk) -> Segment {
 
 #[tokio::test(start_paused = true)]
 async fn only_new_chunks_are_uploaded_and_only_our_useless_objects_are_deleted() {
-    let archive = Archive::on("test", InMemory::new());
+    let archive = Archive::on("test", Ok(Box::new(InMemory::new())));
     let large: Vec<u8> = (0..CHUNK_BYTES / 2 + 1).flat_map(u32::to_le_bytes).collect();
     let first =
         upload(&archive, &[("run-1", &large), ("run-2", b"old")], (None, &KnownFiles::default()), 0).await;
@@ -84,6 +84,13 @@ async fn only_new_chunks_are_uploaded_and_only_our_useless_objects_are_deleted()
     archive.get("data/not-ours").await.unwrap();
 
     let (folder, image) = (tempfile::tempdir().unwrap(), archive.whole_image(&head.header).await.unwrap());
+    let part = ImagePart::new(&archive, &image, "store");
+    for bytes in [BLOCK_BYTES..2 * BLOCK_BYTES, 63 * BLOCK_BYTES..large.len() as u64] {
+        assert!(
+            part.read("run-1", bytes.clone()).await.unwrap()
+                == large[bytes.start as usize..bytes.end as usize]
+        );
+    }
     let dir = Dir::existing(folder.path());
     archive.download(&workers(), &image, move |_| Ok(dir.clone()), drop).await.unwrap();
     files
@@ -96,7 +103,7 @@ async fn only_new_chunks_are_uploaded_and_only_our_useless_objects_are_deleted()
 async fn the_head_can_be_restored_whatever_rival_writers_do() {
     let fenced = std::cell::Cell::new(0);
     for seed in 0..40 {
-        let archive = Archive::on("test", InMemory::new());
+        let archive = Archive::on("test", Ok(Box::new(InMemory::new())));
         let write = async |rng: &mut StdRng| -> Result<()> {
             let pause = async |rng: &mut StdRng| {
                 tokio::time::sleep(Duration::from_millis(if rng.random_bool(0.1) {
@@ -165,4 +172,14 @@ fn a_url_needs_a_known_scheme_and_a_place() {
     {
         assert!(Archive::open(url).is_err(), "{url}");
     }
+}
+
+#[tokio::test]
+async fn an_archive_of_format_1_is_still_read() {
+    let archive = Archive::open(concat!("file://", env!("CARGO_MANIFEST_DIR"), "/tests/format-1")).unwrap();
+    let head = archive.restorable().await.unwrap().unwrap();
+    assert_eq!(head, first_segment(0, head.image.list).header);
+    let part = ImagePart::new(&archive, &archive.whole_image(&head).await.unwrap(), "store");
+    assert_eq!(part.read("root", 0..8).await.unwrap(), "contents");
+    assert_eq!(archive.entries(&head, 0).try_concat().await.unwrap().len(), 1);
 }

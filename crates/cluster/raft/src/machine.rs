@@ -1,8 +1,9 @@
 //! What the log carries, and the state that it is applied to.
 
 use std::io;
+use std::sync::Arc;
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, Fill};
 pub use bucketsync_log::{Entry, MAX_ENTRY_BYTES};
 use bucketsync_transfer::Export;
 
@@ -37,6 +38,11 @@ pub trait Machine: Send + Sync + 'static {
     /// restart. They may be imported while a [`Fill`](bucketsync_disk::Fill) is under way, and so must always be reached
     /// from the same parent [`Dir`].
     fn staging(&self, part: &str) -> io::Result<Dir>;
+
+    /// Stages that part's files, by name and length, before they have arrived. The state must have been cleared.
+    fn begin_fill(&self, part: &str, files: &[(String, u64)], chunk_bytes: u64) -> io::Result<Arc<Fill>> {
+        Ok(Fill::begin(&self.staging(part)?, "", files, chunk_bytes)?)
+    }
 
     /// Drops, durably, what only a voter keeps. Later entries will not keep it up. Never runs beside `apply`.
     fn forget_voter_part(&self) -> io::Result<()> {

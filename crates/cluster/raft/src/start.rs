@@ -186,24 +186,13 @@ pub fn start(
         unwanted: Default::default(),
     });
 
-    let uploader = options.archiving.clone().map(|archiving| {
-        let (storage, pins, witness) = (storage.clone(), trimmer.pins.clone(), options.witness.clone());
-        Arc::new(Uploader::new(
-            archiving,
-            storage,
-            pins,
-            workers.clone(),
-            witness,
-            wall_clock.clone(),
-            tuning.retain_bytes,
-        ))
-    });
     let restorer = options.archiving.clone().map(|archiving| Restorer {
         archiving,
         lifecycle: lifecycle.clone(),
         storage: storage.clone(),
         trimmer: trimmer.clone(),
         workers: workers.clone(),
+        tasks: tasks.clone(),
         attempts: Default::default(),
         is_unfinished: Default::default(),
         failure: Default::default(),
@@ -216,9 +205,21 @@ pub fn start(
         sync_state.clone(),
         feeder.clone(),
         exporter.clone(),
-        wall_clock,
+        wall_clock.clone(),
     ));
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
+    let uploader = options.archiving.clone().map(|archiving| {
+        let (storage, surveyor, witness) = (storage.clone(), surveyor.clone(), options.witness.clone());
+        Arc::new(Uploader::new(
+            archiving,
+            storage,
+            &trimmer,
+            surveyor,
+            witness,
+            wall_clock,
+            tuning.retain_bytes,
+        ))
+    });
     let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone()));
     let leadership = Arc::new(Leadership::new(
         storage.clone(),

@@ -134,6 +134,9 @@ impl Supervisor {
 
     /// Takes a voter's copy from the sponsor or, if that cannot give one, from another voter. Returns whether it did.
     async fn copy(&self, sponsor: &str, lineage: &Lineage) -> io::Result<bool> {
+        if self.restore_like(sponsor, lineage).await? {
+            return Ok(true);
+        }
         let shunned = self.importer.backoff.shunned();
         let from_sponsor =
             || self.importer.fetch(sponsor, Contents::Whole, |offer| offer.lineage == *lineage);
@@ -164,6 +167,16 @@ impl Supervisor {
             }
             None => Ok(false),
         }
+    }
+
+    /// A copy of a sponsor that is still fetching the archive's image would wait for all of that.
+    async fn restore_like(&self, sponsor: &str, lineage: &Lineage) -> io::Result<bool> {
+        let Some(restorer) = &self.rejoiner.coordinator.restorer else { return Ok(false) };
+        let Answers { details, own, .. } = self.surveyor.survey(Reach::Members).await;
+        let has_no_log = own.last.is_none() || self.storage.log().contents() == Contents::Void;
+        Ok(has_no_log
+            && details.get(sponsor).is_some_and(|it| it.is_filling)
+            && restorer.restore_beside(lineage).await?)
     }
 
     async fn run_raft(&self, voter: &Voter) -> io::Result<Exit> {

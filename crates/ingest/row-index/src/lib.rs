@@ -137,6 +137,8 @@ pub struct RowIndex {
     tree: Arc<Tree>,
     /// The thread that is writing out the frozen buffer. Held to freeze another.
     spiller: Mutex<Option<JoinHandle<()>>>,
+    /// From [`RowIndex::begin_fill`] until the import.
+    is_staged_in_place: std::sync::atomic::AtomicBool,
     allowance: Arc<Allowance>,
     scratch_space: ScratchSpace,
 }
@@ -152,6 +154,7 @@ impl RowIndex {
         let index = Self {
             tree: Tree::open(dir.clone(), options)?.into(),
             spiller: Mutex::default(),
+            is_staged_in_place: false.into(),
             allowance: Arc::default(),
             scratch_space: ScratchSpace::open(dir.clone(), options)?,
         };

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bucketsync_disk::{Dir, final_name};
+use bucketsync_disk::{Dir, Staging, final_name};
 use bucketsync_model::codec::{Malformed, Reader};
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,12 @@ pub fn run_name(number: u64) -> String {
 }
 
 impl Manifest {
-    /// Reads or creates the manifest, and deletes the runs that a crash left unlisted.
+    /// Reads or creates the manifest, and deletes the runs that a crash left unlisted. If that cut a fill short, the index is empty.
     pub fn recover(dir: &Dir) -> Result<Self, IndexError> {
         if dir.is_unfilled()? {
-            return Err(Malformed("files that have not all arrived").into());
+            Self::default().commit(dir)?;
+            Staging::within(dir).discard()?;
+            dir.keep_only(|name| name == NAME)?;
         }
         let runs = dir.numbered(RUN_PREFIX)?;
         let manifest = match Self::read(dir)? {

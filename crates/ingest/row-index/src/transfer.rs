@@ -2,8 +2,9 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
-use bucketsync_disk::{FileSet, Pinned, Staging};
+use bucketsync_disk::{FileSet, Fill, Pinned, Staging};
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 
@@ -20,9 +21,22 @@ impl From<IndexError> for io::Error {
 }
 
 impl RowIndex {
+    /// Empties the index, and stages an export's files in its own directory, to be imported before they have arrived.
+    pub fn begin_fill(&self, files: &[(String, u64)], chunk_bytes: u64) -> io::Result<Arc<Fill>> {
+        let _spiller = self.await_spill()?;
+        self.tree.adopt(0, [].into())?;
+        self.staging().discard()?;
+        self.is_staged_in_place.store(true, SeqCst);
+        Ok(Fill::begin(&self.tree.dir, "", files, chunk_bytes)?)
+    }
+
     /// The staged export's log index, and its runs.
     fn open_staged(&self) -> Result<(u64, Vec<Arc<Run>>), IndexError> {
-        let staged = self.staging().dir()?;
+        let staged = if self.is_staged_in_place.load(SeqCst) {
+            self.tree.dir.clone()
+        } else {
+            self.staging().dir()?
+        };
         let manifest = Manifest::read(&staged)?.ok_or(Malformed("a missing manifest"))?;
         let runs = manifest.runs.iter().map(|&run| Run::open(&staged, run).map(Arc::new)).try_collect()?;
         Ok((manifest.index, runs))
@@ -45,10 +59,13 @@ impl FileSet for RowIndex {
         Ok(())
     }
 
-    /// Every block is checked on the way.
+    /// Every block is checked on the way, unless the files are still arriving.
     fn import(&self) -> io::Result<u64> {
         let _spiller = self.await_spill()?;
         let (index, runs) = self.open_staged()?;
+        if self.is_staged_in_place.swap(false, SeqCst) {
+            return Ok(self.tree.adopt(index, runs.into()).map(|()| index)?);
+        }
         let mut entries = Merged::new(blocks_of(&runs, &Key::ALL));
         self.tree.replace(index, keys_in(&runs), |run| {
             while let Some((key, value)) = entries.next()? {

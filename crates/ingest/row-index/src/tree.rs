@@ -153,8 +153,14 @@ impl Tree {
         fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
         let run = self.write_run(Depth::Oldest, most_keys, fill)?;
+        self.adopt(index, [run].into())
+    }
+
+    /// The same, with runs that are in the directory already.
+    pub fn adopt(&self, index: u64, runs: Arc<[Arc<Run>]>) -> Result<(), IndexError> {
         let _merges = self.cancel_merges();
-        self.commit(index, [run].into(), |layers| {
+        runs.iter().for_each(|run| _ = self.next_number.fetch_max(run.listing.number + 1, Ordering::Relaxed));
+        self.commit(index, runs, |layers| {
             assert!(layers.frozen.is_none(), "a frozen buffer would outlive what replaces it");
             (layers.applied, layers.active, layers.spilled, layers.hot) =
                 (index, Buffer::default(), None, None)

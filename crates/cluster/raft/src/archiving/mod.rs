@@ -1,6 +1,7 @@
 //! Keeps the archive up while this node leads, and fills the node from it before a cold start. `bucketsync_archive` has the
 //! layout, and the rules of who may do either.
 
+mod fill;
 mod rehearsal;
 pub mod restore;
 mod status;
@@ -15,4 +16,6 @@ pub struct Archiving {
     pub archive: bucketsync_archive::Archive,
     /// The source, as the settings name it. It tells a clone of a deployment from the original.
     pub source_address: String,
+    /// An image of this size is used while it is still arriving. A smaller one is checked whole first.
+    pub on_demand_from_bytes: u64,
 }

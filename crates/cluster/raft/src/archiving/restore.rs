@@ -1,7 +1,7 @@
 //! Fills a voter from the archive, when it is about to begin a cold start with less.
 //!
 //! The node ends with a log of committed entries, as if it had been given the disk of a voter that stopped there. Recovery
-//! already allows for any such disk. The other voters then copy this one.
+//! already allows for any such disk. The other voters then copy this one, or restore too if its image is still arriving.
 
 use std::io;
 use std::pin::pin;
@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use bucketsync_archive::ownership::is_worth_restoring;
-use bucketsync_archive::{Error, Header, Result};
-use bucketsync_recovery::{Obstacle, Owner, Report};
+use bucketsync_archive::ownership::{continues, is_worth_restoring};
+use bucketsync_archive::{Error, Header, Image, Result};
+use bucketsync_recovery::{Lineage, Obstacle, Owner, Report};
+use bucketsync_transfer::Download;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -22,6 +23,7 @@ use crate::host::Workers;
 use crate::log::{Contents, Manifest};
 use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
+use crate::tasks::Tasks;
 
 /// How long voters that have a log wait to hear whether the archive has more.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -34,6 +36,7 @@ pub struct Restorer {
     pub storage: Arc<Storage>,
     pub trimmer: Arc<Trimmer>,
     pub workers: Arc<dyn Workers>,
+    pub tasks: Tasks,
     pub attempts: AtomicU64,
     /// Whether a restore has begun and not ended. The node then waits for the archive, whatever it holds.
     pub is_unfinished: AtomicBool,
@@ -55,7 +58,7 @@ impl Restorer {
         {
             return Err(obstacle);
         }
-        let Archiving { archive, source_address } = &self.archiving;
+        let Archiving { archive, source_address, .. } = &self.archiving;
         let head = if own.can_lead() && !self.is_unfinished.load(SeqCst) {
             let late = |_| Err(Error::Unavailable("it does not answer".into()));
             let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
@@ -83,6 +86,16 @@ impl Restorer {
         self.is_unfinished.store(false, SeqCst);
         tracing::info!(index = head.end(), took = ?began.elapsed(), "restored from the archive");
         Ok(Ok(()))
+    }
+
+    /// For an admitted voter with no log, in the cluster of that lineage. Returns whether it has restored.
+    pub async fn restore_beside(&self, lineage: &Lineage) -> io::Result<bool> {
+        let outcome = match self.archiving.archive.restorable().await {
+            Ok(Some(head)) if continues(lineage, &head) => self.take(&head).await?,
+            Ok(_) => return Ok(false),
+            Err(error) => Err(error),
+        };
+        Ok(outcome.map_err(|error| self.note_failure(error)).is_ok())
     }
 
     fn note_failure(&self, error: Error) -> Obstacle {
@@ -126,25 +139,47 @@ impl Restorer {
         Ok(Ok(()))
     }
 
-    /// The node's own data is given up only once the whole image has arrived and been checked.
     async fn take_image(&self, head: &Header) -> io::Result<Result<()>> {
         let (archive, machine) = (&self.archiving.archive, self.storage.applier().machine());
-        let staged = async {
+        let prepared = async {
             let image = archive.whole_image(head).await?;
             let (done, total) = (AtomicU64::new(0), image.bytes());
+            let is_on_demand = total >= self.archiving.on_demand_from_bytes;
+            self.check_room(&image, is_on_demand).await?;
             let on_piece = |bytes: u32| {
                 let done = done.fetch_add(bytes.into(), SeqCst);
                 self.lifecycle.set_progress(format!("{} of {} MB", done >> 20, total >> 20));
             };
-            super::rehearsal::stage(archive, &self.workers, &image, machine, on_piece).await?;
-            Ok(image.base.try_into()?)
-        };
-        match staged.await {
-            Ok(base) => {
-                let manifest = Manifest { base, lineage: head.lineage.clone(), contents: Contents::Whole };
-                Ok(self.storage.import(&self.workers, manifest).await?.map_err(Error::Local))
+            if !is_on_demand {
+                super::rehearsal::stage(archive, &self.workers, &image, machine, on_piece).await?;
             }
-            Err(error) => Ok(Err(error)),
+            Ok((image.base.clone().try_into()?, is_on_demand.then_some(image)))
+        };
+        let (base, unfetched) = match prepared.await {
+            Ok(prepared) => prepared,
+            Err(error) => return Ok(Err(error)),
+        };
+        let manifest = Manifest { base, lineage: head.lineage.clone(), contents: Contents::Whole };
+        let Some(image) = unfetched else {
+            return Ok(self.storage.import(&self.workers, manifest).await?.map_err(Error::Local));
+        };
+        self.storage.clear().await?;
+        self.begin_fill(&image).await?;
+        self.storage.import(&self.workers, manifest).await?.map(Ok)
+    }
+
+    async fn check_room(&self, image: &Image, is_cleared_first: bool) -> io::Result<()> {
+        let (machine, files) = (self.storage.applier().machine(), image.listing());
+        let lacking = move || {
+            let freed = if is_cleared_first { machine.disk_bytes() } else { 0 };
+            Ok(Download::lacking_bytes(&files, |part| machine.staging(part))?.saturating_sub(freed))
+        };
+        match self.workers.run(lacking).await? {
+            0 => Ok(()),
+            bytes => Err(io::Error::other(format!(
+                "this node's disk needs {} GB more room",
+                bytes.div_ceil(1_000_000_000)
+            ))),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
-use bucketsync_archive::ownership::{Claimant, Right};
+use bucketsync_archive::ownership::{Claimant, Right, continues};
 use bucketsync_archive::{
     Archive, Chunk, Error, Head, Header, ImageLink, KnownFiles, Result, Segment, Source, Uploaded,
 };
@@ -23,6 +23,8 @@ use super::{ArchiveStatus, Archiving};
 use crate::host::{WallClock, Workers};
 use crate::leases::Pins;
 use crate::machine::end_of;
+use crate::membership::survey::Surveyor;
+use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
 use crate::tasks::until;
 use crate::types::{LogEntry, Payload, plain};
@@ -48,6 +50,7 @@ pub struct Uploader {
     storage: Arc<Storage>,
     pins: Arc<Pins>,
     workers: Arc<dyn Workers>,
+    surveyor: Arc<Surveyor>,
     witness: Arc<dyn Witness>,
     wall_clock: WallClock,
     /// The most log that may follow an image. It is less for a small machine.
@@ -79,10 +82,10 @@ struct Chain {
 
 impl Uploader {
     pub fn new(
-        Archiving { archive, source_address }: Archiving,
+        Archiving { archive, source_address, .. }: Archiving,
         storage: Arc<Storage>,
-        pins: Arc<Pins>,
-        workers: Arc<dyn Workers>,
+        Trimmer { pins, workers, .. }: &Trimmer,
+        surveyor: Arc<Surveyor>,
         witness: Arc<dyn Witness>,
         wall_clock: WallClock,
         most_log_bytes: u64,
@@ -92,8 +95,9 @@ impl Uploader {
             archive,
             source_address,
             storage,
-            pins,
-            workers,
+            pins: pins.clone(),
+            workers: workers.clone(),
+            surveyor,
             witness,
             wall_clock,
             most_log_bytes,
@@ -236,7 +240,7 @@ impl Uploader {
             let head = if is_reset { None } else { header.map_err(|why| Error::Refused(why.to_string()))? };
             let vacant = if instance.is_some() { Right::Granted } else { Right::Unknown };
             let right = head.as_ref().map_or(vacant, |head| claimant.right_to(head));
-            let end = head.as_ref().filter(|head| claimant.continues(head)).map(Header::end);
+            let end = head.as_ref().filter(|head| continues(lineage, head)).map(Header::end);
             let end = end.filter(|end| (log.first_retained()..=log.progress().committed).contains(end));
             if let Right::Refused(why) = right {
                 return Err(Error::Refused(why));
@@ -374,7 +378,11 @@ impl Uploader {
         loop {
             let (renewal, head) = (self.renewals.load(SeqCst), until(&mut heads, Clone::clone).await);
             let upkeep = async {
-                if renewal != served || is_damaged || self.has_outgrown_image(&head).await? {
+                let is_due = renewal != served || is_damaged || self.has_outgrown_image(&head).await?;
+                while (is_due || has_garbage) && self.is_image_in_use().await {
+                    sleep(IDLE_INTERVAL).await;
+                }
+                if is_due {
                     let image = self.upload_image(Some(&head), head.sequence + 1, false).await?;
                     let (list, after) =
                         (image.list, heads.borrow().as_ref().map_or(0, |head| head.sequence + 1));
@@ -408,6 +416,11 @@ impl Uploader {
             self.update(|standing| standing.upkeep_failure = failure);
             sleep(pause).await;
         }
+    }
+
+    async fn is_image_in_use(&self) -> bool {
+        let voters = self.surveyor.members().await.into_iter().filter(|member| member.voter);
+        voters.filter_map(|voter| voter.status).any(|status| status.fill.is_some())
     }
 
     async fn has_outgrown_image(&self, head: &Header) -> io::Result<bool> {

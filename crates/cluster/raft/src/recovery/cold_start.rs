@@ -24,7 +24,7 @@ pub struct Coordinator {
     lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     witness: Arc<WitnessClient>,
-    restorer: Option<Restorer>,
+    pub restorer: Option<Restorer>,
     tasks: Tasks,
     /// The last reader of another history that was seen, and when.
     other_reader: Mutex<Option<(String, Instant)>>,
