@@ -20,6 +20,7 @@ struct Health {
     /// Changes and syncs that will succeed before all fail.
     fuse: Option<u32>,
     has_failed: bool,
+    free_bytes: Option<u64>,
     /// What the running node reads may differ from what a restart would find.
     has_hidden_damage: bool,
 }
@@ -43,6 +44,11 @@ impl SimDisk {
     /// After `operations` more changes or syncs, all of them fail until `mend`.
     pub fn fail_after(&self, operations: u32) {
         self.health.lock().fuse = Some(operations);
+    }
+
+    /// It only says so, and takes any write.
+    pub fn set_free_bytes(&self, bytes: u64) {
+        self.health.lock().free_bytes = Some(bytes);
     }
 
     pub fn has_failed(&self) -> bool {
@@ -156,7 +162,7 @@ impl Disk for SimDisk {
     }
 
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {
-        Ok(if self.has_failed() { 0 } else { 1 << 40 })
+        Ok(if self.has_failed() { 0 } else { self.health.lock().free_bytes.unwrap_or(1 << 40) })
     }
 
     /// Threads would make the order of syncs differ from run to run.

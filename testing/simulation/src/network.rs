@@ -144,6 +144,10 @@ impl DirectReads for Shortcut {
         self.network.0.lock().exports.insert(self.node, own);
     }
 
+    fn background_delay(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(400)
+    }
+
     fn reach(&self, peer: &str) -> Option<Exports> {
         let (State { exports, weather, .. }, peer) = (&*self.network.0.lock(), node_named(peer));
         exports

@@ -236,6 +236,7 @@ pub fn start(
         importer: importer.clone(),
         surveyor: surveyor.clone(),
         peers: peers.clone(),
+        trimmer: trimmer.clone(),
         write_bytes: tuning.batch_bytes as u64,
         name_wait: tuning.name_wait,
         attempts: Default::default(),

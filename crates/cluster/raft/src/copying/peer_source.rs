@@ -72,6 +72,9 @@ impl BlockSource for PeerSource {
     ) -> Result<Piece, SourceError> {
         let RemoteExport { peers, peer, caller, id, traffic, .. } = &*self.export;
         let wanted = self.wanted(name, bytes, held);
+        if let Some(reads) = &self.export.direct_reads {
+            tokio::time::sleep(reads.background_delay()).await;
+        }
         {
             let mut traffic = traffic.lock();
             traffic.awaited += 1;

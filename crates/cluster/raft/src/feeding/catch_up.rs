@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_log::format::EntryRecord;
+use bucketsync_recovery::end_after;
 use tokio::time::timeout;
 
 use crate::consensus::phase::Lifecycle;
@@ -32,7 +33,7 @@ impl VoterCatchUp {
         let mut others = named(&self.storage.log().membership()).voters();
         others.retain(|other| other != name && other != leader);
         for source in [leader].into_iter().chain(others.iter().map(String::as_str)) {
-            let has_grown = self.pull_from(name, source).await?;
+            let has_grown = self.has_room_for(source).await && self.pull_from(name, source).await?;
             self.peers.hang_up(source, TrafficClass::Copy);
             if has_grown {
                 tracing::info!(
@@ -44,6 +45,14 @@ impl VoterCatchUp {
             }
         }
         Ok(false)
+    }
+
+    async fn has_room_for(&self, source: &str) -> bool {
+        let call = self.peers.call(source, TrafficClass::Control, Request::Report { caller: None });
+        let Ok(Ok(Reply::Report { report, details, .. })) = timeout(PATIENCE, call).await else {
+            return true;
+        };
+        self.trimmer.can_catch_up(details.first..end_after(report.last), details.log_bytes).await
     }
 
     /// Goes on until it has all that the source had at first, or the source fails.

@@ -24,6 +24,7 @@ use crate::leases::Leases;
 use crate::log::Contents;
 use crate::membership::survey::{Answers, Reach, Surveyor};
 use crate::peer::{Peers, Pull, Pulled, Reply, Request, TrafficClass, unexpected_reply};
+use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
 use crate::tasks::until;
 
@@ -46,6 +47,7 @@ pub struct Replica {
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
     pub importer: Arc<Importer>,
+    pub trimmer: Arc<Trimmer>,
     pub surveyor: Arc<Surveyor>,
     pub peers: Arc<Peers>,
     /// Entries are written once they weigh this much.
@@ -98,7 +100,13 @@ impl Replica {
         let is_long =
             |peer: &Peer| answers.details[peer.name].log_bytes > self.importer.tuning.fill_from_bytes;
         let is_new = || log.range().end == 0 && self.storage.copies() == 0;
-        if !conform().await? || feeders().iter().all(|peer| is_new() && is_long(peer)) {
+        let has_room = async || match feeders().first() {
+            Some(peer) => {
+                self.trimmer.can_catch_up(peer.log.clone(), answers.details[peer.name].log_bytes).await
+            }
+            None => false,
+        };
+        if !conform().await? || feeders().iter().all(|peer| is_new() && is_long(peer)) || !has_room().await {
             // A copy takes long enough for the survey to go out of date.
             return self.copy(&name, &peers, leader.lineage.history()).await;
         }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -64,6 +65,11 @@ impl Sizes {
             replay: (machine_bytes / 4).clamp(replay_bytes / 8, replay_bytes),
         }
     }
+
+    /// What applying that much log at full speed takes for a while: the log itself, and garbage that merges have yet to free.
+    fn room_to_catch_up(self, missed_bytes: u64, machine_bytes: u64) -> u64 {
+        missed_bytes.min(self.retain + self.replay) + missed_bytes.min(machine_bytes / 2)
+    }
 }
 
 impl Trimmer {
@@ -86,6 +92,20 @@ impl Trimmer {
         while self.log.progress().first_on_disk.is_some_and(|first| first < end) {
             sleep(INTERVAL).await;
         }
+    }
+
+    /// Whether the disk has room to take what this node lacks of a peer's log. If not, it needs a copy, which can take the
+    /// place of its data.
+    pub async fn can_catch_up(&self, entries: Range<u64>, bytes: u64) -> bool {
+        let missed = entries.end.saturating_sub(self.log.range().end.max(entries.start));
+        let missed_bytes = bytes / entries.end.saturating_sub(entries.start).max(1) * missed;
+        let (log, machine, tuning) = (self.log.clone(), self.applier.machine(), self.tuning);
+        let has_room = move || {
+            let sizes = Sizes::of(&tuning, machine.disk_bytes(), log.contents());
+            Ok(missed_bytes <= sizes.retain
+                || sizes.room_to_catch_up(missed_bytes, machine.disk_bytes()) <= log.free_bytes()?)
+        };
+        missed == 0 || self.workers.run(has_room).await.unwrap_or(true)
     }
 
     /// For a voter that takes in entries outside Raft. Nothing else trims its log then.

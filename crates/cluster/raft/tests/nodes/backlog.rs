@@ -100,3 +100,25 @@ async fn a_copy_that_outlasts_the_log_is_taken_only_once() {
     nodes.agree().await;
     assert_eq!(nodes.at(1).status().snapshots_received, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_without_room_for_the_backlog_take_a_copy() {
+    let mut nodes = Nodes::new(3, 1).routed();
+    let disks = [(); 4].map(|()| bucketsync_sim_disk::SimDisk::default());
+    for (at, disk) in disks.iter().enumerate() {
+        nodes.nodes[at].list.size.set(1 << 20).unwrap();
+        nodes.nodes[at].log_dir = Some(disk.root());
+        nodes.start(at);
+    }
+    nodes.write(10).await;
+    nodes.agree().await;
+    let away = [nodes.by_role().await[1], 3];
+    for at in away {
+        nodes.shut_down(at).await;
+        disks[at].set_free_bytes(100 << 10);
+    }
+    write_far_past_the_log(&mut nodes).await;
+    away.into_iter().for_each(|at| nodes.start(at));
+    nodes.agree().await;
+    assert_eq!(away.map(|at| nodes.at(at).status().snapshots_received), [1, 1]);
+}

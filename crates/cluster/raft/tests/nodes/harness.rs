@@ -179,6 +179,8 @@ pub struct Node {
     pub list: Arc<List>,
     cluster: Option<Cluster>,
     routes: Option<Arc<Routes>>,
+    /// Holds the log of a routed node, in place of a real directory.
+    pub log_dir: Option<Dir>,
 }
 
 /// A stopped node's log and machine.
@@ -216,7 +218,14 @@ impl Nodes {
                 witness: witness.clone(),
                 ..Options::new(dir.path().join(listen.to_string()))
             };
-            Node { name: listen.to_string(), options, list: Arc::default(), cluster: None, routes: None }
+            Node {
+                name: listen.to_string(),
+                options,
+                list: Arc::default(),
+                cluster: None,
+                routes: None,
+                log_dir: None,
+            }
         };
         Self {
             nodes: addresses.into_iter().map(node).collect(),
@@ -256,7 +265,10 @@ impl Nodes {
             Some(routes) => {
                 let network = Routed(Tcp::bind(options.peering.as_ref().unwrap().listen).unwrap(), routes);
                 let workers = Arc::new(Threads(tokio::runtime::Handle::current()));
-                let (dir, seed) = (Dir::create(&options.dir).unwrap(), rand::random());
+                let (dir, seed) = (
+                    node.log_dir.clone().unwrap_or_else(|| Dir::create(&options.dir).unwrap()),
+                    rand::random(),
+                );
                 Cluster::start_on(
                     Host {
                         direct_reads: None,
