@@ -63,6 +63,13 @@ impl Host {
                 (&variable["valueFrom"]["fieldRef"], &variable["valueFrom"]["secretKeyRef"]);
             let value = if field["fieldPath"] == "metadata.name" {
                 name(pod).to_owned()
+            } else if let Some(label) =
+                field["fieldPath"].as_str().and_then(|it| it.strip_prefix("metadata.labels['"))
+            {
+                pod["metadata"]["labels"][label.trim_end_matches("']")]
+                    .as_str()
+                    .unwrap_or_default()
+                    .to_owned()
             } else if secret.is_object() {
                 match self.secret(text(&secret["name"]))?.remove(text(&secret["key"])) {
                     Some(value) => value,

@@ -19,6 +19,7 @@ mod service;
 mod status;
 mod strays;
 mod verify;
+mod zones;
 
 pub use deploy::DeployRequest;
 pub use handler::Problem;

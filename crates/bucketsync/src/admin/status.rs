@@ -145,6 +145,8 @@ pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<Statu
     let problems = problems(&own, source.as_ref(), &nodes);
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
+    let zones = nodes.iter().filter(|it| it.voter).map(|it| it.report.as_ref()?.cluster.zone.as_ref());
+    warnings.extend(super::zones::warning(&zones.collect::<Vec<_>>()));
     Json(Status { problems, warnings, own, source, nodes, history, buckets })
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bucketsync_cluster::Peering;
 use clap::Args;
 
@@ -48,6 +48,9 @@ pub struct Serve {
     /// This node's own name among its peers; a voter's is spelled as in --peers [default: found out, and stored]
     #[arg(long, value_name = "HOST:PORT", env = "BUCKETSYNC_ADVERTISE", requires = "peer_listen")]
     advertise: Option<String>,
+    /// Where this node is, so that data crosses between regions once and the lead stays near the source
+    #[arg(long, value_name = "REGION/ZONE", env = "BUCKETSYNC_ZONE")]
+    zone: Option<String>,
 }
 
 fn address(text: &str) -> Result<SocketAddr, String> {
@@ -57,6 +60,10 @@ fn address(text: &str) -> Result<SocketAddr, String> {
 
 impl Serve {
     pub fn run(self) -> Result<()> {
+        // A template gives an empty half where the machine lacks that label.
+        let zone = self.zone.as_deref().map(str::trim).filter(|zone| !zone.splitn(2, '/').any(str::is_empty));
+        let zone =
+            zone.map(|zone| zone.parse().map_err(|why| anyhow!("--zone {zone:?}: {why}"))).transpose()?;
         let loaded = self.config.load()?;
         let peering = self.peer_listen.map(|listen| {
             let variable = |name| std::env::var(name).ok().filter(|secret| !secret.is_empty());
@@ -67,6 +74,7 @@ impl Serve {
                 advertise: self.advertise.as_deref().map(|name| name.trim().to_owned()),
                 previous_secret: variable(PREVIOUS_SECRET_VARIABLE),
                 tls: loaded.config.peer_tls,
+                zone,
                 ..Peering::new(listen, peers, secret)
             })
         });

@@ -77,6 +77,7 @@ pub enum ArchiveOrder {
 pub enum Trial {
     ReachSource,
     KeepTime,
+    BeNearSource,
 }
 
 impl Question {

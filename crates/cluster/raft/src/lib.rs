@@ -47,6 +47,7 @@ mod supervisor;
 mod tasks;
 mod types;
 mod witness;
+mod zone;
 
 pub use archiving::{ArchiveStatus, Archiving, Rehearsal, rehearse_restore};
 pub use bucketsync_archive::Archive;
@@ -64,3 +65,4 @@ pub use peer::revision::REVISION;
 pub use service::Handler;
 pub use status::{FillStatus, Member, NodeStatus, Role};
 pub use witness::{MemoryWitness, Witness};
+pub use zone::Zone;

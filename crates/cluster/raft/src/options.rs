@@ -51,12 +51,21 @@ pub struct Peering {
     /// Encrypts peer traffic. Every node must agree. It needs no certificates: the secret
     /// authenticates each TLS session.
     pub tls: bool,
+    pub zone: Option<crate::Zone>,
 }
 
 impl Peering {
     /// With TLS, one secret and no advertised name.
     pub fn new(listen: SocketAddr, peers: Vec<String>, secret: impl Into<String>) -> Self {
-        Self { listen, advertise: None, peers, secret: secret.into(), previous_secret: None, tls: true }
+        Self {
+            listen,
+            advertise: None,
+            peers,
+            secret: secret.into(),
+            previous_secret: None,
+            tls: true,
+            zone: None,
+        }
     }
 }
 

@@ -122,8 +122,12 @@ pub fn start(
     let age = Age::open(log.clone(), sidecar(AGE_FILE), wall_clock.clone(), tuning.retain_time);
     let known_replicas = Arc::new(KnownReplicas::open(log.clone(), sidecar(KNOWN_REPLICAS_FILE)));
     let listen = network.as_ref().map(|network| network.local_addr());
-    let given =
-        Given { listen, advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()), seeds };
+    let given = Given {
+        listen,
+        advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()),
+        zone: options.peering.as_ref().and_then(|it| it.zone.clone()),
+        seeds,
+    };
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();

@@ -20,6 +20,8 @@ pub enum Role {
 pub struct NodeStatus {
     /// The `host:port` at which peers reach it, or `local` in a cluster of one.
     pub name: String,
+    #[serde(default)]
+    pub zone: Option<crate::Zone>,
     pub role: Role,
     pub term: u64,
     pub leader: Option<String>,

@@ -181,6 +181,7 @@ impl Supervisor {
 
     async fn run_raft(&self, voter: &Voter) -> io::Result<Exit> {
         self.lifecycle.wait_for((!voter.has_caught_up()).then(|| "its log to catch up".to_owned()));
+        let (zone, caught_up) = (self.identity.zone(), || self.lifecycle.wait_for(None));
         tokio::select! {
             biased;
             () = self.interruption() => Ok(Exit::Other),
@@ -192,7 +193,7 @@ impl Supervisor {
             observations = self.discovery.reason_to_leave(voter) => {
                 Ok(if observations.answers.survey.leader().is_some() { Exit::Other } else { Exit::Leaderless })
             }
-            never = election::take_part(voter, &self.peers, &self.tasks, || self.lifecycle.wait_for(None)) => match never {},
+            never = election::take_part(voter, &self.peers, &self.tasks, zone, caught_up) => match never {},
             Superseded = self.leadership.lead_when_elected(voter) => {
                 tracing::warn!("another cluster, or a later start of this one, now owns the source");
                 self.sync_state.set(false);

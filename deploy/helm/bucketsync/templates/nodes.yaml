@@ -73,6 +73,10 @@ spec:
           args: [serve]
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            # Kubernetes copies these labels from the machine since 1.35. Without them, the node has no zone.
+            - { name: POD_REGION, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/region']" } } }
+            - { name: POD_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+            - { name: BUCKETSYNC_ZONE, value: "$(POD_REGION)/$(POD_ZONE)" }
             - { name: POWERSYNC_CONFIG_PATH, value: /config/service.yaml }
             - { name: BUCKETSYNC_DATA_DIR, value: /data }
             - { name: BUCKETSYNC_LISTEN, value: "0.0.0.0:8080" }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_cluster::Role;
+use bucketsync_cluster::{Role, Zone};
 use bucketsync_ingest::{Phase, Status, is_torn_down};
 use bucketsync_postgres::{Replication, Source};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,11 @@ const LATE_MS: u64 = 2000;
 /// A node is short of processor time if it takes over twice as long as it should to wake from this many naps.
 const NAPS: u32 = 30;
 const NAP: Duration = Duration::from_millis(10);
+/// Zones of one region are under 2 ms apart, and regions rarely under 10.
+const NEAR: Duration = Duration::from_millis(5);
+const PINGS: u32 = 5;
+/// A leader that has voters in other regions looks this often whether it is near the source.
+const DISTANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// A node waits this long before it hands over again for the same fault, and twice as long each time. Voters with equal
 /// quotas of processor time would otherwise pass the lead round for as long as they are overloaded.
 const FIRST_REST: Duration = Duration::from_secs(10);
@@ -50,6 +55,20 @@ impl Trial {
                 timeout(CONNECT_LIMIT, connect).await.is_ok_and(|connected| connected.is_ok())
             }
             Self::KeepTime => blocking(keeps_time).await,
+            Self::BeNearSource => {
+                let is_near = async {
+                    let source = Source::connect(options).await.ok()?;
+                    for _ in 0..PINGS {
+                        let began = Instant::now();
+                        source.ping().await.ok()?;
+                        if began.elapsed() < NEAR {
+                            return Some(());
+                        }
+                    }
+                    None
+                };
+                timeout(CONNECT_LIMIT, is_near).await == Ok(Some(()))
+            }
         };
         let status = node.cluster.status();
         let is_ready_to_lead =
@@ -64,6 +83,7 @@ impl Trial {
         match status.phase {
             Phase::Connecting | Phase::Stopped => Some(Self::ReachSource),
             Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
+            Phase::Streaming if is_moving => Some(Self::BeNearSource),
             _ => None,
         }
     }
@@ -71,6 +91,7 @@ impl Trial {
     fn failure(self) -> &'static str {
         match self {
             Self::ReachSource => "this node cannot connect to the source and another voter can",
+            Self::BeNearSource => "this node is far from the source and another voter is near it",
             Self::KeepTime => {
                 "commits are late, and this node is short of processor time while another voter is not"
             }
@@ -88,12 +109,21 @@ fn keeps_time() -> bool {
 
 /// The other voters that pass a trial which this node fails.
 async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
+    let cluster = node.cluster.status();
+    let mut others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
+    if trial == Trial::BeNearSource {
+        let statuses = node.cluster.members().await.into_iter().filter_map(|member| member.status);
+        let far: Vec<_> =
+            statuses.filter(|it| Zone::are_far(it.zone.as_ref(), cluster.zone.as_ref())).collect();
+        others.retain(|voter| far.iter().any(|it| it.name == *voter));
+    }
+    if others.is_empty() {
+        return others;
+    }
     let own = trial.take(node).await;
     if own.passed {
         return Vec::new();
     }
-    let cluster = node.cluster.status();
-    let others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
     let outcomes = node.ask_each::<Outcome>(&others, Question::Trial(trial), TRIAL_LIMIT).await;
     let is_better = |it: &Outcome| it.passed && it.is_ready_to_lead && it.source == own.source;
     others
@@ -128,7 +158,9 @@ impl Rest {
 }
 
 pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
-    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 2]>::default());
+    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 3]>::default());
+    // The term in which no voter was last found to be nearer the source, and when.
+    let mut settled = None::<(u64, Instant)>;
     loop {
         sleep(CHECK_INTERVAL).await;
         let leader = node.cluster.leadership().borrow().clone();
@@ -138,16 +170,22 @@ pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
         let trial = Trial::suggested_by(&status, &earlier).filter(|&trial| rests[trial as usize].is_over());
         earlier = status;
         let Some(trial) = trial.filter(|_| node.cluster.status().voters.len() > 1) else { continue };
+        let is_settled =
+            settled.is_some_and(|(term, at)| term == leader.term() && at.elapsed() < DISTANCE_INTERVAL);
+        if trial == Trial::BeNearSource && (is_settled || node.cluster.status().zone.is_none()) {
+            continue;
+        }
         let (index, incarnation) = (node.machine.index.clone(), leader.incarnation());
         if blocking(move || is_torn_down(&index, incarnation)).await.unwrap_or(true) {
             continue;
         }
         let successors = better_voters(node, trial).await;
         if successors.is_empty() {
+            settled = (trial == Trial::BeNearSource).then(|| (leader.term(), Instant::now()));
             continue;
         }
         let rounds = if failed == Some(trial) { rounds + 1 } else { 1 };
-        if rounds < ROUNDS {
+        if rounds < ROUNDS && trial != Trial::BeNearSource {
             failures = (Some(trial), rounds);
         } else {
             warn!("{}, so it hands over the lead", trial.failure());

@@ -1,13 +1,16 @@
 //! A voter's part in replacing its leader. Raft's own timer knows only of heartbeats, so it is off, and the voter stands
 //! when `election_timeout` says so. None of this bears on safety.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bucketsync_recovery::State;
 use bucketsync_transport::failure_detector::SUSPICION;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::Zone;
 use crate::consensus::election_timeout::{Since, wait};
 use crate::consensus::voter::Voter;
 use crate::peer::{Peers, Reply, Request, TrafficClass};
@@ -16,9 +19,47 @@ use crate::tasks::Tasks;
 const CHECK: Duration = Duration::from_millis(25);
 /// A term whose leader has lasted this long has not failed.
 const LASTING: Duration = Duration::from_secs(2);
+const ZONE_INTERVAL: Duration = Duration::from_secs(2);
+/// Lets a voter in the last leader's region stand first, even from across an ocean. That is where the source is, and a new
+/// leader makes dozens of round trips to the source.
+const DEFERENCE: Duration = Duration::from_millis(400);
+
+/// This voter's zone, and those of the others.
+struct Zones<'a>(Option<&'a Zone>, Mutex<BTreeMap<String, Zone>>);
+
+impl Zones<'_> {
+    async fn learn(&self, voter: &Voter, peers: &Peers) -> Infallible {
+        while self.0.is_some() {
+            let others = voter.other_voters();
+            self.1.lock().retain(|name, _| others.contains(name));
+            for name in others {
+                let reply = peers.call(&name, TrafficClass::Control, Request::Report { caller: None }).await;
+                if let Ok(Reply::Report { details, .. }) = reply {
+                    self.1.lock().extend(details.zone.map(|zone| (name, zone)));
+                }
+            }
+            sleep(ZONE_INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
+    fn has_nearer_successor(&self, leader: &str) -> bool {
+        let zones = self.1.lock();
+        let is_near =
+            |(name, zone): (&String, _)| name != leader && !Zone::are_far(Some(zone), zones.get(leader));
+        Zone::are_far(self.0, zones.get(leader)) && zones.iter().any(is_near)
+    }
+}
 
 /// Calls `caught_up` once the voter may stand.
-pub async fn take_part(voter: &Voter, peers: &Peers, tasks: &Tasks, caught_up: impl FnOnce()) -> Infallible {
+pub async fn take_part(
+    voter: &Voter,
+    peers: &Peers,
+    tasks: &Tasks,
+    zone: Option<&Zone>,
+    caught_up: impl FnOnce(),
+) -> Infallible {
+    let zones = Zones(zone, Mutex::default());
     let stand = async {
         voter.caught_up().await;
         caught_up();
@@ -27,12 +68,13 @@ pub async fn take_part(voter: &Voter, peers: &Peers, tasks: &Tasks, caught_up: i
             let _ = voter.raft().trigger().elect(true).await;
             sleep(CHECK).await;
         }
-        stand_when_leaderless(voter, peers, tasks).await
+        stand_when_leaderless(voter, peers, tasks, &zones).await
     };
     tokio::select! {
         biased;
         never = check_on_leader(voter, peers) => never,
         never = stand => never,
+        never = zones.learn(voter, peers) => never,
     }
 }
 
@@ -67,7 +109,7 @@ async fn check_on_leader(voter: &Voter, peers: &Peers) -> Infallible {
     }
 }
 
-async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks) -> Infallible {
+async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks, zones: &Zones<'_>) -> Infallible {
     let detector = peers.detector();
     let draw = |since| {
         // The punctual voters are the ones that will elect.
@@ -107,7 +149,11 @@ async fn stand_when_leaderless(voter: &Voter, peers: &Peers, tasks: &Tasks) -> I
             sleep(SUSPICION.saturating_sub(age).max(CHECK)).await;
             continue;
         }
-        let (since, time) = *timer.get_or_insert_with(|| draw(Since::Loss));
+        let (since, time) = *timer.get_or_insert_with(|| {
+            let (since, time) = draw(Since::Loss);
+            let defers = voter.leader_watch().last_leader().is_some_and(|it| zones.has_nearer_successor(&it));
+            (since, if defers { time + DEFERENCE } else { time })
+        });
         let left = time.saturating_sub(detector.awake_since(since));
         if left.is_zero() {
             voter.end_lease().await;

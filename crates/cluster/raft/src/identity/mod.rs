@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::stored::Stored;
+use crate::Zone;
 use crate::host::Workers;
 
 /// A voter's name that leads here for this long is meant to, as it is longer than DNS is cached.
@@ -35,6 +36,7 @@ pub struct Given {
     /// `None` in a cluster of one.
     pub listen: Option<SocketAddr>,
     pub advertised: Option<String>,
+    pub zone: Option<Zone>,
     /// The first voters.
     pub seeds: BTreeSet<String>,
 }
@@ -110,6 +112,10 @@ impl NodeIdentity {
         let names = self.names.lock();
         let claim = self.claim(&names).filter(|_| !names.is_displaced);
         names.confirmed.as_ref().or(claim).or(names.guessed.as_ref()).cloned()
+    }
+
+    pub fn zone(&self) -> Option<&Zone> {
+        self.given.zone.as_ref()
     }
 
     /// What to call it in its status.

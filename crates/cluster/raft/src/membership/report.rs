@@ -100,6 +100,7 @@ impl Reporter {
             callers: self.callers(),
             downstream: self.feeder.downstream(),
             receivers: self.exporter.receivers(),
+            zone: status.zone.clone(),
             log_bytes: status.log_bytes,
             is_filling: status.fill.is_some(),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
@@ -123,6 +124,7 @@ impl Reporter {
         };
         NodeStatus {
             name: self.identity.label(),
+            zone: self.identity.zone().cloned(),
             role,
             term,
             leader: self.lifecycle.leader_name(),

@@ -192,6 +192,8 @@ pub struct Details {
     /// The nodes to which it is sending copies.
     #[serde(default)]
     pub receivers: Vec<String>,
+    #[serde(default)]
+    pub zone: Option<crate::Zone>,
     /// The size of its log and backlog.
     #[serde(default)]
     pub log_bytes: u64,

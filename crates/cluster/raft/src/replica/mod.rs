@@ -1,7 +1,8 @@
 //! Life as a read replica: outside Raft, pulling committed entries from one peer.
 //!
 //! Replicas form a tree below the voters that do not lead, so the leader's link carries the log only to
-//! the other voters. A replica that loses its feeder starts again from a survey.
+//! the other voters. A replica that loses its feeder starts again from a survey. In a region without voters, one
+//! replica is fed from afar, and the others through it.
 
 mod peer_selection;
 
@@ -41,6 +42,8 @@ const SURVEYS_FOR_ROOM: u32 = 4;
 const LATE: Duration = Duration::from_millis(400);
 /// For how long a feeder that was late is avoided.
 const SHUN_TIME: Duration = Duration::from_secs(30);
+/// How long a replica waits for another to bring a copy into their region.
+const FORERUNNER_TIME: Duration = Duration::from_secs(8);
 
 pub struct Replica {
     pub identity: Arc<NodeIdentity>,
@@ -64,6 +67,8 @@ pub struct FeederAttempts {
     late_feeders: Leases<()>,
     /// When the node first doubted that it is meant to be a replica.
     doubted_at: OnceLock<Instant>,
+    /// When it first had only far nodes to copy, since it was last fed.
+    deferred_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Replica {
@@ -92,7 +97,7 @@ impl Replica {
         let (log, incarnation) = (self.storage.log(), leader.lineage.incarnation().unwrap_or_default());
         self.lifecycle.enter(Phase::Preparing(None));
 
-        let peers = peer_selection::peers(&name, answers, incarnation);
+        let peers = peer_selection::peers(&name, self.identity.zone(), answers, incarnation);
         let conform = || self.storage.conform(&leader.lineage, Contents::SharedOnly);
         let late = self.attempts.late_feeders.names();
         let feeders = || peer_selection::feeders(&name, &peers, log.range().end, &late);
@@ -108,7 +113,7 @@ impl Replica {
         };
         if !conform().await? || feeders().iter().all(|peer| is_new() && is_long(peer)) || !has_room().await {
             // A copy takes long enough for the survey to go out of date.
-            return self.copy(&name, &peers, leader.lineage.history()).await;
+            return self.copy(&name, answers, &peers, leader.lineage.history()).await;
         }
         log.commit(log.range().end);
 
@@ -123,6 +128,7 @@ impl Replica {
             for &Peer { name: feeder, .. } in &feeders {
                 let Ok(first) = self.call(feeder, pull(even_if_full)).await else { continue };
                 self.attempts.refusals.store(0, Relaxed);
+                *self.attempts.deferred_at.lock() = None;
                 self.lifecycle.wait_for(None);
                 tokio::select! {
                     biased;
@@ -168,11 +174,29 @@ impl Replica {
         }
     }
 
-    async fn copy(&self, name: &str, peers: &[Peer<'_>], history: Option<u64>) -> io::Result<()> {
+    async fn copy(
+        &self,
+        name: &str,
+        answers: &Answers,
+        peers: &[Peer<'_>],
+        history: Option<u64>,
+    ) -> io::Result<()> {
         let sources = peer_selection::sources(name, peers, &self.importer.backoff.shunned());
         if sources.is_empty() {
             self.lifecycle.wait_for("a peer with room to send a copy of the data".to_owned());
             sleep(4 * RETRY).await;
+        }
+        if sources.first().is_some_and(|source| source.is_far) {
+            let waited = self.attempts.deferred_at.lock().get_or_insert_with(Instant::now).elapsed();
+            // Replicas that start together need a moment to show in each other's surveys.
+            let is_second = waited < CHECK_IN / 2
+                || peers.iter().any(|peer| !peer.is_far && peer.is_stalled)
+                || peer_selection::forerunner(name, self.identity.zone(), answers).is_some();
+            if is_second && waited < FORERUNNER_TIME {
+                self.lifecycle.wait_for("another replica to bring the data to this region".to_owned());
+                sleep(4 * RETRY).await;
+                return Ok(());
+            }
         }
         for source in sources {
             let outcome = self
@@ -221,10 +245,11 @@ impl Replica {
         }
     }
 
-    /// Resolves when the leader has made this node a member, or to a better feeder if the present one leads or is
+    /// Resolves when the leader has made this node a member, or to a better feeder if the present one leads, is far or is
     /// late. Asking also keeps this node known to the voters.
     async fn reason_to_move(&self, pull: &Pull, feeder: &str) -> Option<String> {
-        let mut was_late = false;
+        // Only a survey of everyone shows the feeder's region.
+        let (mut was_late, mut may_be_far) = (false, self.identity.zone().is_some());
         loop {
             let began = Instant::now();
             let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
@@ -241,8 +266,8 @@ impl Replica {
                 let arrived = until(&mut log, |log| (log.committed >= end).then_some(()));
                 let is_late = timeout(LATE, arrived).await.is_err();
                 let awaited = (std::mem::replace(&mut was_late, is_late) && is_late).then_some(end);
-                if (leader_name == feeder || awaited.is_some())
-                    && let Some(better) = self.better_feeder(pull, feeder, awaited).await
+                if (leader_name == feeder || awaited.is_some() || may_be_far)
+                    && let Some(better) = self.better_feeder(pull, feeder, awaited, &mut may_be_far).await
                 {
                     if awaited.is_some() {
                         tracing::info!(feeder, "leaving a feeder that is late");
@@ -256,21 +281,36 @@ impl Replica {
     }
 
     /// If this node has `awaited` that end of the log for too long, the fault must be seen to lie with the feeder.
-    async fn better_feeder(&self, pull: &Pull, feeder: &str, awaited: Option<u64>) -> Option<String> {
+    async fn better_feeder(
+        &self,
+        pull: &Pull,
+        feeder: &str,
+        awaited: Option<u64>,
+        is_far: &mut bool,
+    ) -> Option<String> {
         let (name, incarnation) = (&pull.caller, pull.incarnation);
         let answers = self.surveyor.survey(Reach::Everyone).await;
-        let (peers, detector) = (peer_selection::peers(name, &answers, incarnation), self.peers.detector());
+        let (peers, detector) =
+            (peer_selection::peers(name, self.identity.zone(), &answers, incarnation), self.peers.detector());
         let mut late: BTreeSet<_> = self.attempts.late_feeders.names();
         late.extend(awaited.map(|_| feeder.to_owned()));
-        let feeder_end = peers.iter().find(|peer| peer.name == feeder).map_or(0, |peer| peer.log.end);
+        let present = peers.iter().find(|peer| peer.name == feeder);
+        *is_far = present.map_or(*is_far, |peer| peer.is_far);
+        let feeder_end = present.map_or(0, |peer| peer.log.end);
         let is_prompter = |peer: &Peer, end| {
             peer.log.end >= end
                 && (feeder_end < end
                     || detector.lateness(feeder) > LATE / 2 + 2 * detector.lateness(peer.name))
         };
         let others = peer_selection::feeders(name, &peers, self.storage.log().range().end, &late);
-        let is_better =
-            |peer: &&Peer| peer.is_good_feeder(&late) && awaited.is_none_or(|end| is_prompter(peer, end));
+        let is_better = |peer: &&Peer| match awaited {
+            Some(end) => peer.is_good_feeder(&late) && is_prompter(peer, end),
+            None if *is_far && peer.saves_a_crossing(name, &late) => true,
+            None => {
+                present.is_some_and(|it| it.is_leader && it.is_far == peer.is_far)
+                    && peer.is_good_feeder(&late)
+            }
+        };
         others.iter().find(is_better).map(|peer| peer.name.to_owned())
     }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_recovery::State;
+use bucketsync_recovery::{Report, State};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Zone;
 use crate::copying::MAX_COPIES;
 use crate::feeding::feeder::FAN_OUT;
 use crate::membership::survey::Answers;
@@ -20,6 +21,10 @@ pub struct Peer<'a> {
     pub is_filling: bool,
     /// The nodes through which it is fed.
     pub path: &'a [String],
+    /// It is in another region.
+    pub is_far: bool,
+    /// The replica through which its feed enters this node's region, unless the feed begins there.
+    pub gateway: Option<&'a str>,
     /// The entries in its log.
     pub log: std::ops::Range<u64>,
     /// How many others it feeds, and how many it sends copies to.
@@ -28,19 +33,23 @@ pub struct Peer<'a> {
 }
 
 /// The nodes of that incarnation that could be of use to the replica `own`.
-pub fn peers<'a>(own: &str, answers: &'a Answers, incarnation: u64) -> Vec<Peer<'a>> {
+pub fn peers<'a>(own: &str, zone: Option<&Zone>, answers: &'a Answers, incarnation: u64) -> Vec<Peer<'a>> {
+    let is_far = |name: &String| is_far(zone, answers, name);
     let others = |names: &[String]| names.iter().filter(|name| *name != own).count();
     let mut peers = Vec::new();
     for (name, report) in answers.survey.reports.iter().filter(|(_, it)| it.process != answers.own.process) {
         let details = &answers.details[name];
         let path = details.path.as_deref().filter(|_| report.lineage.incarnation() == Some(incarnation));
         if let Some(path) = path.filter(|path| others(path) == path.len()) {
+            let mut steps = [name].into_iter().chain(path).zip(path);
             peers.push(Peer {
                 name,
                 is_leader: matches!(report.state, State::Voting { is_leader: true, .. }),
                 is_stalled: !details.is_in_sync,
                 is_filling: details.is_filling,
                 path,
+                is_far: is_far(name),
+                gateway: steps.find(|(_, feeder)| is_far(feeder)).map(|(fed, _)| fed.as_str()),
                 log: details.first..report.last.map_or(0, |last| last.index + 1),
                 feeds: others(&details.downstream),
                 copies: others(&details.receivers),
@@ -50,15 +59,33 @@ pub fn peers<'a>(own: &str, answers: &'a Answers, incarnation: u64) -> Vec<Peer<
     peers
 }
 
+pub fn is_far(zone: Option<&Zone>, answers: &Answers, name: &str) -> bool {
+    Zone::are_far(zone, answers.details.get(name).and_then(|details| details.zone.as_ref()))
+}
+
+/// A replica of this region that is starting too, and whose turn to fetch a copy from afar comes first.
+pub fn forerunner<'a>(own: &str, zone: Option<&Zone>, answers: &'a Answers) -> Option<&'a String> {
+    let has_begun = |name| answers.details.values().any(|details| details.receivers.contains(name));
+    let is_starting = |(name, report): &(&String, &Report)| {
+        matches!(report.state, State::Recovering { .. } | State::Preparing(None))
+            && report.process != answers.own.process
+            && !is_far(zone, answers, name)
+    };
+    let mut starting = answers.survey.reports.iter().filter(is_starting).map(|(name, _)| name);
+    starting.find(|name| name.as_str() < own || has_begun(*name))
+}
+
 /// An order of each replica's own. It lasts, so a copy that a restart has cut goes on from the same peer.
 fn preference(own: &str, peer: &Peer) -> u64 {
     xxh3_64(format!("{own} {}", peer.name).as_bytes())
 }
 
 /// The nodes with room to send a copy, best first. The leader is spared while any other has the data, unless those are
-/// stalled or `shunned`.
+/// stalled or `shunned`. So are all nodes of other regions.
 pub fn sources<'a>(own: &str, peers: &[Peer<'a>], shunned: &BTreeSet<String>) -> Vec<Peer<'a>> {
     let is_doubtful = |peer: &Peer| peer.is_stalled || shunned.contains(peer.name);
+    let has_near_peer = peers.iter().any(|peer| !peer.is_far && !is_doubtful(peer));
+    let peers: Vec<_> = peers.iter().filter(|peer| !(peer.is_far && has_near_peer)).cloned().collect();
     let spares_leader = peers.iter().any(|peer| !peer.is_filling && !peer.is_leader && !is_doubtful(peer));
     let has_sound_peer = peers.iter().any(|peer| !peer.is_filling && !is_doubtful(peer));
     let is_fit = |peer: &&Peer| {
@@ -82,15 +109,32 @@ impl Peer<'_> {
     pub fn is_good_feeder(&self, late: &BTreeSet<String>) -> bool {
         self.feeds < FAN_OUT && !self.is_leader && !self.is_fed_through(late)
     }
+
+    /// Whether the replica `own`, which is fed from afar, should move to it. Of two gateways the first by name stays, so
+    /// they never move to each other.
+    pub fn saves_a_crossing(&self, own: &str, late: &BTreeSet<String>) -> bool {
+        !self.is_far
+            && !self.is_stalled
+            && self.feeds < FAN_OUT
+            && !self.is_fed_through(late)
+            && self.gateway < Some(own)
+    }
 }
 
-/// The nodes whose logs have the entry `next`, best first: with room, not the leader, not late, and near a voter.
+/// The nodes whose logs have the entry `next`, best first: in this region, with room, not the leader, not late, and near a voter.
 pub fn feeders<'a>(own: &str, peers: &[Peer<'a>], next: u64, late: &BTreeSet<String>) -> Vec<Peer<'a>> {
     let can_feed = |peer: &&Peer| peer.log.start <= next;
     let mut feeders: Vec<_> = peers.iter().filter(can_feed).cloned().collect();
     feeders.sort_by_key(|peer| {
         let depth = peer.path.len();
-        (peer.feeds >= FAN_OUT, peer.is_leader, peer.is_fed_through(late), depth, preference(own, peer))
+        (
+            peer.is_far,
+            peer.feeds >= FAN_OUT,
+            peer.is_leader,
+            peer.is_fed_through(late),
+            depth,
+            preference(own, peer),
+        )
     });
     feeders
 }
@@ -127,6 +171,18 @@ mod tests {
         let shunned = ["f".to_owned()].into();
         assert_eq!(names(sources("me", &all, &shunned)), "l");
         assert_eq!(names(sources("me", &all[..2], &shunned)), "fs");
+    }
+
+    #[test]
+    fn nothing_crosses_between_regions_that_is_to_be_had_in_this_one() {
+        let (far, none) = (Peer { is_far: true, ..whole("f") }, BTreeSet::new());
+        let gateway = Peer { is_filling: true, gateway: Some("g"), ..whole("g") };
+        let beside = |near| [far.clone(), near];
+        assert_eq!(names(sources("me", &beside(gateway.clone()), &none)), "g");
+        assert_eq!(names(sources("me", &beside(Peer { copies: MAX_COPIES, ..whole("b") }), &none)), "");
+        assert_eq!(names(sources("me", &beside(Peer { is_stalled: true, ..whole("s") }), &none)), "f");
+        assert_eq!(names(feeders("me", &beside(Peer { is_leader: true, ..whole("l") }), 15, &none)), "lf");
+        assert_eq!(["a", "z"].map(|own| gateway.saves_a_crossing(own, &none)), [false, true]);
     }
 
     #[test]

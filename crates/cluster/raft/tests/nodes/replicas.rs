@@ -77,3 +77,28 @@ async fn a_replica_leaves_a_feeder_that_hangs_even_if_only_the_leader_is_left() 
     nodes.write(5).await;
     nodes.agree().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_enters_a_far_region_once_even_after_its_gateway_has_died() {
+    let mut nodes = Nodes::new(3, 4);
+    for at in 0..7 {
+        nodes.peering(at).zone = Some(if at < 3 { "near/a" } else { "far/a" }.parse().unwrap());
+    }
+    (0..3).for_each(|at| nodes.start(at));
+    nodes.write_past_the_log().await;
+    let mut far = vec![3, 4, 5, 6];
+    far.iter().for_each(|&at| nodes.start(at));
+    for _ in 0..2 {
+        nodes.write(20).await;
+        nodes.agree().await;
+        let sole_gateway = || {
+            let feeders = far.iter().map(|&at| Some((at, nodes.at(at).status().upstream?)));
+            let mut feeders: Vec<_> = feeders.collect::<Option<_>>()?;
+            feeders.retain(|(_, feeder)| far.iter().all(|&at| nodes.nodes[at].name != *feeder));
+            (feeders.len() == 1).then(|| feeders[0].0)
+        };
+        let gateway = eventually("one gateway", sole_gateway).await;
+        nodes.kill(gateway).await;
+        far.retain(|&at| at != gateway);
+    }
+}

@@ -65,6 +65,10 @@ impl LeaderWatch {
         self.last_contact.lock().map_or(Duration::MAX, |at| self.detector.awake_since(at))
     }
 
+    pub fn last_leader(&self) -> Option<String> {
+        self.heartbeat.lock().as_ref().map(|it| it.leader.clone())
+    }
+
     pub fn last_heartbeat_at(&self) -> Option<Instant> {
         self.heartbeat.lock().as_ref().map(|it| it.at)
     }
