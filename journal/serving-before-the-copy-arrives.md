@@ -54,6 +54,16 @@ with the background.
 
 ## Numbers
 
+Release builds on a quiet 32-core machine, alternately, three times each. One voter copied 8 million rows of 128 hex digits, in buckets of 200, which made
+a store of 1.37 GB. A replica then started on the same machine, with no load, and one tablet's rows were compared with the source.
+
+| Seconds from the replica's start | fd7b372 | 89a74c69 |
+| --- | --- | --- |
+| The first verified tablet | 9.47, 7.65, 7.54 | 0.25, 0.23, 0.27 |
+| The transfer alone | 4.11, 1.42, 1.49 | 1.97, 1.75, 2.29 |
+
+So a fill moves bytes about a quarter more slowly than a whole copy's best, at 600 to 790 MB/s. That is still five times a default cloud volume.
+
 A debug build on a busy machine, a store of 162 MB and a link of 16 Mbit/s: the first tablet was verified 2 s after the replica started. The link alone needs
 81 s for that store.
 

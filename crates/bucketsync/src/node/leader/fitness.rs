@@ -83,7 +83,11 @@ impl Trial {
         match status.phase {
             Phase::Connecting | Phase::Stopped => Some(Self::ReachSource),
             Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
-            Phase::Streaming if is_moving => Some(Self::BeNearSource),
+            Phase::Streaming
+                if status.copy.is_none() && status.staleness_ms.is_some_and(|ms| ms <= LATE_MS) =>
+            {
+                Some(Self::BeNearSource)
+            }
             _ => None,
         }
     }
