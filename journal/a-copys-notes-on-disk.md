@@ -26,6 +26,14 @@ of tables with no key and its earlier records of joined rows. They are scratch m
 The files name deleted rows, and for a table with no key hold them whole. So while there are any, ingest reports leftovers and `erase`
 waits. The simulation and the tests against Postgres shrink the memory to a few rows, so that their copies use the files.
 
+## Measured
+
+A proxy slowed the copy of 4.2 million rows while every one of them was updated, on four cores of a busy machine, once. An unrelated tablet
+waited at most 0.9 s during a deploy and 0.6 s during `verify`. With as many writes to a million rows it waited 0.6 s.
+
+On a quiet machine, with 5 million rows and 25,000 changes a second, the wait was 0.06 to 0.11 s both before and after, in three alternating
+runs. Those copies are too short to reach the old limit, so they show only that the files cost nothing noticeable.
+
 ## What is left
 
 Filters and fences of the scratch index take 2 to 4 bytes of memory for each noted key, against 20 before.

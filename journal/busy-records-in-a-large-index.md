@@ -20,6 +20,23 @@ row once, displaces only the last quarter. A row whose updates never change its 
 
 An index that fits is still [cached whole](the-row-index-in-memory.md), since that also covers the first change to an idle row.
 
+## Measured
+
+The `hot_rows` example counts every read call of the lookups, as if there were no page cache. The cache is a tenth of the index, and 2% of the changes
+go to any row at all, so the floor is 19. Reads for 1,000 changes, one run each:
+
+| | 4 million rows, before | After | 10 million, before | After |
+| --- | --- | --- | --- | --- |
+| A follower takes over, after 4 writes of each busy row | 301 | 132 | 184 | 138 |
+| After 10 | 203 | 22 | 265 | 24 |
+| After a restart and its warm-up | 179 | 53 | 171 | 54 |
+| MB read to open the index | 11 | 6 | 31 | 16 |
+
+We had guessed nearly 1,000 for the old cache. It did far better, probably because lookups reach the newest runs first, and those are dense in busy rows.
+
+The first line misses the target. The first copy had filled every set with idle rows, and a busy one has to be written twice in a short time to get past them.
+A restart just after a merge of all runs is cold, since nothing then says which rows are busy. No disk was throttled, and merges' reads are not counted.
+
 ## Filters and fences
 
 They took 2.7 to 3.7 bytes a key, which is 3 GB for a billion rows, and all of it is read at the start. Blocks now grow from 1 to 8 kB, and

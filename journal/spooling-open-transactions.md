@@ -34,3 +34,22 @@ printed in a transaction that may yet abort. A transaction that outgrows the spo
 Postgres sends a piece when its buffer passes `logical_decoding_work_mem`, and other commits wait behind that piece. The default of 64 MB is
 about half a second, so our session sets 8 MB. All of ingest's tests against Postgres run with 64 kB, the least, so that migrations, crashes and
 changes of leader meet the spool. The simulation's source is above this layer, and does not exercise it.
+
+## Measured
+
+`cargo bench -p bucketsync --bench scale -- commit 1000000 4`, alternating with 61f21cf5 on a quiet machine. The longest wait of another tablet:
+
+| | Before, s | After, s |
+| --- | --- | --- |
+| An insert | 3.96, 4.14, 3.91 | 2.08, 2.26, 2.21 |
+| An update | 3.72, 4.09, 3.81 | 2.85, 3.04, 2.46 |
+
+We had expected 1.6 s, from a first copy's 6.3 µs a row. A commit costs more than that, and the node's four cores are now the limit. An update's
+microseconds a row, by one profile on a busy machine:
+
+| Workers, with their lookups | The store's flush | Ordered stage | The log, mostly zstd | Merges | Stream and spool | Applying | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.9 | 2.6 | 1.1 | 1.1 | 1.0 | 0.6 | 0.5 | 10.0 |
+
+So the floor is 2.5 s until work is moved out of the wait. The next levers are compressing less in a flush that applying waits for (1.6 µs),
+putting off merges (1.0), and evaluating before the commit (up to 1.5).
