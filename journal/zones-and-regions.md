@@ -18,7 +18,8 @@ beforehand: a replica waits up to 8 s for one of its region that has an earlier 
 ## The lead
 
 No setting says where Postgres is, and a failover can move it. So the leader times a query, and asks the voters of other regions to do the same. It is one more of the
-leader's trials. The first version ran it only while checkpoints were advancing, and on an idle source the lead then stayed where it was.
+leader's trials. It moved the lead 2 s after the near voter had returned, in one run. At first it seemed not to work, and we blamed the idle source.
+The cause was our setup: its voters named Postgres by different addresses, and the lead never passes between those.
 
 ## Commits after a leader's death: the target of 2 s is missed
 
@@ -26,8 +27,8 @@ Three voters were put 80 ms apart by proxies, with Postgres beside one. This was
 
 | The new leader | Until a commit reaches a tablet |
 | --- | --- |
-| Beside Postgres | 1.7 s, in one run |
-| 80 ms from it | 4.8 to 5.7 s, in five runs |
+| Beside Postgres | 1.2 to 3.0 s, in four runs |
+| 80 ms from it | 4.8 to 7.5 s, in nine runs |
 
 The election took 0.8 s. The rest is about 50 round trips to Postgres, one after another:
 
