@@ -191,6 +191,17 @@ fn constant_interval(value: &Scalar) -> Option<Interval> {
     }
 }
 
+fn is_length(value: &Scalar) -> bool {
+    is_interval(value) || constant_interval(value).is_some()
+}
+
+/// Whether a subtraction that is compared with `other` is of two times, and not of a time and a length.
+fn is_difference(sides: &[Scalar], other: &Scalar) -> bool {
+    let counts_days = as_number(other).is_some() && is_time(&sides[0]);
+    let is_shift = is_time(other) || is_length(&sides[1]) || as_number(&sides[1]).is_some();
+    !is_shift && (is_length(other) || counts_days || is_time(&sides[1]))
+}
+
 /// How many steps lead from `now()` to it, if it is such a chain.
 fn steps_from_clock(value: &Scalar) -> Option<usize> {
     match value {
@@ -482,7 +493,6 @@ impl Lowerer<'_, '_, '_> {
         if rank(&b) > rank(&a) {
             return self.compare_times(b, mirrored(operator), a);
         }
-        let is_length = is_interval(&b) || constant_interval(&b).is_some();
         let (is_running, b) = (a.is_running(), self.copied(b, &UNPLACED)?);
         match a {
             Expr::Call(F::Coalesce, mut choices) if is_running => {
@@ -506,12 +516,8 @@ impl Lowerer<'_, '_, '_> {
                 None => refuse("the clock is on both sides of this comparison", COMPARE_IT),
             },
             // `now() - at < interval '1 day'`, and `due - current_date <= 7`.
-            Expr::Call(F::TimeSubtract | F::Subtract, mut sides)
-                if is_length
-                    || as_number(&b).is_some() && sides.iter().any(is_time)
-                    || is_time(&sides[1]) =>
-            {
-                let length = if is_length { self.time_call(F::IntervalLength, [b])? } else { b };
+            Expr::Call(F::TimeSubtract | F::Subtract, mut sides) if is_difference(&sides, &b) => {
+                let length = if is_length(&b) { self.time_call(F::IntervalLength, [b])? } else { b };
                 let (start, end) = (sides.remove(1), sides.remove(0));
                 let (end, start) = match end.is_running() {
                     true => (self.time_call(F::TimeSubtract, [end, length])?, start),

@@ -2,6 +2,9 @@
 
 use bucketsync_model::{Period, Value};
 use bucketsync_rules::{Limits, Plan, Scratch, UNKNOWN_ROW};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
 use crate::world::{World, compile, stream, user};
@@ -117,6 +120,57 @@ fn a_denial_whose_row_changes_too_often_holds() {
     let error = bound.evaluate_for_all_time(&[Value::Text(days.into())], &[], &mut Scratch::default(), keep);
     assert!(error.unwrap_err().reason.contains("over 256 times"));
     assert_eq!(last, Some((i64::MAX, UNKNOWN_ROW.into())));
+}
+
+/// Fills each `?` with some form of time, whether or not the types fit.
+fn fill(form: &str, depth: u32, random: &mut StdRng) -> String {
+    const LEAVES: &str = "now();now();current_date;docs.at;docs.at;docs.site;g.until;interval '1 mon';'2 days';7;NULL;\
+                          'infinity';auth.parameter('ends')";
+    const CALLS: &str = "(? + ?);(? - ?);(? - ?);(? * ?);(?)::date;(?)::interval;coalesce(?, ?);date_trunc('week', ?);\
+                         CASE WHEN ? < ? THEN ? END;extract(epoch FROM ?);to_timestamp(?);(? AT TIME ZONE 'Europe/Berlin')";
+    let mut parts = form.split('?');
+    let mut text = parts.next().unwrap().to_owned();
+    for part in parts {
+        let forms = if random.random_range(0..=depth) == 0 { LEAVES } else { CALLS };
+        let operand = fill(forms.split(';').choose(random).unwrap(), depth.saturating_sub(1), random);
+        text.extend([&operand, part]);
+    }
+    text
+}
+
+#[test]
+fn any_mix_of_times_is_refused_for_a_reason_or_runs() {
+    let (random, mut accepted) = (&mut StdRng::seed_from_u64(1), 0);
+    for _ in 0..2000 {
+        let test = fill(
+            " ? < ?; ? = ?;NOT ? BETWEEN ? AND ?; ? IN (?, ?)".split(';').choose(random).unwrap(),
+            2,
+            random,
+        );
+        let negation = if random.random() { "NOT" } else { "" };
+        let query =
+            format!("SELECT * FROM docs WHERE {negation} EXISTS (SELECT 1 FROM grants g WHERE {test})");
+        match Plan::compile(&stream(&query)) {
+            Ok(plan) => {
+                let mut world = World::new(plan);
+                world.scratch = Scratch::at(150 * SECOND);
+                world.fill(tables());
+                assert!(
+                    world.errors.iter().all(|it| !it.reason.contains("clock")),
+                    "{query}: {:?}",
+                    world.errors
+                );
+                let mut querier = world.querier(&json!({"claims": {"ends": 1e300}}));
+                querier.set_time(i64::MAX);
+                querier.reach(&world.plan, Limits::default(), world.lookup()).unwrap();
+                accepted += 1;
+            }
+            Err(errors) => {
+                assert!(!["deep", "large"].iter().any(|it| errors.0[0].message.contains(it)), "{query}")
+            }
+        }
+    }
+    assert!(accepted > 100, "{accepted}");
 }
 
 #[test]
