@@ -27,6 +27,10 @@ pub(super) struct Backlog {
     timed: Option<Search>,
     /// No row is due before this, but for those of `timed`.
     next_due: i64,
+    /// With their times, all the rows that are due before the `horizon`, and perhaps others. On a busy table some row is due at
+    /// every commit, and a scan for each would cost far more than the commit.
+    upcoming: BTreeSet<(i64, Key)>,
+    horizon: i64,
     /// Whether the last entry listed any link.
     is_stored: bool,
 }
@@ -65,6 +69,8 @@ impl Backlog {
             unserved: Queue::default(),
             timed: None,
             next_due: 1,
+            upcoming: BTreeSet::new(),
+            horizon: 0,
             is_stored: !bytes.is_empty(),
         })
     }
@@ -80,8 +86,12 @@ impl Backlog {
         if is_active { &mut self.urgent } else { &mut self.unserved }.waiting.insert(link);
     }
 
-    pub fn note_due(&mut self, time: i64) {
+    pub fn note_due(&mut self, time: i64, row: Key) {
         self.next_due = self.next_due.min(time);
+        if time < self.horizon && self.upcoming.insert((time, row)) && self.upcoming.len() > 4 * ROWS_AT_ONCE
+        {
+            self.horizon = self.upcoming.pop_last().map_or(0, |(time, _)| time.min(self.horizon));
+        }
     }
 
     pub fn delays_checkpoint(&self, clock: i64) -> bool {
@@ -149,15 +159,7 @@ impl Writer {
     fn place_due_rows(&mut self) -> Result<bool> {
         while self.backlog.has_due_rows(self.progress.clock) {
             if self.backlog.timed.is_none() {
-                let (due, mut later) = (Key::due_in(self.backlog.next_due..=self.progress.clock), None);
-                let mut rest = Some(due.end().next()..=*Key::due_in(0..=i64::MAX).end());
-                while let Some(keys) = rest.filter(|_| later.is_none()) {
-                    let found;
-                    (found, rest) = self.overlay.scan(keys, ROWS_AT_ONCE / 32)?;
-                    later = found.first().map(|(key, _)| key.due_time());
-                }
-                self.backlog.next_due = later.unwrap_or(i64::MAX);
-                self.backlog.timed = Some(Search { found: Vec::new(), rest: Some(due) });
+                self.backlog.timed = Some(self.find_due_rows()?);
             }
             if !self.search(|backlog| backlog.timed.as_mut().expect("it has begun"))? {
                 return Ok(false);
@@ -165,6 +167,21 @@ impl Writer {
             self.backlog.timed = None;
         }
         Ok(true)
+    }
+
+    fn find_due_rows(&mut self) -> Result<Search> {
+        let (clock, Backlog { upcoming, horizon, next_due, .. }) = (self.progress.clock, &mut self.backlog);
+        let rest = (*horizon <= clock).then(|| Key::due_in(*next_due..=clock));
+        if rest.is_some() {
+            let (later, unread) = self.overlay.scan(Key::due_in(clock + 1..=i64::MAX), ROWS_AT_ONCE)?;
+            let later = later.iter().map(|(key, row)| Ok((key.due_time(), Key::read(&mut Reader(row))?)));
+            *upcoming = later.collect::<Result<_>>()?;
+            *horizon = unread.map_or(i64::MAX, |keys| keys.start().due_time());
+        }
+        let due = upcoming.extract_if(..=(clock, *Key::ALL.end()), |_| true);
+        let found = due.map(|(_, row)| row).collect();
+        *next_due = upcoming.first().map_or(*horizon, |(time, _)| *time.min(horizon));
+        Ok(Search { found, rest })
     }
 
     /// A row stays in the search until it is written, since a session may end at any error.

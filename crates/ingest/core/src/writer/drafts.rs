@@ -248,7 +248,7 @@ impl Writer {
                 Mark::Due(time) => {
                     self.overlay.put(row.due(seed, time), entry);
                     if is {
-                        self.backlog.note_due(time);
+                        self.backlog.note_due(time, row);
                     }
                 }
             }

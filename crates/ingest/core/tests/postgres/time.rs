@@ -81,6 +81,23 @@ async fn many_rows_cross_one_edge_in_one_checkpoint_whoever_leads() {
 }
 
 #[tokio::test]
+async fn rows_that_leave_one_after_another_do_so_in_order() {
+    let rig = Rig::start(POSTS, &config()).await;
+    rig.at_every_checkpoint(|published| {
+        let ids = Vec::from_iter(published.served("all").map(|(_, row)| row["id"].as_u64().unwrap()));
+        assert_eq!(ids.iter().min().unwrap_or(&9000) + ids.len() as u64, 9000);
+    });
+    rig.sql(
+        "INSERT INTO posts SELECT n, '', now(), now() + interval '1 s' + n / 3 * interval '1 ms'
+         FROM generate_series(0, 8999) n ORDER BY md5(n::text)",
+    );
+    while rig.sql("SELECT max(until) >= now() FROM posts") == "t" {
+        rig.catch_up().await;
+    }
+    rig.assert_serves("all", &truth()).await;
+}
+
+#[tokio::test]
 async fn a_row_that_waits_for_its_time_follows_writes_and_migrations() {
     let (rig, clock) = before_an_edge(8).await;
     rig.sql(
