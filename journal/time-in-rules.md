@@ -50,6 +50,31 @@ ends at the present itself, as with `valid_until > now()`. That costs a bucket f
 Edition 3's `NOT` takes NULL as false. No earlier config reads the clock, so these comparisons can follow Postgres, as denials do. Three-valued logic for the
 whole query was simpler, but adding a window would then have changed what its other conditions mean.
 
+## What it costs
+
+All figures are from a busy machine, with one node and integer keys. A bystander's wait, for a million rows of 130 bytes, in three alternating rounds of a
+release build:
+
+| | Seconds |
+| --- | --- |
+| They leave at one edge | 5.2, 5.0, 5.7 |
+| One commit deletes them | 5.0, 4.0, 4.4 |
+| One commit inserts them | 7.0, 6.0, 7.1 |
+| The same delete in a table with no window | 3.2, 3.0, 2.3 |
+| The same insert there | 2.7, 2.6, 3.5 |
+
+So an edge costs about what a commit to that table does, and a window doubles both. A row in a window has three keys in the row index, and is placed on the ordered
+stage. A row that can only leave needs no copy of its data, which would save one key and most of the bytes. That has not been tried.
+
+Two faults showed only under load, in a debug build:
+
+| Fault | Fix | Before | After |
+| --- | --- | --- | --- |
+| Rows that were due together came in hash order, at two block reads each | Keep them in key order, and read ahead | 9 to 13 s for the million | 6.4 to 6.9 s |
+| With 10,000 commits and as many expiries a second, each commit scanned the index twice | Keep the next 512 due rows in memory | 25.8 s of the ordered stage for 50,000 commits | 1.1 s; 0.3 s with no window |
+
+A session works out all its buckets again when its alarm rings. That has not been timed.
+
 ## Tests
 
 `time_expressions` tries 65 conditions on both sides of each row's edges, to the microsecond, against Postgres. `time` in the operating tests compares
