@@ -219,6 +219,33 @@ async fn a_denial_whose_table_is_out_of_reach_lets_no_row_through() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_denial_holds_while_a_row_filter_hides_some_of_its_table() {
+    let postgres = Postgres::start().unwrap();
+    let version = "SELECT current_setting('server_version_num')::int";
+    // Row filters came with Postgres 15.
+    if postgres.client().await.unwrap().query_one(version, &[]).await.unwrap().get::<_, i32>(0) < 150_000 {
+        return;
+    }
+    postgres.sql(&UNITS.replace("ALL TABLES", "TABLE commits, jobs, blocks")).unwrap();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&[UNBLOCKED])).voters(1).start().await.unwrap();
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    let allowed = tablet.reach(&cluster, 0).await.len();
+    let publish = "ALTER PUBLICATION powersync SET TABLE commits, jobs, blocks";
+    postgres.sql(&format!("{publish} WHERE (id < 0); UPDATE commits SET title = 1")).unwrap();
+    let operate = async {
+        let is_held =
+            async || node.status().await.ok()?.to_string().contains("tablets that read").then_some(());
+        wait_for("the hold", is_held).await.unwrap();
+        let another = node.deploy(&config(&[UNBLOCKED, "author NOT IN (SELECT id FROM blocks)"])).await;
+        assert_has(&format!("{:#}", another.unwrap_err()), "that its row filter leaves out");
+        postgres.sql(&format!("{publish}; UPDATE commits SET title = 2")).unwrap();
+    };
+    tokio::join!(operate, tablet.reach(&cluster, 2));
+    assert!(tablet.seen.iter().all(|(_, rows)| rows.len() <= allowed));
+    assert_eq!(*tablet.reach(&cluster, 2).await, expected(&postgres, &[UNBLOCKED]).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_denial_holds_while_one_of_its_rows_is_too_large_to_file() {
     let postgres = Postgres::start().unwrap();
     postgres.sql(&format!("{UNITS} CREATE TABLE bans (id int PRIMARY KEY, users text[])")).unwrap();

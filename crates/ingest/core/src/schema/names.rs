@@ -25,7 +25,7 @@ pub enum Subject {
     Output(TableName),
     /// Nothing has this name.
     Table(TableName),
-    /// A relation whose changes are not streamed, and each table above it that has no other rows which are.
+    /// A relation whose changes are not all streamed, and each table above it that has no other rows which are.
     Unpublished(Vec<TableName>),
 }
 
@@ -33,6 +33,14 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
     let readers = ReaderIndex::new(plan);
     let columns = publication.tables.iter().flat_map(|table| missing_columns(plan, &readers, table));
     let mut found = columns.collect_vec();
+    for table in publication.tables.iter().filter(|it| it.filtered_by.is_some()) {
+        let denials = readers.of(table.names()).into_iter().filter(|&it| plan.definitions()[it].denies());
+        found.extend(denials.map(|definition| Unresolved {
+            definition,
+            subject: Subject::Unpublished(Vec::new()),
+            finding: filtered_denial(table, &plan.definitions()[definition].tables[0]),
+        }));
+    }
 
     let streamed: BTreeSet<_> = publication.tables.iter().flat_map(Table::names).collect();
     let by_name: BTreeMap<_, _> = publication.tables.iter().map(|table| (&table.name, table)).collect();
@@ -140,6 +148,16 @@ fn unpublished(relation: &Unpublished, pattern: &TablePattern, publication: &Pub
         false => format!("{}, a partition or child of {pattern},", relation.name),
     };
     missing_table(pattern, format!("{subject} {problem}, so its rows cannot be synced"), fix)
+}
+
+fn filtered_denial(table: &Table, pattern: &TablePattern) -> Finding {
+    Finding {
+        severity: Severity::Error,
+        place: Some(pattern.place.clone()),
+        problem: format!("a denial cannot see the rows of {} that its row filter leaves out", table.name),
+        fix: "publish the table with no filter, and put that condition in the query".into(),
+        is_missing_table: false,
+    }
 }
 
 /// Only a warning, since a migration may be about to add the table.
