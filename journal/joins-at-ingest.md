@@ -37,7 +37,7 @@ reads, but needs a cascade in the right order, and a table that is its own paren
 
 `crew IN (SELECT crew FROM members …)` and `doc IN (SELECT doc FROM shares …)` are the same SQL. Joining the first would copy every row for
 each of a crew's ten tablets, or a region's thousands. Every node must get the same plan from the stored text, so the choice goes by column
-names. Primary keys would be better evidence, but a first config is stored before the source has been described.
+names. A parent is then [checked against the source's primary key](bug-parent-key-that-repeats.md), since a wrong guess there cost rows.
 
 Names still cannot tell `crews WHERE id IN my_crews` from `docs WHERE id IN my_docs`. So a share is decided row by row:
 

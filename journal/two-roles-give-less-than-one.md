@@ -13,3 +13,12 @@ neither of them has. The first idea was that any later query with all the column
 nothing for the user with two roles. It is also silent where constants keep the two apart, as in `kind = 'a'` and `kind = 'b'`.
 
 Masks count: `*, NULL AS salary` and `*, NULL AS phone` have the same names, and lose `phone` all the same. Tests: `rivals::*`.
+
+## Two warnings that were missed
+
+A third query with the columns of both silenced the warning in two cases where a user can lack it:
+
+- Its stream needed a subscription. It now counts only in a default stream, or in that of one of the two.
+- Its tests were all among those of the two, but on one row of `members`, where each of the two may find its own. Tests are now grouped by the row that they read.
+
+The test is `rivals::a_third_query_counts_only_if_every_user_of_the_other_two_gets_it`.

@@ -24,7 +24,7 @@ pub struct Catalog {
     pub language_revision: u32,
     /// The name prefix of each of its definitions, lookups included.
     pub prefixes: BTreeMap<Fingerprint, String>,
-    #[serde(default, skip_serializing_if = "Joins::is_empty")]
+    #[serde(default, skip_serializing_if = "Joins::is_default")]
     pub joins: Joins,
 }
 
@@ -35,9 +35,16 @@ pub struct Joins {
     pub streams: BTreeSet<String>,
     /// For each definition whose contents depend on others, those others.
     pub links: BTreeMap<Fingerprint, BTreeSet<Fingerprint>>,
+    /// Keys that are named like a parent's, and that the source does not keep unique.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ambiguous_keys: BTreeSet<String>,
 }
 
 impl Joins {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
     }

@@ -296,3 +296,52 @@ async fn a_row_that_is_too_large_or_too_widely_shared_to_copy_still_reaches_ever
     }
     cluster.node(0).admin(&["verify"]).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_no_parent_by_a_column_that_is_only_named_like_its_key() {
+    let postgres = Postgres::start().unwrap();
+    let tables = "
+        CREATE TABLE groups (group_id int, who text, PRIMARY KEY (group_id, who));
+        INSERT INTO groups SELECT 1, n FROM generate_series(1, 1000) n;
+        CREATE TABLE sites (row serial PRIMARY KEY, site_no int, crew int);
+        INSERT INTO sites (site_no, crew) SELECT 2, n FROM generate_series(1001, 2000) n;
+        UPDATE jobs SET title = repeat('x', 40000) WHERE id IN (1, 2)";
+    postgres.sql(&format!("{ORDERS} {tables}")).unwrap();
+    let by_site = format!("ord IN (SELECT site_no FROM sites WHERE crew IN ({MY_CREWS}))");
+    let conditions = ["ord IN (SELECT group_id FROM groups WHERE who = auth.user_id())", CHILD, &by_site];
+    let cluster =
+        Cluster::builder(BINARY, &postgres, &config(&conditions[..2])).voters(1).start().await.unwrap();
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    commit(&postgres, 1, "INSERT INTO groups VALUES (1, 'ada')");
+    assert!(*tablet.reach(&cluster, 1).await == expected(&postgres, &conditions[..2]).await);
+    let before = buckets(&tablet);
+    assert!(before.len() < 10, "the real parent is not joined");
+
+    assert_eq!(dry_run(node, &config(&conditions)).await["fleet"]["bytes"], 0);
+    node.deploy(&config(&conditions)).await.unwrap();
+    node.restart().unwrap();
+    commit(&postgres, 2, "INSERT INTO sites (site_no, crew) VALUES (2, 1)");
+    assert!(*tablet.reach(&cluster, 2).await == expected(&postgres, &conditions).await);
+    assert!(before.is_subset(&buckets(&tablet)));
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_child_is_filed_under_its_own_tenants_parent_alone() {
+    let postgres = Postgres::start().unwrap();
+    let tables = "
+        CREATE TABLE lists (tenant text, id int, PRIMARY KEY (tenant, id));
+        INSERT INTO lists SELECT n, 1 FROM generate_series(1, 1000) n;
+        ALTER TABLE jobs ADD tenant text;
+        UPDATE jobs SET tenant = CASE WHEN id < 600 THEN 'ada' ELSE '1' END";
+    postgres.sql(&format!("{ORDERS} {tables}")).unwrap();
+    let conditions =
+        ["tenant = auth.user_id() AND ord IN (SELECT id FROM lists WHERE tenant = auth.user_id())"];
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
+    let mut tablet = Follower::new(&cluster);
+    commit(&postgres, 1, "INSERT INTO lists SELECT 'ada', generate_series(1, 300)");
+    assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &conditions).await);
+    assert_eq!(buckets(&tablet).len(), 2);
+    let ops = cluster.node(0).status().await.unwrap()["source"]["counters"]["ops"].as_u64().unwrap();
+    assert!(ops < 2000, "{ops} ops for 1,300 lists and 301 jobs");
+}

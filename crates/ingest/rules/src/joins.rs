@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compile::compile;
+use crate::compile::{compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
-use crate::expr::json;
-use crate::{Definition, Diagnostics, Plan};
+use crate::expr::{Expr, Function, json};
+use crate::selection::{Field, Selection};
+use crate::{Definition, Diagnostics, Plan, Revision, TablePattern};
 
 #[derive(Clone, Debug)]
 pub struct Hop {
@@ -84,6 +85,22 @@ fn array<'a>(parts: impl Iterator<Item = &'a str>) -> String {
     text + "]"
 }
 
+fn column_of(key: &Expr<Field>) -> Option<&str> {
+    match key {
+        Expr::Leaf(Field::Column(name)) => Some(name),
+        Expr::Call(Function::CastText | Function::CastInteger, operand) => column_of(&operand[0]),
+        _ => None,
+    }
+}
+
+impl Selection {
+    /// As in [`Joins::ambiguous_keys`].
+    pub(crate) fn key_name(&self) -> String {
+        let keys = Vec::from_iter(self.keys.iter().map(ToString::to_string));
+        format!("{}.{}({})", self.table.schema, self.table.table, keys.join(", "))
+    }
+}
+
 impl<D> Role<D> {
     pub fn map<E>(self, map: impl FnOnce(D) -> E) -> Role<E> {
         match self {
@@ -143,14 +160,42 @@ impl Plan {
 
     /// Compiles a config to be deployed again with the joins that it had.
     pub fn compile_again(earlier: &Catalog) -> Result<Self, Diagnostics> {
-        compile(&earlier.config, None, &|name, _| earlier.joins.streams.contains(name))
+        Self::compile_with(&earlier.config, None, &earlier.joins)
+    }
+
+    pub(crate) fn compile_with(
+        config: &str,
+        stored_as: Option<Revision>,
+        joins: &Joins,
+    ) -> Result<Self, Diagnostics> {
+        compile_knowing(config, stored_as, &|name, _| joins.streams.contains(name), &joins.ambiguous_keys)
+    }
+
+    /// The plan to deploy instead of this one, if it has a parent whose key `may_repeat`. That is asked of the link, its table and
+    /// the columns of its key.
+    pub fn without_ambiguous_parents(
+        &self,
+        may_repeat: &dyn Fn(&Definition, &TablePattern, &[&str]) -> bool,
+    ) -> Option<Self> {
+        let parents = self.definitions.iter().filter(|it| it.role() == Some(Role::Parent));
+        let ambiguous = parents.map(|it| (it, &it.selections[0])).filter(|(link, selection)| {
+            may_repeat(link, &selection.table, &Vec::from_iter(selection.keys.iter().filter_map(column_of)))
+        });
+        let keys = Vec::from_iter(ambiguous.map(|(_, selection)| selection.key_name()));
+        let mut joins = (!keys.is_empty()).then(|| self.joins())?;
+        joins.ambiguous_keys.extend(keys);
+        // Other joins may take it over a limit of the compiler.
+        let plan =
+            Self::compile_with(self.queries.config(), None, &joins).ok().or_else(|| self.unjoined())?;
+        Some(plan.without_ambiguous_parents(may_repeat).unwrap_or(plan))
     }
 
     /// The streams of a stored config that could be joined and are not, each with the definitions that it gives out.
     pub fn unjoined_streams(catalog: &Catalog) -> BTreeMap<String, Vec<Fingerprint>> {
-        let (Ok(stored), Ok(joined)) =
-            (Self::compile_stored(catalog), compile(&catalog.config, None, &|_, _| true))
-        else {
+        let (Ok(stored), Ok(joined)) = (
+            Self::compile_stored(catalog),
+            compile_knowing(&catalog.config, None, &|_, _| true, &catalog.joins.ambiguous_keys),
+        ) else {
             return BTreeMap::new();
         };
         let names = &joined.joins().streams - &catalog.joins.streams;
@@ -175,6 +220,7 @@ impl Plan {
         Joins {
             streams: streams.map(|(name, _)| name.clone()).collect(),
             links: links.filter(|(_, links)| !links.is_empty()).collect(),
+            ambiguous_keys: self.ambiguous_keys.clone(),
         }
     }
 

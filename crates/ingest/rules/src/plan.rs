@@ -1,5 +1,6 @@
 //! The one compiled form of bucket definitions and streams.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub struct Plan {
     /// What streams read from the token and the connection's parameters.
     pub(crate) inputs: Vec<Input>,
     pub(crate) queries: Queries,
+    pub(crate) ambiguous_keys: BTreeSet<String>,
     pub(crate) reads_clock: bool,
 }
 
@@ -54,9 +56,7 @@ impl Plan {
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
         let mut revisions = [Revision::Original, Revision::Editions, Revision::Current].into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
-            Some(revision) => crate::compile::compile(&catalog.config, Some(revision), &|name, _| {
-                catalog.joins.streams.contains(name)
-            }),
+            Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins),
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
                 message: "a newer release deployed this config".into(),

@@ -37,7 +37,8 @@ impl Upgrade {
         }
         let stored = Plan::compile_stored(catalog).ok()?;
         // Lookups are ordered as they were, since their order changes what a route costs but not what it gives.
-        let (reread, found) = compile_in_part(&catalog.config, None, Revision::Original, &|_, _| false);
+        let (reread, found) =
+            compile_in_part(&catalog.config, None, Revision::Original, &|_, _| false, &BTreeSet::new());
         let reread = reread?;
         let error = found.iter().find(|it| it.severity == Severity::Error);
         let mut changes = Vec::new();

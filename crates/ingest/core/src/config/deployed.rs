@@ -138,8 +138,20 @@ impl Configs {
         rng: &mut impl Rng,
     ) -> (u64, Vec<usize>) {
         self.last_version += 1;
+        (self.last_version, self.propose_as(self.last_version, config, plan, renamed, rng))
+    }
+
+    /// [`Configs::propose`] with a version that has been given out.
+    pub fn propose_as(
+        &mut self,
+        version: u64,
+        config: &str,
+        plan: &Plan,
+        renamed: &[usize],
+        rng: &mut impl Rng,
+    ) -> Vec<usize> {
         let mut catalog = Catalog {
-            version: self.last_version,
+            version,
             config: config.to_owned(),
             language_revision: plan.revision() as u32,
             prefixes: BTreeMap::new(),
@@ -162,7 +174,7 @@ impl Configs {
         }
         self.pending = Some(catalog);
         self.retire_unused();
-        (self.last_version, new)
+        new
     }
 
     /// Gives these definitions of the pending config new buckets.

@@ -21,9 +21,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::Event;
+use bucketsync_model::{Catalog, Event};
 use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
+use bucketsync_rules::Plan;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -80,6 +81,8 @@ pub struct Deploys {
     broken_config: Option<String>,
     /// Why the pending config cannot become active even once its tables are copied.
     obstacle: Option<String>,
+    /// What the pending config's plan is to become, given the keys of its tables.
+    better_plan: Option<Plan>,
     takeovers: Takeovers,
     /// Whether some node runs a release that knows no joins.
     pub has_earlier_nodes: bool,
@@ -112,6 +115,7 @@ impl Deploys {
             status,
             rng,
             obstacle: None,
+            better_plan: None,
             takeovers: Takeovers::default(),
             has_earlier_nodes: false,
             switch: None,
@@ -177,6 +181,8 @@ impl Deploys {
             |plan| admission::find_obstacle(&writer.state().configs, Some(&publication), plan);
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
         let configs = &writer.state().configs;
+        self.better_plan =
+            self.rules.pending_plan().and_then(|it| admission::replan(configs, &publication, it));
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
             writer.state_mut().configs.files.note_wait();
         }
@@ -199,6 +205,10 @@ impl Deploys {
         assert!(Arc::ptr_eq(&self.reviewed.0, &self.rules), "the tables were reviewed under other rules");
         self.finish_switch(writer);
         if !writer.state().configs.unchecked_deploys.is_empty() && self.undo_if_refused(writer) {
+            return Ok(());
+        }
+        if let Some(plan) = self.better_plan.take() {
+            self.replace_plan(writer, &plan);
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -351,14 +361,29 @@ impl Deploys {
         } else {
             state.configs.unchecked_deploys.clear();
         }
-        let readers = ReaderIndex::new(&plan);
+        self.start_copies(writer, &plan, version, &new);
+        Ok(DeployReply { version, started: true, warnings })
+    }
+
+    /// Gives the pending config another plan, under the same version.
+    fn replace_plan(&mut self, writer: &mut Writer, plan: &Plan) {
+        let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, plan);
+        renamed.extend(standby::make_way_for(writer, &self.rules, plan));
+        let configs = &mut writer.state_mut().configs;
+        let Catalog { version, config, .. } = configs.pending.clone().expect("a config is pending");
+        let new = configs.propose_as(version, &config, plan, &renamed, &mut self.rng);
+        self.start_copies(writer, plan, version, &new);
+    }
+
+    /// `new` has the indexes of the pending plan's definitions that got new buckets.
+    fn start_copies(&mut self, writer: &mut Writer, plan: &Plan, version: u64, new: &[usize]) {
+        let (readers, state) = (ReaderIndex::new(plan), writer.state_mut());
         let is_read =
             |table: &Tracked| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
         state.tables.require(Urgency::Extend, &format!("sync config {version} is being deployed"), is_read);
         tracing::info!(version, new_definitions = new.len(), "deploying a sync config");
         self.recompile(writer);
         self.show(writer.state(), None);
-        Ok(DeployReply { version, started: true, warnings })
     }
 
     /// Has `status` show this version as active, from the next checkpoint.

@@ -84,6 +84,12 @@ impl Inspector {
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
+        let connection = self.source.connect(state.identity.history).await?;
+        let readers = Vec::from_iter(old.iter().chain([&new]).map(ReaderIndex::new));
+        let is_read = |name: &TableName| readers.iter().any(|it| !it.of([name].into_iter()).is_empty());
+        let publication = connection.describe(&is_read).await?;
+        let new = admission::replan(&state.configs, &publication, &new).unwrap_or(new);
+
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
         let joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
         let regrouping =
@@ -91,9 +97,6 @@ impl Inspector {
         let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
         let plans = sides(old, new);
 
-        let connection = self.source.connect(state.identity.history).await?;
-        let is_read = |name: &TableName| plans.iter().any(|(.., it)| !it.of([name].into_iter()).is_empty());
-        let publication = connection.describe(&is_read).await?;
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
         let warnings = admission::admit(&state.configs, Some(&publication), new, if_missing)?;
         let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{Publication, Severity, TableName};
+use bucketsync_postgres_api::{Publication, Severity, Table, TableName};
 use bucketsync_rules::Plan;
 use itertools::Itertools;
 
@@ -45,6 +45,21 @@ pub fn compile(configs: &Configs, config: &str, may_join: bool) -> Result<Plan, 
         (None, _) => Plan::compile(config),
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
+}
+
+/// The plan to deploy instead, if this one finds a parent by columns that lack some of its table's key. Each child would be copied for
+/// every row that has them. A link that has buckets already stays.
+pub fn replan(configs: &Configs, publication: &Publication, plan: &Plan) -> Option<Plan> {
+    plan.without_ambiguous_parents(&|link, pattern, columns| {
+        let has_key = |table: &Table| {
+            let key = table.identity.key().filter(|_| !table.is_key_presumed);
+            key.is_some_and(|key| key.iter().all(|&at| columns.contains(&&*table.columns[at].name)))
+        };
+        let is_read = |table: &&Table| table.names().any(|it| pattern.matches(&it.schema, &it.name));
+        let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
+        !known.any(|it| it.prefixes.contains_key(&link.fingerprint))
+            && !publication.tables.iter().filter(is_read).all(has_key)
+    })
 }
 
 /// Refuses a plan that may not be deployed, and otherwise gives its warnings.

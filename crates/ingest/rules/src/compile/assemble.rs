@@ -76,7 +76,7 @@ fn attempt(
             Body::Buckets { parameters, data } => builder.bucket_definition(parameters, data, report),
             Body::Stream { with, queries, .. } => builder.stream(with, queries, report),
         };
-        queries.add_entry(split);
+        queries.add_entry(split, !matches!(entry.body, Body::Stream { auto_subscribe: false, .. }));
         if streams.insert(entry.name.clone(), builder.finish(report)).is_some() {
             let message = format!("`{}` names both a stream and a bucket definition", entry.name);
             report.error(Problem::new(entry.span.clone(), message, "rename one of them"));
@@ -92,6 +92,7 @@ fn attempt(
         },
         reads_clock: report.reads_clock,
         queries,
+        ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,
         options: config.options,
         warnings: Vec::new(),

@@ -1,5 +1,7 @@
 //! The keys of a sync config, checked and with their queries parsed. What is wrong is reported and left out.
 
+use std::collections::BTreeSet;
+
 use indexmap::IndexMap;
 
 use super::dialect::Dialect;
@@ -18,6 +20,7 @@ pub struct Config {
     pub fixed_json_extract: bool,
     pub with: NamedQueries,
     pub entries: Vec<Entry>,
+    pub ambiguous_keys: BTreeSet<String>,
 }
 
 pub type NamedQueries = IndexMap<String, Sql>;

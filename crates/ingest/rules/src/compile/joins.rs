@@ -1,7 +1,10 @@
 //! Chooses the tables of a branch that ingest joins to the synced row, and takes them out of the request's route.
 //!
-//! No statistics are at hand, so a table is judged by the names of the columns that tie it. A wrong guess costs only speed. Stored
-//! configs are planned anew at each start, so a change to these choices needs a new [`Revision`](crate::Revision).
+//! No statistics are at hand, so a table is judged by the names of the columns that tie it. A deploy checks each parent against
+//! the source's keys, and plans again if it finds one *ambiguous*. Stored configs are
+//! planned anew at each start, so a change to these choices needs a new [`Revision`](crate::Revision).
+
+use std::collections::BTreeSet;
 
 use super::branch::Branch;
 use super::cut::{Key, Part};
@@ -54,20 +57,25 @@ pub struct Share {
     pub is_fine_grained: bool,
 }
 
-pub fn choose(output: &Part, branch: &Branch, sources: &Sources) -> Choice {
+pub fn choose(
+    output: &Part,
+    branch: &Branch,
+    sources: &Sources,
+    ambiguous_keys: &BTreeSet<String>,
+) -> Choice {
     if branch.sources.iter().all(|id| sources.table(*id).is_none()) {
         return Choice::default();
     }
     let ties = output.keys.iter().map(|key| Tie::of(key, sources)).collect();
     let mut joined = Joined { branch: branch.clone(), sources: sources.clone(), ties, links: Vec::new() };
     let mut parents = None;
-    while let Some((next, regroups)) = joined.next_parent() {
+    while let Some((next, regroups)) = joined.next_parent(ambiguous_keys) {
         joined = next;
         if regroups && joined.is_narrow() {
             parents = Some(joined.clone());
         }
     }
-    Choice { parents, share: joined.share() }
+    Choice { parents, share: joined.share(ambiguous_keys) }
 }
 
 impl Joined {
@@ -85,18 +93,26 @@ impl Joined {
         self.sources.sole_table(&self.sources.owners(&tie.other))
     }
 
-    fn next_parent(&self) -> Option<(Self, bool)> {
-        let mut to_parents = self.ties.iter().filter(|tie| is_identity(&tie.other, &self.sources));
+    fn leads_to_parent(&self, tie: &Tie, ambiguous_keys: &BTreeSet<String>) -> bool {
+        let key = || Some(self.join(self.table_of(tie)?, false)?.0.links.pop()?.selection.key_name());
+        is_identity(&tie.other, &self.sources)
+            && (ambiguous_keys.is_empty() || key().is_none_or(|key| !ambiguous_keys.contains(&key)))
+    }
+
+    fn next_parent(&self, ambiguous_keys: &BTreeSet<String>) -> Option<(Self, bool)> {
+        let mut to_parents = self.ties.iter().filter(|tie| self.leads_to_parent(tie, ambiguous_keys));
         to_parents.find_map(|tie| self.join(self.table_of(tie)?, false))
     }
 
-    fn share(&self) -> Option<Share> {
-        let mut to_others = self.ties.iter().filter(|tie| !is_identity(&tie.other, &self.sources));
+    fn share(&self, ambiguous_keys: &BTreeSet<String>) -> Option<Share> {
+        let mut to_others = self.ties.iter().filter(|tie| !self.leads_to_parent(tie, ambiguous_keys));
         to_others.find_map(|tie| {
             let (joined, regroups) = self.join(self.table_of(tie)?, true)?;
             let outer = &joined.ties[self.ties.len() - joined.links.last()?.key.len()..];
             // A table that leads on to the user's groups may be a parent whose key has an unusual name.
-            let is_fine_grained = (tie.is_identity || outer.iter().any(|it| leads_on(&it.other)))
+            let is_fine_grained = (tie.is_identity
+                || is_identity(&tie.other, &self.sources)
+                || outer.iter().any(|it| leads_on(&it.other)))
                 && !outer.iter().any(|it| it.is_identity);
             (regroups && joined.is_narrow()).then_some(Share { joined, is_fine_grained })
         })
@@ -105,13 +121,13 @@ impl Joined {
     /// Takes out a table that only equalities tie to the rest. Also says whether the rest reads none of what the row is joined by.
     fn join(&self, table: SourceId, is_share: bool) -> Option<(Self, bool)> {
         let Self { mut branch, mut sources, mut links, .. } = self.clone();
-        let is_tied = |tie: &Tie| sources.owners(&tie.other).contains(&Dependency::Source(table));
-        let key = Vec::from_iter((0..self.ties.len()).filter(|&at| is_tied(&self.ties[at])));
-        let mut ties = Vec::from_iter(self.ties.iter().filter(|tie| !is_tied(tie)).cloned());
+        let is_tied = |tie: &Tie| self.sources.owners(&tie.other).contains(&Dependency::Source(table));
         let mut part = Part::take_output(table, &mut branch, &sources).ok()?;
         part.merge_keys(&mut branch);
         // An array would copy each child for each of its elements.
-        if !part.expansions.is_empty() || key.iter().any(|&at| self.table_of(&self.ties[at]) != Some(table)) {
+        if !part.expansions.is_empty()
+            || self.ties.iter().any(|tie| is_tied(tie) && self.table_of(tie) != Some(table))
+        {
             return None;
         }
         if super::time::ends_a_grant(&part.filters, is_share) {
@@ -119,7 +135,17 @@ impl Joined {
         }
         untie_denials(&part, &mut branch, &mut sources)?;
 
-        let inner = Vec::from_iter(key.iter().map(|&at| part.on_row(&self.ties[at].other)));
+        let (mut key, mut inner, mut ties) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, tie) in self.ties.iter().enumerate() {
+            // Where both sides must equal one value, such as the user's tenant, they equal each other.
+            let alike = || part.keys.iter().find(|it| it.other.value == tie.other).map(|it| &it.row);
+            if let Some(value) = is_tied(tie).then_some(&tie.other).or_else(alike) {
+                key.push(at);
+                inner.push(part.on_row(value));
+            } else {
+                ties.push(tie.clone());
+            }
+        }
         let reverse = part.selection(Shape::Tuple(inner.clone()), &sources);
         let regroups = !inner.iter().all(|it| reverse.keys.contains(it))
             && !part

@@ -42,6 +42,8 @@ mod time;
 mod with;
 mod yaml;
 
+use std::collections::BTreeSet;
+
 pub use self::dialect::Dialect;
 use self::report::{Problem, Report};
 pub use self::review::{ClientType, ColumnType, Fault, ParameterType, Queries, SourceColumn, SourceTable};
@@ -59,7 +61,17 @@ pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<bool>) -> bool + Sync);
 
 /// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
 pub fn compile(text: &str, stored_as: Option<Revision>, may_join: MayJoin) -> Result<Plan, Diagnostics> {
-    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current), may_join) {
+    compile_knowing(text, stored_as, may_join, &BTreeSet::new())
+}
+
+/// Takes no table for a parent by one of the [`ambiguous_keys`](bucketsync_model::Joins::ambiguous_keys).
+pub fn compile_knowing(
+    text: &str,
+    stored_as: Option<Revision>,
+    may_join: MayJoin,
+    ambiguous_keys: &BTreeSet<String>,
+) -> Result<Plan, Diagnostics> {
+    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current), may_join, ambiguous_keys) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
@@ -72,6 +84,7 @@ pub fn compile_in_part(
     stored_as: Option<Revision>,
     planning: Revision,
     may_join: MayJoin,
+    ambiguous_keys: &BTreeSet<String>,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let refuse = |problem| {
         let mut report = Report::new(text);
@@ -87,7 +100,7 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join)) {
+        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join, ambiguous_keys)) {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
@@ -99,12 +112,14 @@ fn run(
     stored_as: Option<Revision>,
     planning: Revision,
     may_join: MayJoin,
+    ambiguous_keys: &BTreeSet<String>,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let mut report = Report::new(text);
     report.is_stored = stored_as.is_some();
     let document = yaml::parse(text);
     let plan = report.check(document).map(|document| {
         let mut config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
+        config.ambiguous_keys.clone_from(ambiguous_keys);
         for entry in &mut config.entries {
             if let config::Body::Stream { is_joined, .. } = &mut entry.body {
                 *is_joined = Some(may_join(&entry.name, *is_joined));

@@ -55,3 +55,24 @@ fn nothing_is_said_where_no_user_can_lose_a_column() {
         assert_eq!(warnings(queries), "", "{queries:?}");
     }
 }
+
+#[test]
+fn a_third_query_counts_only_if_every_user_of_the_other_two_gets_it() {
+    let (mine, is_payroll) = ("FROM members WHERE who = auth.user_id()", "role = 'payroll'");
+    let crew = format!("crew IN (SELECT crew {mine})");
+    let payroll = format!("EXISTS (SELECT 1 {mine} AND {is_payroll})");
+    for (condition, is_default, warns) in [
+        (format!("{crew} AND {payroll}"), true, false),
+        (format!("{crew} AND {payroll}"), false, true),
+        // One membership has to pass both tests.
+        (format!("crew IN (SELECT crew {mine} AND {is_payroll})"), true, true),
+    ] {
+        let plan = compile(&format!(
+            "config: {{edition: 3}}\nstreams:
+  a:\n    auto_subscribe: true\n    query: SELECT id, phone FROM staff WHERE {crew}
+  b:\n    auto_subscribe: true\n    query: SELECT id, salary FROM staff WHERE {payroll}
+  c:\n    auto_subscribe: {is_default}\n    query: SELECT id, phone, salary FROM staff WHERE {condition}"
+        ));
+        assert_eq!(plan.warnings().iter().any(|it| it.message.contains("loses")), warns, "{condition}");
+    }
+}

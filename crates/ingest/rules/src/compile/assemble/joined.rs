@@ -36,7 +36,7 @@ impl Builder<'_> {
         if !matches!(self.entry.body, Body::Stream { is_joined: Some(true), .. }) {
             return Vec::new();
         }
-        let Choice { parents, share } = choose(output, branch, sources);
+        let Choice { parents, share } = choose(output, branch, sources, &self.config.ambiguous_keys);
         let Some(joined) = share.and_then(|it| self.accept(it)).or(parents) else { return Vec::new() };
         let (parameters, Joined { branch, sources, links, .. }) = (joined.parameters(), joined);
         let route = self.route(&sources, branch, &parameters);

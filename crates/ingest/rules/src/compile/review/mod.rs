@@ -46,6 +46,8 @@ pub struct Queries {
     config: Arc<str>,
     /// The queries of each stream or bucket definition, with parameter queries first.
     entries: Vec<Vec<Split>>,
+    /// Whether clients get each entry without subscribing.
+    are_default: Vec<bool>,
 }
 
 impl Queries {
@@ -54,10 +56,11 @@ impl Queries {
     }
 
     pub(super) fn new(config: &str) -> Self {
-        Self { config: config.into(), entries: Vec::new() }
+        Self { config: config.into(), entries: Vec::new(), are_default: Vec::new() }
     }
 
-    pub(super) fn add_entry(&mut self, queries: Vec<Split>) {
+    pub(super) fn add_entry(&mut self, queries: Vec<Split>, is_default: bool) {
+        self.are_default.push(is_default);
         self.entries.push(queries);
     }
 
@@ -83,7 +86,7 @@ impl Queries {
             let queries = entry.iter().filter(|split| split.query.dialect != Dialect::Original);
             review_queries(queries, &tables, report);
         }
-        rivals::check(self.entries.iter().flatten(), &tables, report);
+        rivals::check(self, &tables, report);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Warns where a user with two queries sees less of a row than with the first alone, since the last query's columns win.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use indexmap::IndexMap;
 
@@ -10,7 +10,7 @@ use super::super::lower::Language;
 use super::super::output::Output;
 use super::super::query::{ItemKind, Query, Scalar, SourceId, Term};
 use super::super::report::{Problem, Report};
-use super::{SourceTable, Split};
+use super::{Queries, SourceTable, Split};
 use crate::expr::{Expr, Function};
 use crate::selection::Field;
 
@@ -22,6 +22,8 @@ const COLUMNS_NAMED: usize = 5;
 /// One query, as it reads one table.
 struct Reader<'q> {
     query: &'q Query,
+    /// The index of its stream, if clients have to subscribe to that.
+    subscription: Option<usize>,
     has_star: bool,
     columns: IndexMap<String, Expr<Field>>,
     branches: Vec<Conditions>,
@@ -30,27 +32,33 @@ struct Reader<'q> {
 /// A branch's tests, in a form that can be compared between queries.
 #[derive(Default)]
 struct Conditions {
-    tests: BTreeSet<String>,
+    /// Those that read one row of another table are a group, since two queries may find two rows. Any other is a group by itself.
+    tests: Vec<BTreeSet<String>>,
     /// Expressions of the row or of the token, each with the one value that it may have.
     pinned: HashMap<String, String>,
 }
 
 /// With no `tables`, queries with `*` are passed over.
-pub fn check<'q>(queries: impl Iterator<Item = &'q Split>, tables: &[&SourceTable], report: &mut Report) {
+pub fn check(queries: &Queries, tables: &[&SourceTable], report: &mut Report) {
     // By the source's table and the client's.
     let mut readers = IndexMap::<_, Vec<_>>::new();
-    for split in queries.filter(|it| it.query.language != Language::Parameters) {
+    let all = queries.entries.iter().enumerate().flat_map(|(entry, splits)| {
+        splits.iter().map(move |it| (it, (!queries.are_default[entry]).then_some(entry)))
+    });
+    for (split, subscription) in all.filter(|(it, _)| it.query.language != Language::Parameters) {
         let Ok(Output { table: id }) = Output::of(&split.query, report) else { continue };
         let Some(source) = split.query.sources.table(id) else { continue };
         let known = tables.iter().filter(|it| source.pattern.matches(&it.schema, &it.name));
         let unknown = tables.is_empty().then_some((&source.pattern.schema, &source.pattern.table, None));
         for (schema, name, table) in known.map(|it| (&it.schema, &it.name, Some(*it))).chain(unknown) {
             let into = source.alias.as_ref().unwrap_or(name);
-            readers.entry((schema, name, into)).or_default().push((split, id, table));
+            readers.entry((schema, name, into)).or_default().push((split, subscription, id, table));
         }
     }
     for readers in readers.into_values().filter(|it| it.len() > 1) {
-        let readers = readers.into_iter().map(|(split, id, table)| Reader::new(split, id, table));
+        let readers = readers
+            .into_iter()
+            .map(|(split, subscription, id, table)| Reader::new(split, subscription, id, table));
         let readers = Vec::from_iter(readers.filter(|it| !it.has_star || !tables.is_empty()));
         for (nth, later) in readers.iter().enumerate() {
             for earlier in readers[..nth].iter().rev().take(MAX_RIVALS) {
@@ -65,13 +73,17 @@ pub fn check<'q>(queries: impl Iterator<Item = &'q Split>, tables: &[&SourceTabl
 /// Whether a user may get a row from both, and from none of the `rest` that has the columns of both.
 fn may_win(later: &Reader, earlier: &Reader, rest: &[Reader]) -> bool {
     let has_all = |it: &&Reader| it.lacks_of(later).chain(it.lacks_of(earlier)).next().is_none();
-    let covering = Vec::from_iter(rest.iter().take(MAX_RIVALS).filter(has_all).flat_map(|it| &it.branches));
+    let comes_too =
+        |it: &&Reader| [None, later.subscription, earlier.subscription].contains(&it.subscription);
+    let covering = Vec::from_iter(
+        rest.iter().take(MAX_RIVALS).filter(comes_too).filter(has_all).flat_map(|it| &it.branches),
+    );
     let mut pairs = later.branches.iter().flat_map(|a| earlier.branches.iter().map(move |b| (a, b)));
     pairs.any(|(a, b)| {
         a.pinned.iter().all(|(expr, value)| b.pinned.get(expr).is_none_or(|other| other == value))
-            && !covering
-                .iter()
-                .any(|it| it.tests.iter().all(|it| a.tests.contains(it) || b.tests.contains(it)))
+            && !covering.iter().any(|it| {
+                it.tests.iter().all(|it| a.tests.iter().chain(&b.tests).any(|group| it.is_subset(group)))
+            })
     })
 }
 
@@ -96,7 +108,12 @@ fn warn(later: &Reader, earlier: &Reader, report: &mut Report) {
 }
 
 impl<'q> Reader<'q> {
-    fn new(Split { query, branches }: &'q Split, id: SourceId, table: Option<&SourceTable>) -> Self {
+    fn new(
+        Split { query, branches }: &'q Split,
+        subscription: Option<usize>,
+        id: SourceId,
+        table: Option<&SourceTable>,
+    ) -> Self {
         let (mut columns, mut has_star) = (IndexMap::new(), false);
         for item in &query.items {
             let ItemKind::Value { name, value, .. } = &item.kind else {
@@ -118,9 +135,12 @@ impl<'q> Reader<'q> {
         }
         let branches = match branches.len() {
             ..=MAX_BRANCHES => branches.iter().map(|it| Conditions::new(query, id, it)).collect(),
-            _ => vec![Conditions { tests: [format!("{:?}", query.span)].into(), ..Conditions::default() }],
+            _ => vec![Conditions {
+                tests: vec![[format!("{:?}", query.span)].into()],
+                ..Conditions::default()
+            }],
         };
-        Self { query, has_star, columns, branches }
+        Self { query, subscription, has_star, columns, branches }
     }
 
     /// The other's columns that this one leaves out, or shows less of. A column as it is shows all that a mask of it does.
@@ -168,6 +188,17 @@ impl Conditions {
                 Vec::from_iter(it.branch.tests.iter().map(|test| spell(&test.value)))
             )
         });
-        Self { tests: tests().map(spell).chain(inner).collect(), pinned: pinned.collect() }
+        let (mut alone, mut by_row) = (Vec::from_iter(inner), BTreeMap::<_, BTreeSet<_>>::new());
+        for test in tests() {
+            let is_read =
+                |id: &&SourceId| **id != synced && test.any_leaf(|term| term.source() == Some(**id));
+            let rows = Vec::from_iter(branch.sources.iter().filter(is_read));
+            alone.extend(rows.is_empty().then(|| spell(test)));
+            rows.into_iter().for_each(|id| _ = by_row.entry(id).or_default().insert(spell(test)));
+        }
+        Self {
+            tests: alone.into_iter().map(|it| [it].into()).chain(by_row.into_values()).collect(),
+            pinned: pinned.collect(),
+        }
     }
 }
