@@ -27,6 +27,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [The row index in memory](the-row-index-in-memory.md) | Current |
 | [Full packets at the rated load](full-packets-at-the-rated-load.md) | Current |
 | [A restart point without the function](a-restart-point-without-the-function.md) | Current |
+| [A copy's notes on disk](a-copys-notes-on-disk.md) | Current |
+| [Busy records in a large index](busy-records-in-a-large-index.md) | Current |
+| [Spooling open transactions](spooling-open-transactions.md) | Current |
+| [What limits a copy](what-limits-a-copy.md) | Current |
 
 ## Schema changes
 
@@ -63,6 +67,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 | [Time in the rules](time-in-rules.md) | Current |
+| [Joins to parents and shares are kept at ingest](joins-at-ingest.md) | Current |
 
 ## The store and compaction
 
@@ -109,6 +114,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The tablet says which history it is from](the-tablet-says-which-history-it-is-from.md) | Current |
 | [An archive in object storage](an-archive-in-object-storage.md) | Current |
 | [Serving before the copy arrives](serving-before-the-copy-arrives.md) | Current |
+| [Zones and regions](zones-and-regions.md) | Current |
 
 ## Load and memory
 
@@ -267,6 +273,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [One voter's wrong slot prefix stopped the cluster](bug-one-voter-with-another-prefix.md)
 - [A client that checks the order of op ids never synced](bug-op-ids-did-not-rise.md)
 - [A row that two streams give flipped between their columns](bug-overlapping-streams.md)
+- [A table that was only named like a parent lost users their rows](bug-parent-key-that-repeats.md)
 - [A partition's query took its rows from the parent's](bug-parent-query-loses-partition.md)
 - [Priority 0 waited for pending uploads on an open stream](bug-priority-0-waited-for-uploads.md)
 - [A priority's completion was skipped when its round was given up](bug-priority-never-completed.md)
@@ -277,6 +284,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Read replicas stayed with a feeder whose disk hung](bug-replicas-stay-with-a-hung-feeder.md)
 - [A row with a JSON map of its members' roles was left out](bug-role-map-over-the-limit.md)
 - [Roles that swapped names and swapped back left a wrong name for good](bug-roles-swap-names.md)
+- [A row filter on a denial's table lifted the denial](bug-row-filter-lifts-a-denial.md)
 - [A copy that read what it had not described](bug-rows-copied-twice.md)
 - [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
 - [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
@@ -297,6 +305,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
 - [Tests that left their trigger to chance](bug-tests-that-left-their-trigger-to-chance.md)
 - [A claim of `"1"` passed `auth.parameter('level') >= 3`](bug-text-claim-passes-threshold.md)
+- [The backlog fills its reader's disk](bug-the-backlog-fills-its-readers-disk.md)
 - [The bookmark's position went back within a round](bug-the-bookmark-went-back.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
