@@ -274,6 +274,12 @@ impl Cluster {
         self.node.surveyor.revisions(names.into_iter().collect()).await
     }
 
+    /// Some node that runs the previous release, or a voter that did before it went away.
+    pub async fn earlier_node(&self) -> Option<String> {
+        let answers = self.revisions().await;
+        self.node.surveyor.earlier_nodes.find(answers, &named(&self.node.storage.log().membership()).voters())
+    }
+
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.node.storage.log().membership()).voters();
         let ask = async |voter: &String| match timeout(

@@ -1,6 +1,6 @@
 //! Keeps a sync config from being deployed while some node could not read it.
 //!
-//! A node that is away cannot be asked. If it comes back without an upgrade, it serves no tablet.
+//! A voter that is away counts as this process last saw it. Any other node that comes back without an upgrade serves no tablet.
 
 use bucketsync_cluster::Cluster;
 use bucketsync_ingest::{Handle, Refusal, Request};
@@ -24,8 +24,8 @@ pub async fn check(cluster: &Cluster, ingest: &Handle, config: String) -> Result
     let is_current = |plan: Result<Plan, _>| plan.is_ok_and(|plan| plan.revision() == Revision::Current);
     let needs = move || is_current(Plan::compile_joined(&config)).then(|| is_current(Plan::compile(&config)));
     let Some(needs_current) = blocking(needs).await else { return Ok(()) };
-    match cluster.revisions().await.into_iter().find(|(_, revision)| *revision == Some(0)) {
-        Some((name, _)) if needs_current => Err(Refusal::Invalid(format!(
+    match cluster.earlier_node().await {
+        Some(name) if needs_current => Err(Refusal::Invalid(format!(
             "{name} runs an earlier release, which cannot read this sync config. Fix: upgrade every node first"
         ))),
         earlier => ingest.request(Request::NoteEarlierNodes(earlier.is_some())).await.map(drop),

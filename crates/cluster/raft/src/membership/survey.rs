@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::membership::report::Reporter;
+use crate::peer::revision::EarlierNodes;
 use crate::peer::{Details, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::tasks::Tasks;
 use crate::{Error, Member};
@@ -57,6 +58,7 @@ pub struct Surveyor {
     /// Nodes whose last call timed out, each with whether a call to it is under way in the background.
     unresponsive: Leases<bool>,
     names_checked_at: Mutex<Instant>,
+    pub earlier_nodes: EarlierNodes,
 }
 
 impl Surveyor {
@@ -73,6 +75,7 @@ impl Surveyor {
             tasks,
             unresponsive: Leases::default(),
             names_checked_at: Instant::now().into(),
+            earlier_nodes: EarlierNodes::default(),
         }
     }
 
@@ -96,6 +99,7 @@ impl Surveyor {
         }
         let Reply::Report { report, details, caller_ip } = reply? else { return Err(unexpected_reply()) };
         self.identity.note_answer(name, report.process, caller_ip);
+        self.earlier_nodes.note(name, details.revision);
         if details.revision == 0 {
             let check = timeout(self.patience(name), self.peers.check_release(name, report.process));
             check.await.map_err(|_| no_answer(name))??;

@@ -1,16 +1,43 @@
 //! Which releases may run in one cluster: this one, and the one before it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bucketsync_transport::CallError;
 
 use super::message::{Call, Request};
+use crate::leases::Leases;
 
 /// Rises with each release. It is 0 for release 0.3.
 pub const REVISION: u32 = 1;
 
 /// For how long the verdict on a process is remembered.
 pub const VERDICT_LIFETIME: Duration = Duration::from_secs(3600);
+
+/// For how long a voter that is away is taken to run the release that it last did.
+const MEMORY: Duration = Duration::from_secs(24 * 3600);
+
+/// The nodes that ran the previous release when they last answered.
+#[derive(Default)]
+pub struct EarlierNodes(Leases<()>);
+
+impl EarlierNodes {
+    pub fn note(&self, name: &str, revision: u32) {
+        match revision < REVISION {
+            true => self.0.renew(name, (), MEMORY),
+            false => _ = self.0.remove(name),
+        }
+    }
+
+    /// Picks one from a survey's answers. A silent read replica does not count, since it may have gone for good.
+    pub fn find(&self, answers: BTreeMap<String, Option<u32>>, voters: &BTreeSet<String>) -> Option<String> {
+        let known = self.0.current();
+        let is_earlier = |(name, revision): &(String, Option<u32>)| {
+            revision.map_or(voters.contains(name) && known.contains_key(name), |it| it < REVISION)
+        };
+        answers.into_iter().find(is_earlier).map(|(name, _)| name)
+    }
+}
 
 /// Releases up to 0.3 all leave out their revision. Of those, only 0.3 knows this request, which changes nothing.
 pub fn probe() -> Request {
@@ -30,4 +57,24 @@ pub fn is_from_too_old_a_release(call: &Call) -> bool {
 
 pub fn too_old(name: &str) -> String {
     format!("{name} runs a release before 0.3, which cannot share a cluster with this one; upgrade it")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_that_is_away_counts_as_the_release_that_it_last_ran() {
+        let (nodes, voters) = (EarlierNodes::default(), BTreeSet::from(["voter".to_owned()]));
+        let find = |name: &str, answer| nodes.find([(name.to_owned(), answer)].into(), &voters).is_some();
+        assert!(!find("voter", None));
+        nodes.note("voter", 0);
+        nodes.note("replica", 0);
+        assert_eq!(
+            [find("voter", None), find("replica", None), find("replica", Some(0))],
+            [true, false, true]
+        );
+        nodes.note("voter", REVISION);
+        assert!(!find("voter", None));
+    }
 }
