@@ -1,7 +1,7 @@
 # Joins to parents and shares are kept at ingest
 
 "The inspections of my crews' orders" made a bucket for each order. The stock SDK's time grows with about the square of its buckets: 15 to 31 s
-for 6,000 rows that take 0.2 s in ten. Past 10,000 orders the user was refused. docs/performance.md has today's figures.
+for 6,000 rows that take 0.2 s in ten. Past 10,000 orders the user was refused.
 
 ## Two designs
 
@@ -9,7 +9,7 @@ for 6,000 rows that take 0.2 s in ten. Past 10,000 orders the user was refused. 
 | --- | --- | --- |
 | Reading the store for an up-to-date reconnect, ms | 0.03 to 0.96 | 458 to 635 |
 | Reading it for a first download, ms | 94 to 152 | 753 to 993 |
-| Ingest | About twice the CPU for a joined row, and a second copy on voters | Unchanged |
+| Ingest | Two to five times the CPU for a joined row, and a second copy on voters | Unchanged |
 
 That is one user with 100,000 parents and 150,000 rows, in five alternating runs of a release build on a busy machine. The commit "Prototype
 merging buckets when serving" has the program. It does only what merging cannot avoid: it lists the members, adds up their heads and sorts
@@ -58,6 +58,28 @@ beside their rows, to help only users with thousands of crews.
 A lost parent is now a REMOVE in a bucket that is still granted, and a held tablet can be sent no later op. So a joined bucket that has lost a
 row is withdrawn whole. Nodes cannot tell a lost parent from a deleted child, so both count. Joined queries therefore never share buckets with
 unjoined ones. That also keeps the parents' own buckets through a conversion.
+
+## What it gains and costs
+
+**These are from a 32-core machine at load averages of 50 to 130,** with release builds of the join alone and of the commit before it. Trust
+the CPU times more than the waits. The first table is one run of `BENCHMARK=joins npm run benchmark -w testing/sdk`. CPU is that of all three voters.
+
+| | The crew is copied into the row | Through the parent | Shared one by one |
+| --- | --- | --- | --- |
+| The stock SDK's first sync of 6,000 rows, five times, ms | 477 (364–1,440) | 547 (261–3,294) | 870 (469–1,908) |
+| The same against a debug build, at a calmer moment | 233 (165–348) | 198 (186–262); unjoined, once, 14,732 | 245 (241–250) |
+| An up-to-date reconnect with 150,000 rows and 100,000 parents, CPU ms | 2.3 | 2.7 | 4.9 |
+| The first copy of those, CPU s | 2.5 | 8.7 | 12.8 |
+| An edit of every row, CPU s | 1.9 | 5.0 | 7.9 |
+| Every row goes to another crew or user, CPU s | 3.2 | 7.0 | 15.4 |
+
+Fieldline's config has nothing to join, so it pays only for the checks. In seven pairs of
+`bucketsync-fleet bench --launch 3 --only ingest,wave --away-nights 1 --wave-seconds 4 --steady-seconds 2`, ingest took 9.73 CPU seconds (8.49–13.65)
+against 9.68 (8.62–13.72), and the wave 6.63 (5.94–7.11) against 6.96 (5.65–8.65). The wave's p99 ran from 73 to 4,784 ms, against 50 to 5,014. It was
+higher in five of the seven pairs, and needs a quiet machine.
+
+Users with few grants lose. In the scenario `turnover`, a commit sends 840 to 990 ops where 0.3.0 sent 318, since a closed order is now REMOVEs and not a
+bucket that goes. In `large-lookup`, the first copy took 2.1 CPU seconds against 0.38, before links counted equal results.
 
 ## Wrong guesses
 
