@@ -21,7 +21,7 @@ A new leader resumes by count within a transaction, and proves continuity by mee
 what ours did, so both must give the same.
 
 - **Savepoints.** An abort names a subtransaction. We cut the spool at the first message whose id is that or a later one, so a child that
-  wrote before its parent goes too. Only rising ids are remembered.
+  wrote before its parent goes too. Only rising ids are remembered. Postgres [does not report every abort](bug-a-rolled-back-savepoint-is-published.md).
 - **Empty transactions.** From version 15 on, Postgres leaves out a commit that has nothing for us, unless it has begun to send it. We drop
   those ourselves. Otherwise the next connection would miss our last commit, and take the server for a restored one.
 - **Logical messages** carry the top transaction's id, even inside a savepoint. After a rollback we drop them all; ours never have savepoints.

@@ -17,7 +17,7 @@ use crate::crashes::Attempt;
 use crate::net::{self, Connection, Frame, Row};
 use crate::pace::{NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
-use crate::spool::{Spool, Spooling};
+use crate::spool::{Spool, Spooling, rule_out_rollbacks};
 use crate::standbys::{Feedback, FeedbackLimit};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
@@ -216,34 +216,39 @@ impl Reader {
                 _ = out.send(Ok(batch)).await;
                 return std::future::pending().await;
             }
+            if self.check_spooled_commit().await? {
+                self.report().await?;
+                self.parse_received(&mut batch)?;
+                continue;
+            }
             if batch.is_empty() {
                 std::thread::sleep(read_at.saturating_duration_since(Instant::now()));
                 self.size_receive_buffer()?;
             }
             let places = (self.batch_bytes / BYTES_PER_PLACE).clamp(1, QUEUED_BATCHES);
             tokio::select! {
-                            biased;
-                            _ = ticks.tick() => {
-                                if !batch.is_empty() {
-                                    self.heard_at = Instant::now();
-                                }
-                                self.report().await?;
-                                self.check_silence().await?;
-                                self.parse_received(&mut batch)?;
-                            }
-                            permits = out.reserve_many(places), if !batch.is_empty() => {
-                                let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
-                                self.batch_bytes = 0;
-                                let next = Vec::with_capacity(batch.len());
-                                permit.send(Ok(std::mem::replace(&mut batch, next)));
-            self.parse_received(&mut batch)?;
-                            }
-                            received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
-                                self.heard_at = Instant::now();
-                                let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
-                                read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
-                            }
-                        }
+                biased;
+                _ = ticks.tick() => {
+                    if !batch.is_empty() {
+                        self.heard_at = Instant::now();
+                    }
+                    self.report().await?;
+                    self.check_silence().await?;
+                    self.parse_received(&mut batch)?;
+                }
+                permits = out.reserve_many(places), if !batch.is_empty() => {
+                    let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
+                    self.batch_bytes = 0;
+                    let next = Vec::with_capacity(batch.len());
+                    permit.send(Ok(std::mem::replace(&mut batch, next)));
+                    self.parse_received(&mut batch)?;
+                }
+                received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
+                    self.heard_at = Instant::now();
+                    let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
+                    read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
+                }
+            }
         }
     }
 
@@ -305,10 +310,32 @@ impl Reader {
         Ok(())
     }
 
+    /// Returns whether one was waiting for that.
+    async fn check_spooled_commit(&mut self) -> Result<bool> {
+        let Some(ids) = self.spool.as_ref().map(Spool::unchecked).filter(|ids| !ids.is_empty()) else {
+            return Ok(false);
+        };
+        let is_our_server = format!("EXISTS (SELECT FROM pg_replication_slots WHERE {})", self.is_our_slot());
+        let check = async {
+            rule_out_rollbacks(&Source::connect(&self.connect_options).await?, &is_our_server, ids).await
+        };
+        net::within(self.options.silence_limit / 4, check).await.map_err(|error| match error {
+            Error::Spool(_) => error,
+            _ => Error::Spool(format!("its savepoints could not be checked: {error}")),
+        })?;
+        self.spool.iter_mut().for_each(Spool::note_checked);
+        Ok(true)
+    }
+
+    /// A condition on `pg_replication_slots`.
+    fn is_our_slot(&self) -> String {
+        format!("active_pid = {} AND slot_name = '{}'", self.sender_pid, self.slot)
+    }
+
     /// Adds as much of a spooled transaction that has committed as the batch has room for. Returns whether none is left.
     fn unspool(&mut self, batch: &mut Vec<Message>) -> Result<bool> {
         while let Some(spool) = self.spool.as_mut().filter(|spool| spool.has_committed()) {
-            if self.batch_bytes >= BYTES_PER_PLACE {
+            if self.batch_bytes >= BYTES_PER_PLACE || !spool.unchecked().is_empty() {
                 return Ok(false);
             }
             if let Some(message) = spool.next_committed(&mut self.batch_bytes)? {
@@ -390,8 +417,8 @@ impl Reader {
         }
         let sql = format!(
             "SELECT FROM pg_stat_activity JOIN pg_replication_slots ON active_pid = pid
-             WHERE pid = {} AND slot_name = '{}' AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
-            self.sender_pid, self.slot
+             WHERE {} AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
+            self.is_our_slot()
         );
         let working =
             net::within(limit / 4, async { Source::connect(&self.connect_options).await?.query(&sql).await });

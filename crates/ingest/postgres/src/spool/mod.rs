@@ -6,6 +6,7 @@
 //! Where that is in doubt, or there is no room, the stream fails, and the next one asks only for committed transactions.
 
 mod file;
+mod rollbacks;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::{Buf, Bytes};
 
 use self::file::SpoolFile;
+pub(crate) use self::rollbacks::rule_out_rollbacks;
 use crate::pgoutput::{self, parse_message};
 use crate::{Error, Lsn, Message, Relation, Result};
 
@@ -78,6 +80,7 @@ struct Transaction {
 
 /// A transaction that is being given back.
 struct Committed {
+    unchecked: Vec<u32>,
     begin: Option<Message>,
     transaction: Transaction,
     commit: Message,
@@ -122,8 +125,18 @@ impl Spool {
         self.committed.is_some()
     }
 
+    /// The subtransactions that [`rule_out_rollbacks`] must pass before [`Self::next_committed`] is called.
+    pub fn unchecked(&self) -> &[u32] {
+        self.committed.as_ref().map_or(&[], |it| &it.unchecked)
+    }
+
+    pub fn note_checked(&mut self) {
+        self.committed.iter_mut().for_each(|it| it.unchecked = Vec::new());
+    }
+
     /// The next message of a transaction that has just committed. Its size is added to `batch_bytes`.
     pub fn next_committed(&mut self, batch_bytes: &mut usize) -> Result<Option<Message>> {
+        assert!(self.unchecked().is_empty(), "a subtransaction may have been rolled back");
         while let Some(Committed { begin, transaction, .. }) = &mut self.committed {
             if begin.is_some() {
                 return Ok(begin.take());
@@ -195,8 +208,10 @@ impl Spool {
                 return lost("it has only messages, which may have been rolled back");
             }
         }
-        self.committed =
-            Some(Committed { begin, transaction, commit: Message::Commit { commit_lsn, end_lsn } });
+        // One that is not among the starts is an ancestor of one that is, and would have taken that along.
+        let unchecked = transaction.starts.iter().map(|&(id, _)| id).filter(|&id| id != xid).collect();
+        let commit = Message::Commit { commit_lsn, end_lsn };
+        self.committed = Some(Committed { unchecked, begin, transaction, commit });
         Ok(())
     }
 }

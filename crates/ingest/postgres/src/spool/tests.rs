@@ -33,6 +33,7 @@ fn send_piece(spool: &mut Spool, bytes: Bytes) {
 
 fn commit(spool: &mut Spool) -> Result<Vec<Message>> {
     spool.take(message(b'c', XID, &[0; 25]))?;
+    spool.note_checked();
     std::iter::from_fn(|| spool.next_committed(&mut 0).transpose()).collect()
 }
 

@@ -99,3 +99,30 @@ async fn a_transaction_that_outgrows_the_spool_is_read_again_only_if_it_commits(
     let mut second = stream(&db, start, Some(&spooling)).await;
     assert_eq!(changes(&db.drain(&mut second).await).len(), 5000);
 }
+
+/// Postgres puts on its disk what it decodes below the stream's start. If it sends over 4,096 of a subtransaction's
+/// changes from there, and none later, it forgets that it has.
+#[tokio::test]
+async fn a_rollback_that_postgres_does_not_report_gives_no_rows() {
+    let (db, directory) = (Db::start(TABLE).await, tempfile::tempdir().unwrap());
+    let (_, spooling) = (db.create_slot().await, spooling(&directory));
+    let session = db.postgres.client().await.unwrap();
+    let script = format!("BEGIN; INSERT INTO t VALUES (0, 'kept'); SAVEPOINT a; {}", rows(1, 5000));
+    session.batch_execute(&script).await.unwrap();
+    let start = db.sql("SELECT pg_current_wal_insert_lsn()").parse().unwrap();
+    let mut first = stream(&db, start, Some(&spooling)).await;
+    session.batch_execute(&format!("SAVEPOINT b; {}", rows(10_000, 1000))).await.unwrap();
+    assert!(changes(&db.drain(&mut first).await).is_empty());
+
+    session.batch_execute("ROLLBACK TO a; COMMIT").await.unwrap();
+    let error = loop {
+        match next(&mut first).await {
+            Ok(messages) => assert_eq!(changes(&messages).len(), 0),
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(&error, Error::Spool(why) if why.contains("rolled back")), "{error}");
+    drop(first);
+    let mut second = stream(&db, start, Some(&spooling)).await;
+    assert_eq!(changes(&db.drain(&mut second).await), ["insert 0|kept"]);
+}
