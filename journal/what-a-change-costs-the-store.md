@@ -92,3 +92,27 @@ Five commits before 5e751ae had no figures. Each was built with today's drill, a
 
 The arena, taken out alone, changed nothing. The process took 31 to 34 s of CPU with and without it, and at 25,000 changes a
 second 10.5 and 10.9 s with it, and 10.3 and 10.4 s without. It is removed. Those runs used mimalloc.
+
+## A later profile
+
+The aims became 3 µs on a replica and 12 on the leader. **Both are missed, and nothing here lowers either.** One run of
+`bucketsync-fleet share --only changes --tablets 3000 --rate 25000 --seconds 40`, on a busy machine, gave 5.7 and 15.6:
+
+| Work | Replica, µs | Leader | Floor, from the roofline above |
+| --- | --- | --- | --- |
+| Receiving or sending, and the log | 1.0 | 4.9, of which zstd 1.8 | 0.5, with unpacking |
+| Applying | 1.0, of which zstd 0.4 | 0.9 | 0.2 |
+| Flushing | 2.0, of which packing and its check 1.3 | 1.9 | 1.2, or none if rows came packed |
+| Merging | 1.5 | 1.4 | 1.0, with the flush's writes |
+| Ingest and the row index | | 6.3 | |
+
+So 3 is the floor itself while a replica packs its rows, and packing on the leader would reach about 4.4. We worked that out further, and again left it. An entry could carry the shapes and symbols
+that it uses, and a replica could add them to its own dictionary by content. But a leader that has not yet erased would then put erased text back into a replica that has. Training anew
+in each era avoids that, and adds a shape for each table each hour, which old rows keep alive. The gain would be 0.03 of a node's two cores.
+
+| Tried | Gain by itself |
+| --- | --- |
+| Varints with no branch for each byte (f71bb603) | None: 2.98, 3.02 and 3.13 µs against 2.95, 3.04 and 3.12, side by side, in `churn --buckets 150000 --overwrites 4 --rate 0 --in-turn`. We had blamed their branches for the time in page directories. |
+| Entries at zstd level -1 | On 322 real entries, 0.81 µs to pack a change and 0.22 to unpack it, against 1.15 and 0.36. But it is 174 bytes, not 136, on every link and disk. Not taken. |
+| The same, with Huffman codes | 0.99 and 0.35, and 140 bytes. That is within the noise of that measurement. |
+| A full memtable is flushed by up to four threads | No less CPU, but a store [fills](merging-in-segments.md#measured) 1.8 times as fast. Kept. Each thread has a copy of the dictionary, and hands any row that would teach it something to the one that learns. |

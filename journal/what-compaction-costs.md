@@ -79,7 +79,17 @@ A script shows the same without bucketsync. It syncs a page every 2 ms, while a 
 | One unlink | 249, 210, 197 | 37, 43, 51 |
 | Truncated 8 MB at a time, then unlinked | 267, 292, 313 | 8.0, 5.6, 6.6 |
 
-**Truncating in steps is the cure, and it is not built.** The store relies on a removed file staying readable. A reader keeps its version's runs open, a copy to a
-peer pins files by handles of its own, and a run may have hard links. Truncating too early would make a sound store look damaged. To do it safely,
-a pin has to share the run's own handle, and the last holder has to pass it to a thread that shrinks it if it has no link left. The simulated disk must then check
-that at every crash point. That was too much to risk just before a release, for a wait of 0.1 s after a very large merge.
+**Truncating in steps is the cure.** But the store relies on a removed file staying readable. A reader keeps its version's runs open, a copy to a
+peer pins them, and a run may have hard links. Truncating too early would make a sound store look damaged, so 0.3 went out without it.
+
+The plan was to count every holder, and have the last pass the file to a thread. That would still miss another process, such as a backup. The kernel already knows: it
+grants a write lease only on a file that has no other handle. So the flush opens the file, unlinks it, and truncates it 4 MB at a time only if no link is left and the lease is granted.
+Otherwise it is freed at once when its last handle closes, as before. The log does not use this, since a crash can bring such a file back cut short, and only the store deletes
+whatever its root does not name.
+
+`bucketsync-fleet share --only compaction`, alternately on a quiet 32-core AMD EPYC with ext4 and `discard`. The newer build also [merges in segments](merging-in-segments.md), which never split a bucket.
+
+| | fd7b372 | Now |
+| --- | --- | --- |
+| Commit to tablet p99 during the compaction, ms | 55.3, 76.8, 71.2 | 30.1, 29.8, 30.5 |
+| Over that before it | 1.90, 2.58, 2.45 | 1.00, 1.01, 1.02 |
