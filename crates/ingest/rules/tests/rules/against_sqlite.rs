@@ -110,10 +110,25 @@ fn expressions_have_the_values_that_sqlite_gives_them() {
     assert!(compared > seeds().end * 39 / 10);
 }
 
+/// Text that is no number, and text that is one. A config that orders claims is judged with each.
+const WORDS: [&str; 2] = ["x", "3.5"];
+
+fn generators() -> impl Iterator<Item = (u64, Generator)> {
+    seeds().flat_map(|seed| {
+        WORDS.map(|word| {
+            let mut generator = Generator::new(seed);
+            generator.word = word;
+            (seed, generator)
+        })
+    })
+}
+
 /// The same random rows in SQLite and in buckets.
 struct Twins {
     database: Connection,
     world: World,
+    /// False if a comparison can fail. Rows may then be missing, but there may be no others.
+    is_exact: bool,
 }
 
 type Rows = BTreeSet<(String, String)>;
@@ -128,8 +143,9 @@ impl Twins {
                     || ["256 branches", "4 deep"].iter().any(|it| errors.to_string().contains(it));
                 assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
             });
+        let is_exact = !generator.orders_claims || generator.word != WORDS[0];
         let mut twins =
-            Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?) };
+            Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?), is_exact };
         for table in TABLES {
             twins.database.execute_batch(&format!("CREATE TABLE {table} ({})", COLUMNS.join(", "))).unwrap();
             for id in 0..generator.below(14) {
@@ -163,8 +179,9 @@ impl Twins {
         rows.map(Result::unwrap).collect()
     }
 
-    fn synced(&self, request: &Json) -> Rows {
-        self.world.rows(request).into_iter().map(|row| (row.table, row.id)).collect()
+    fn wrong(&self, request: &Json, expected: &Rows) -> Rows {
+        let synced: Rows = self.world.rows(request).into_iter().map(|row| (row.table, row.id)).collect();
+        if self.is_exact { &synced ^ expected } else { &synced - expected }
     }
 }
 
@@ -186,8 +203,7 @@ fn joins_at_ingest_change_nobodys_rows() {
 /// Returns how many configs had a join.
 fn compare_streams(is_joined: bool) -> u64 {
     let (mut with_rows, mut joined) = (0, 0);
-    for seed in seeds() {
-        let mut generator = Generator::new(seed);
+    for (seed, mut generator) in generators() {
         generator.is_joined = is_joined;
         let streams =
             [(); 2].map(|()| (0..=generator.below(2)).map(|_| generator.stream_query()).collect::<Vec<_>>());
@@ -195,8 +211,11 @@ fn compare_streams(is_joined: bool) -> u64 {
             "config": {"edition": 3},
             "streams": {"0": {"queries": ours(&streams[0])}, "1": {"queries": ours(&streams[1])}},
         });
+        if generator.word != WORDS[0] && !generator.orders_claims {
+            continue;
+        }
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
-        joined += u64::from(!twins.world.plan.joins().is_empty());
+        joined += u64::from(twins.is_exact && !twins.world.plan.joins().is_empty());
         for _ in 0..4 {
             let chosen: Vec<_> =
                 (0..=generator.below(2)).map(|_| (generator.below(2), generator.record(0))).collect();
@@ -208,8 +227,12 @@ fn compare_streams(is_joined: bool) -> u64 {
                 .flat_map(|(stream, input)| streams[*stream].iter().map(move |query| (query, input)));
             let expected: Rows =
                 queries.flat_map(|(query, input)| twins.expected(&query.sqlite, &request, input)).collect();
-            assert_eq!(twins.synced(&request), expected, "seed {seed}: {config:#} for {request}");
-            with_rows += u64::from(!expected.is_empty());
+            assert_eq!(
+                twins.wrong(&request, &expected),
+                Rows::new(),
+                "seed {seed}: {config:#} for {request}"
+            );
+            with_rows += u64::from(twins.is_exact && !expected.is_empty());
         }
     }
     println!("{with_rows} requests got rows");
@@ -220,8 +243,7 @@ fn compare_streams(is_joined: bool) -> u64 {
 #[test]
 fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
     let mut with_rows = 0;
-    for seed in seeds() {
-        let mut generator = Generator::new(seed);
+    for (seed, mut generator) in generators() {
         generator.legacy = true;
         let (parameters, data) =
             ([(); 2].map(|()| generator.parameter_query()), [(); 2].map(|()| generator.data_query()));
@@ -230,14 +252,21 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
             "config": {"fixed_json_extract": true},
             "bucket_definitions": {"b": {"parameters": ours(&parameters), "data": ours(&data)}},
         });
+        if generator.word != WORDS[0] && !generator.orders_claims {
+            continue;
+        }
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
         let union = |[a, b]: &[Sql; 2]| format!("{} UNION ALL {}", a.sqlite, b.sqlite);
         let query = format!("WITH bucket AS ({}) {}", union(&parameters), union(&data));
         for _ in 0..4 {
             let request = json!({"claims": generator.record(0), "parameters": generator.record(0)});
             let expected = twins.expected(&query, &request, &Json::Null);
-            assert_eq!(twins.synced(&request), expected, "seed {seed}: {config:#} for {request}");
-            with_rows += u64::from(!expected.is_empty());
+            assert_eq!(
+                twins.wrong(&request, &expected),
+                Rows::new(),
+                "seed {seed}: {config:#} for {request}"
+            );
+            with_rows += u64::from(twins.is_exact && !expected.is_empty());
         }
     }
     println!("{with_rows} requests got rows");

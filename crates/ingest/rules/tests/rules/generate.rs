@@ -76,6 +76,10 @@ pub struct Generator {
     pub is_joined: bool,
     /// Set once something is written that may be refused.
     pub is_doubtful: bool,
+    /// Set once a claim is compared by `<` or `>`. That fails, and grants nothing, for a number and text that is none.
+    pub orders_claims: bool,
+    /// One of the texts in rows and requests.
+    pub word: &'static str,
 }
 
 impl Generator {
@@ -86,6 +90,8 @@ impl Generator {
             legacy: false,
             is_joined: false,
             is_doubtful: false,
+            orders_claims: false,
+            word: "x",
         }
     }
 
@@ -118,7 +124,7 @@ impl Generator {
             json!(1.0),
             json!(2.5),
             json!("1"),
-            json!("3.5"),
+            json!(self.word),
         ])
     }
 
@@ -185,7 +191,7 @@ impl Generator {
         match self.below(7) {
             0 => Self::member(&constant, &same(format!("{table}.list"))),
             1 => both("$0 IS NOT NULL", &[&column]),
-            2 => both("$0 IN (2, '3.5')", &[&column]),
+            2 => both("$0 IN (2, 'x')", &[&column]),
             3 => both("$0 = $1", &[&column, &self.column(table)]),
             4 => fill("NOT ($0 = $1)", "NOT coalesce($0 = $1, 0)", &[&column, &constant]),
             _ => self.comparison(&["$0 = $1", "$0 >= $1", "$0 != $1"], &column, &constant),
@@ -197,6 +203,7 @@ impl Generator {
         match self.pick(forms) {
             form @ "$0 != $1" if !self.legacy => fill(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
             form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains(":claims")) => {
+                self.orders_claims = true;
                 let numerically = form.replace("$0", "$0 + 0").replace("$1", "$1 + 0");
                 fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {numerically})"), &[a, b])
             }
