@@ -31,7 +31,7 @@ request's side as well, where no column's type is known.
 
 A claim or JSON member has no declared type, so `auth.parameter('level') >= 3` passes the text `"1"`. Postgres would reject that
 comparison outright. Failing it at run time would differ from PowerSync for every such query, with no warning that could single
-out the wrong ones. The manual says to cast. All far times compare equal to each other, and NaN to infinity.
+out the wrong ones. The manual says to cast. All far times compared equal to each other, and NaN to infinity, which [gave out wrong rows](bug-stand-ins-as-keys.md).
 
 ## Cost
 

@@ -13,6 +13,10 @@ pub enum Value<'a> {
 }
 
 impl Value<'_> {
+    /// What conditions and keys read for NaN. As a blob it sorts above every number, and equals no number or text. It
+    /// converts to the greatest integer or real.
+    pub const NAN: Value<'static> = Value::Blob(Cow::Borrowed(b"9999999999999999999e999 NaN"));
+
     pub fn into_owned(self) -> Value<'static> {
         match self {
             Self::Null => Value::Null,

@@ -10,6 +10,7 @@ mod damage;
 mod deploys;
 mod erasure;
 mod explain;
+mod extreme_keys;
 mod joins;
 mod lifecycle;
 mod manual;

@@ -419,10 +419,10 @@ pub fn decode_row<'a>(
     options: ValueOptions,
 ) -> Vec<Value<'a>> {
     let decode = |(ty, text): (&Type, Option<&'a str>)| text.map_or(Value::Null, |it| ty.decode(it, options));
-    let stand_in = |(ty, text): (&Type, Option<&str>)| ty.stand_in(text?);
+    let stand_in = |(ty, text): (&Type, Option<&str>)| ty.stand_in(text?, options);
     let mut row = columns.clone().map(decode).collect_vec();
     if columns.clone().any(|column| stand_in(column).is_some()) {
-        row.extend(columns.map(|column @ (ty, text)| decode((ty, stand_in(column).or(text)))));
+        row.extend(columns.map(|column| stand_in(column).unwrap_or_else(|| decode(column))));
     }
     row
 }

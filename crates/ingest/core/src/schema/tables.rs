@@ -6,6 +6,7 @@ use std::ops::Deref;
 use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
@@ -31,8 +32,19 @@ pub struct Tables {
     /// False in a state of release 0.2, which filed some rows wrongly: see [`Self::check_earlier_filing`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_filed_anew: bool,
+    /// False in a state of release 0.3, which took NaN and far times for infinities: see [`Self::check_stand_ins`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_exact_keys: bool,
     #[serde(skip)]
     layout_version: u64,
+}
+
+fn columns_with_stand_ins(table: &Table) -> Vec<usize> {
+    let found = table.columns.iter().positions(|column| {
+        column.ty.has_stand_ins()
+            || column.base_type_name.as_ref().unwrap_or(&column.type_name).starts_with("numeric")
+    });
+    found.collect()
 }
 
 impl Deref for Tables {
@@ -46,7 +58,7 @@ impl Deref for Tables {
 impl Tables {
     /// The tables of a log that has never been written to.
     pub fn new() -> Self {
-        Self { tidies_values: true, is_filed_anew: true, ..Self::default() }
+        Self { tidies_values: true, is_filed_anew: true, has_exact_keys: true, ..Self::default() }
     }
 
     /// Adds the tables that were stored one by one.
@@ -177,17 +189,32 @@ impl Tables {
             let is_named = |it: &&TablePattern| names.iter().any(|name| it.matches(&name.schema, &name.name));
             let tests_a_stand_in = |description: &Table| {
                 let bindings = rules.bind(description, &table.evolution, |_| true);
-                description.columns.iter().enumerate().any(|(nth, column)| {
-                    let is_numeric =
-                        column.base_type_name.as_ref().unwrap_or(&column.type_name).starts_with("numeric");
-                    (is_numeric || ["NaN", "BC"].iter().any(|text| column.ty.stand_in(text).is_some()))
-                        && bindings.iter().any(|binding| binding.table.tests(nth))
-                })
+                columns_with_stand_ins(description)
+                    .into_iter()
+                    .any(|nth| bindings.iter().any(|it| it.table.tests(nth)))
             };
             rules.overlaps().concern(&names)
                 || names.len() > 1
                     && rules.definitions().any(|(it, _)| it.tables.iter().filter(is_named).count() > 1)
                 || table.description.as_ref().is_some_and(tests_a_stand_in)
+        });
+    }
+
+    pub fn has_exact_keys(&self) -> bool {
+        self.has_exact_keys
+    }
+
+    /// Has each table checked in which NaN or a far time may have been filed as an infinity, or not at all.
+    pub fn check_stand_ins(&mut self, rules: &Rules) {
+        self.has_exact_keys = true;
+        self.require(Urgency::Check, "an earlier release may have filed its rows otherwise", |table| {
+            table.description.as_ref().is_some_and(|description| {
+                let columns = columns_with_stand_ins(description);
+                rules
+                    .bind(description, &table.evolution, |_| true)
+                    .iter()
+                    .any(|it| it.table.tells_apart(&columns))
+            })
         });
     }
 

@@ -161,6 +161,25 @@ async fn a_table_that_an_earlier_release_may_have_filed_otherwise_is_checked_onc
 }
 
 #[tokio::test]
+async fn a_table_whose_keys_an_earlier_release_may_have_confused_is_checked_once() {
+    let schema = "CREATE TABLE tested (id int PRIMARY KEY, at date); INSERT INTO tested SELECT generate_series(1, 1000);
+        CREATE TABLE keyed (id int PRIMARY KEY, at date); INSERT INTO keyed SELECT generate_series(1, 100), '2020-01-01'";
+    let queries =
+        "[SELECT * FROM tested WHERE at IS NULL, SELECT * FROM keyed WHERE at = auth.parameter('day')]";
+    let config =
+        format!("config: {{edition: 3}}\nstreams: {{t: {{auto_subscribe: true, queries: {queries}}}}}");
+    let first = Rig::start(schema, &config).await;
+    let mut rig = with_stored_text_swapped(first, ["has_exact_keys", "was_not_stored"]).await;
+    for rows in [100, 0] {
+        rig.lead();
+        rig.verify(false).await;
+        rig.catch_up().await;
+        assert_eq!(rig.handle().status().counters.rows_copied, rows + 1100);
+        rig.stop().await;
+    }
+}
+
+#[tokio::test]
 async fn verify_finds_and_repairs_copies_that_are_out_of_order() {
     let first = Rig::start(USERS, &config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])])).await;
     let mut rig = with_stored_text_swapped(first, ["0 AS form, a", "1 AS form, b"]).await;

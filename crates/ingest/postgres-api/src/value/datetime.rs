@@ -50,6 +50,26 @@ pub(super) fn timestamp(text: &str, zoned: bool, options: ValueOptions) -> Value
     Value::Text(out.into())
 }
 
+/// `None` unless the time is BC or after the year 9999.
+#[inline]
+pub(super) fn nearest_infinity(text: &str) -> Option<&'static str> {
+    match text.ends_with("BC") {
+        true => Some("-infinity"),
+        false => text.as_bytes().get("9999".len())?.is_ascii_digit().then_some("infinity"),
+    }
+}
+
+/// The nearest `infinity`, with the true time as an RFC 9557 annotation that sorts as text. Functions of times skip it.
+pub(super) fn far(text: &str, infinity: Value) -> Option<Value<'static>> {
+    /// Before any year that Postgres has.
+    const FIRST_YEAR: i32 = -10_000;
+    let Value::Text(infinity) = infinity else { return None };
+    let (year, rest) = text.split_once('-')?;
+    let year = year.parse::<i32>().ok()? * if text.ends_with("BC") { -1 } else { 1 };
+    let rest: String = rest.split('+').next()?.chars().filter(char::is_ascii_digit).collect();
+    Some(Value::Text(format!("{infinity}[far={:07}{rest:0<16}]", year.checked_sub(FIRST_YEAR)?).into()))
+}
+
 /// Pads or truncates the fraction, so that values of one column sort as text.
 fn push_clock(out: &mut String, clock: &str, precision: Precision) {
     let (whole, fraction) = clock.split_once('.').unwrap_or((clock, ""));

@@ -93,18 +93,26 @@ impl Type {
         decoded.unwrap_or(Value::Text(text.into()))
     }
 
-    /// The text for conditions to read in place of one that would not compare as it does in Postgres once it is decoded:
-    /// NaN, or a time outside the years 1 to 9999. It sorts beyond the same ordinary values.
+    /// What conditions and keys read for a value that would not compare as it does in Postgres once it is decoded: NaN, or a
+    /// time outside the years 1 to 9999. It sorts beyond the same ordinary values, and equals only itself.
     #[inline]
-    pub fn stand_in(&self, text: &str) -> Option<&'static str> {
+    pub fn stand_in(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
         match self {
-            Self::Float => (text == "NaN").then_some("Infinity"),
-            Self::Date | Self::Timestamp | Self::TimestampTz if text.ends_with("BC") => Some("-infinity"),
+            Self::Float => (text == "NaN").then_some(Value::NAN),
             Self::Date | Self::Timestamp | Self::TimestampTz => {
-                text.as_bytes().get("9999".len())?.is_ascii_digit().then_some("infinity")
+                let infinity = datetime::nearest_infinity(text)?;
+                datetime::far(text, self.decode(infinity, options))
             }
-            Self::Domain(base) => base.stand_in(text),
+            Self::Domain(base) => base.stand_in(text, options),
             _ => None,
+        }
+    }
+
+    /// Whether any of its values has a [stand-in](Self::stand_in).
+    pub fn has_stand_ins(&self) -> bool {
+        match self {
+            Self::Domain(base) => base.has_stand_ins(),
+            _ => matches!(self, Self::Float | Self::Date | Self::Timestamp | Self::TimestampTz),
         }
     }
 

@@ -137,6 +137,19 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::LessOrEqual => ordered(Ordering::is_le),
         F::Greater => ordered(Ordering::is_gt),
         F::GreaterOrEqual => ordered(Ordering::is_ge),
+        F::Add
+        | F::Subtract
+        | F::Multiply
+        | F::Divide
+        | F::Remainder
+        | F::Abs
+        | F::CastReal
+        | F::CastNumeric
+            if a == Value::NAN || *second == Value::NAN =>
+        {
+            Value::NAN
+        }
+        F::CastText if a == Value::NAN => Value::Text("NaN".into()),
         F::Add => scalar::arithmetic(&a, second, i64::checked_add, |a, b| a + b),
         F::Subtract => scalar::arithmetic(&a, second, i64::checked_sub, |a, b| a - b),
         F::Multiply => scalar::arithmetic(&a, second, i64::checked_mul, |a, b| a * b),
@@ -153,7 +166,8 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::CastReal => Value::Real(scalar::as_real(&a)),
         F::CastNumeric => scalar::as_numeric(a),
         F::NonFinite => match &a {
-            Value::Text(text) if text == "NaN" || text == "Infinity" => Value::Real(f64::INFINITY),
+            Value::Text(text) if text == "NaN" => Value::NAN,
+            Value::Text(text) if text == "Infinity" => Value::Real(f64::INFINITY),
             Value::Text(text) if text == "-Infinity" => Value::Real(f64::NEG_INFINITY),
             _ => a,
         },

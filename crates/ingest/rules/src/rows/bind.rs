@@ -107,9 +107,7 @@ impl<'a> Binder<'a> {
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
         };
-        // A value that merely stands in for another must not equal a parameter.
-        let as_key = |key| if matches!(key, &Expr::Leaf(_)) { self.expr(key) } else { self.condition(key) };
-        let keys = keys.iter().map(as_key).collect();
+        let keys = keys.iter().map(|key| self.condition(key)).collect();
         let (line, order) = (self.selection.table.place.line, *order);
         let mut bound = BoundSelection {
             line,

@@ -2,7 +2,7 @@
 
 use bucketsync_model::Value;
 
-use super::{BoundShape, BoundTable, Cell};
+use super::{Bound, BoundShape, BoundTable, Cell};
 use crate::encode::read_tuple;
 use crate::expr::{Expr, as_text, is_true};
 
@@ -13,14 +13,39 @@ impl BoundTable {
         self
     }
 
-    /// Whether a condition reads this column.
+    /// Whether a condition or a key reads this column.
     pub fn tests(&self, column: usize) -> bool {
-        let of_queries = self.selections.iter().flatten().flat_map(|selection| {
-            let results = if let BoundShape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
-            selection.levels.iter().flat_map(|level| &level.filters).chain(&selection.keys).chain(results)
-        });
+        self.conditions()
+            .chain(self.matched())
+            .any(|it| it.expr.any_leaf(|cell| *cell == Cell::Tested(column)))
+    }
+
+    /// Whether it can matter which of the values beyond the ordinary ones these columns have: one is matched with other
+    /// rows, or a condition has two of them, or the first or last year.
+    pub fn tells_apart(&self, columns: &[usize]) -> bool {
+        let count = |it: &Bound| {
+            columns.iter().filter(|nth| it.expr.any_leaf(|cell| *cell == Cell::Tested(**nth))).count()
+        };
+        let has_extreme = |it: &Bound| {
+            ["'0000-", "'9999-", "e999", "NaN", "Infinity"].iter().any(|text| it.text.contains(text))
+        };
+        self.matched().any(|it| count(it) > 0)
+            || self.conditions().any(|it| count(it) + usize::from(has_extreme(it)) > 1)
+    }
+
+    /// With the selected values, which may have masks.
+    fn conditions(&self) -> impl Iterator<Item = &Bound> {
+        let levels = self.selections.iter().flatten().flat_map(|selection| &selection.levels);
         let selected = self.objects.iter().flat_map(|object| &object.members).map(|entry| &entry.value);
-        of_queries.chain(selected).any(|bound| bound.expr.any_leaf(|cell| *cell == Cell::Tested(column)))
+        levels.flat_map(|level| &level.filters).chain(selected)
+    }
+
+    /// Keys, and the results of lookups.
+    fn matched(&self) -> impl Iterator<Item = &Bound> {
+        self.selections.iter().flatten().flat_map(|selection| {
+            let results = if let BoundShape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
+            selection.keys.iter().chain(results)
+        })
     }
 
     /// Each condition on the row that is not true of this one.
@@ -39,7 +64,9 @@ impl BoundTable {
         let columns = selections.map(|selection| {
             let parts =
                 selection.keys.iter().zip(&values).filter_map(|(part, value)| match (&part.expr, value) {
-                    (Expr::Leaf(Cell::Column(column)), Value::Text(_) | Value::Integer(_)) => {
+                    // Postgres cannot read the stand-in of a far time.
+                    (_, Value::Text(text)) if text.contains("[far=") => None,
+                    (Expr::Leaf(Cell::Tested(column)), Value::Text(_) | Value::Integer(_)) => {
                         Some((*column, as_text(value.borrowed())?.into_owned()))
                     }
                     _ => None,

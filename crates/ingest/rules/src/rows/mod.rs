@@ -173,7 +173,7 @@ struct Bound {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Cell {
     Column(usize),
-    /// A column as conditions see it: see [`BoundTable::evaluate`].
+    /// A column as conditions and keys see it: see [`BoundTable::evaluate`].
     Tested(usize),
     Element(usize),
 }
@@ -228,7 +228,7 @@ impl BoundTable {
     /// An output whose evaluation fails is left out. The others are still given, and the first failure is returned.
     ///
     /// Tablets get some values as NULL that are not, such as NaN. A row with such a value is given twice over: first as it
-    /// is synced, and then as conditions are to see it.
+    /// is synced, and then as conditions and keys are to see it.
     ///
     /// # Panics
     /// If `row` does not have one value or two for each bound column.
