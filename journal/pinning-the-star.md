@@ -52,6 +52,7 @@ one. So columns that the stream already sends are never suspected.
 The first review pins the *stored* descriptions, less what was hidden, before it reads the catalog. So no row changes, and a migration made
 during the upgrade leaks nothing. An earlier release's masks of tables that are not being read, or that only the record has, become part of
 a pin when a query first reads the table. They are left in the record, where a leader of that release looks during a rolling upgrade.
+Such a leader must also be [told what the pins leave out](bug-an-old-leader-unpins-the-star.md).
 
 ## Cost
 

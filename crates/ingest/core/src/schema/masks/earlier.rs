@@ -1,11 +1,15 @@
 //! A masked column as earlier releases stored it, in the state and in the source's record.
 //!
 //! It becomes part of a pin when a query with its mask first reads its table, which may be long after the upgrade.
+//!
+//! Release 0.3 can take the lead again during a rolling upgrade, and knows no pins. So the state also has in this form each
+//! column that a pin leaves out.
 
 use std::collections::BTreeSet;
 
 use bucketsync_postgres_api::{ObjectId, Table, TableName};
-use bucketsync_rules::Mask;
+use bucketsync_rules::{Mask, StarLimit};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::pin::{DatabaseId, identify};
@@ -29,9 +33,34 @@ pub struct MaskedColumn {
     /// The names of all that table's columns.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     columns: BTreeSet<String>,
+    /// It only repeats a pin, and tells this release nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_from_pin: bool,
 }
 
 impl MaskedColumn {
+    /// The columns that these limits leave out, once for each root.
+    pub(super) fn left_out(
+        limits: &[(&Table, StarLimit)],
+        database: DatabaseId,
+    ) -> impl Iterator<Item = Self> {
+        let columns = limits.iter().flat_map(move |(table, limit)| {
+            let left_out =
+                table.numbered_columns().filter(|it| it.0 != "id" && !limit.columns.contains(it.0));
+            left_out.map(move |(name, number)| Self {
+                root: table.names().last().unwrap_or(&table.name).clone(),
+                masked_as: limit.mask.name.clone(),
+                name: name.into(),
+                place: (table.oid, number),
+                siblings: Vec::new(),
+                database: Some(database),
+                columns: BTreeSet::new(),
+                is_from_pin: true,
+            })
+        });
+        columns.unique_by(|it| (it.root.clone(), it.masked_as.clone(), it.name.clone()))
+    }
+
     /// Says which database it was seen in, unless it knows.
     pub fn locate(&mut self, database: Database) {
         self.database.get_or_insert(identify(database));
@@ -43,7 +72,7 @@ impl MaskedColumn {
         let places = siblings.chain([self.place]).filter(|_| self.database.is_none_or(|it| it == database));
         let is_related = table.names().any(|it| *it == self.root)
             || places.clone().any(|(oid, _)| oid == table.oid || table.heaps.iter().any(|it| it.oid == oid));
-        if mask.name != self.masked_as || !is_related {
+        if self.is_from_pin || mask.name != self.masked_as || !is_related {
             return None;
         }
         let suspects = table.numbered_columns().filter(|&(name, number)| {

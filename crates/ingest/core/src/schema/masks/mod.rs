@@ -96,6 +96,8 @@ impl Masks {
     ) -> Vec<TableId> {
         let definitions = rules.definitions().map(|it| it.0);
         let limits = self.limits(definitions, (tables, rules), publication, database);
+        self.earlier.retain(|it| !it.is_from_pin);
+        self.earlier.extend(MaskedColumn::left_out(&limits, identify(database)));
         let mut limits = limits.into_iter().map(|(table, limit)| (table.oid, limit)).into_group_map();
         let (mut affected, mut has_changed) = (Vec::new(), false);
         for (id, tracked) in tables.iter_mut() {
