@@ -45,8 +45,9 @@ impl SharedStatus {
         status.holds.extend(overdue.map(|(prefix, _)| (prefix.clone(), HoldKind::Overdue)));
         let is_late =
             |&(_, since): &(_, Instant)| figures.fresh_as_of.unwrap_or(since).max(since).elapsed() >= LATE;
+        let delay = figures.delay.filter(|_| status.stopped_because.is_none());
         Status {
-            late_because: figures.delay.filter(is_late).map(|(delay, _)| delay.to_string()),
+            late_because: delay.filter(is_late).map(|(delay, _)| delay.to_string()),
             warnings: figures.findings.iter().chain(&figures.blockers).cloned().collect(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
             staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),

@@ -263,3 +263,20 @@ async fn known_issue_a_failover_to_an_asynchronous_standby_takes_commits_back() 
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
     assert_eq!(served(&rig), 2, "known issue: a failover took back a published commit");
 }
+
+#[tokio::test]
+async fn status_gives_no_other_cause_while_a_commit_waits_for_the_standby() {
+    let (rig, mut standby) = start(Postgres::builder()).await;
+    await_standbys(&rig, "second").await;
+    rig.status_until("a heartbeat", |status| status.staleness_ms.is_some()).await;
+    standby.stop().unwrap();
+    let (client, insert) = (rig.postgres.client().await.unwrap(), insert_items(2, 2));
+    let late = async || {
+        let status = rig.handle().status();
+        (status.stopped_because.is_some() && status.staleness_ms > Some(5000)).then_some(status)
+    };
+    tokio::select! {
+        _ = client.batch_execute(&insert) => panic!("the commit did not wait"),
+        status = rig.until("checkpoints to be late", late) => assert_eq!(status.late_because, None),
+    }
+}
