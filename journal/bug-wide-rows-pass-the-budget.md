@@ -1,7 +1,7 @@
 # A transaction of wide rows takes a node past its memory budget
 
 **Found by** our own [measurements of the budget](one-budget.md), and narrowed to wide rows by an independent test, by a model.
-It is not fixed.
+It is [fixed](#the-fix) for rows of this size.
 
 ## How it shows
 
@@ -29,6 +29,11 @@ afterwards. By reading, it is spread over many stages, each of which assumes sma
 Only the two settings of the allocator above. Neither is enough, and returning memory at once would slow every load. A fix
 needs that for large blocks alone, a queue that counts bytes, and merges that read a large value only when they write it.
 
+## The fix
+
+All three were built. On a busy machine, with a debug build and a budget of 256 MB, anonymous memory then peaked at 135 MB for an insert of
+40 rows of 4.8 MB, and no higher for their update, `verify` or a deploy. An insert of 15 rows of 14 MB still took 318 MB.
+
 ## Test
 
-`known_issue_wide_rows_pass_the_memory_budget`.
+`wide_rows_keep_within_the_memory_budget`.
