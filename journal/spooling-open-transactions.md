@@ -30,6 +30,8 @@ what ours did, so both must give the same.
 
 Every doubt ends the same way: the next stream does not spool. That also covers a full spool, a failed file, and a value that cannot be
 printed in a transaction that may yet abort. A transaction that outgrows the spool and then aborts costs nothing.
+At first a missing publication was overlooked: an open transaction that had renamed it cost us the slot, and so a copy of every table, though it
+then rolled back.
 
 Postgres sends a piece when its buffer passes `logical_decoding_work_mem`, and other commits wait behind that piece. The default of 64 MB is
 about half a second, so our session sets 8 MB. All of ingest's tests against Postgres run with 64 kB, the least, so that migrations, crashes and

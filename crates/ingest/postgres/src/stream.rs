@@ -290,14 +290,14 @@ impl Reader {
                 Frame::ERROR => {
                     let error = net::server_error(&body);
                     if self.transaction.is_none() || !error.is_unprintable() {
-                        return Err(self.explain(error));
+                        return Err(self.blame_open_transaction(self.explain(error)));
                     }
                     batch.push(Message::Unprintable { reason: error.to_string() });
                     break;
                 }
                 // Postgres 18 only warns when it skips changes that are older than the publication.
                 Frame::NOTICE => match self.explain(net::server_error(&body)) {
-                    gap @ Error::Gap { .. } => return Err(gap),
+                    gap @ Error::Gap { .. } => return Err(self.blame_open_transaction(gap)),
                     notice => tracing::debug!(%notice, "notice in the replication stream"),
                 },
                 Frame::PARAMETER => {}
@@ -430,6 +430,16 @@ impl Reader {
             return Ok(());
         }
         Err(Error::Connection(format!("the stream has been silent for {limit:?}")))
+    }
+
+    /// A transaction that may yet be rolled back is no reason to give up the slot.
+    fn blame_open_transaction(&self, error: Error) -> Error {
+        match error {
+            Error::Gap { reason, .. } if self.spool.as_ref().is_some_and(Spool::is_in_piece) => {
+                Error::Spool(reason)
+            }
+            other => other,
+        }
     }
 
     /// Picks out the errors that would come again on every attempt with this slot.

@@ -121,6 +121,10 @@ impl Spool {
         Ok(None)
     }
 
+    pub fn is_in_piece(&self) -> bool {
+        self.arriving.is_some()
+    }
+
     pub fn has_committed(&self) -> bool {
         self.committed.is_some()
     }

@@ -126,3 +126,20 @@ async fn a_rollback_that_postgres_does_not_report_gives_no_rows() {
     let mut second = stream(&db, start, Some(&spooling)).await;
     assert_eq!(changes(&db.drain(&mut second).await), ["insert 0|kept"]);
 }
+
+#[tokio::test]
+async fn an_open_transaction_that_lacks_the_publication_does_not_cost_the_slot() {
+    let (db, directory) = (Db::start(TABLE).await, tempfile::tempdir().unwrap());
+    let (start, spooling) = (db.create_slot().await, spooling(&directory));
+    let session = db.postgres.client().await.unwrap();
+    session
+        .batch_execute(&format!("BEGIN; DROP PUBLICATION {PUBLICATION}; {}", rows(1, 3000)))
+        .await
+        .unwrap();
+    db.sql("INSERT INTO t VALUES (0, 'small')");
+    let error = failure(stream(&db, start, Some(&spooling)).await).await;
+    assert!(matches!(error, Error::Spool(_)), "{error}");
+    session.batch_execute("ROLLBACK").await.unwrap();
+    let mut second = stream(&db, start, Some(&spooling)).await;
+    assert_eq!(changes(&db.drain(&mut second).await), ["insert 0|small"]);
+}
