@@ -374,6 +374,18 @@ fn merges_wait_while_keys_are_new_and_seldom_looked_up() {
 }
 
 #[test]
+fn an_index_that_is_a_little_too_large_fills_the_cache_and_no_more() {
+    let directory = tempfile::tempdir().unwrap();
+    let options =
+        Options { uncached_keys: 0, cache_bytes: 2_000_000, has_threads: false, ..Options::default() };
+    let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
+    put(&index, 0..40_000, &[1; 50]);
+    index.flush().unwrap();
+    index.get_many(&(0..40_000).map(|id| key(1, id)).collect_vec()).unwrap();
+    assert!(matches!(index.cached_bytes(), 1_950_000..=2_000_000), "{}", index.cached_bytes());
+}
+
+#[test]
 fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs() {
     let ids = || 0..40_000;
     let cached_after_lookups = |uncached_keys, cache_bytes| {
