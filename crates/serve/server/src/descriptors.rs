@@ -87,6 +87,10 @@ impl Descriptors {
 }
 
 async fn count_open() -> Option<usize> {
+    // Since Linux 6.2 the folder's size is the count. Listing it takes a microsecond for each file.
+    if let Some(count @ 1..) = std::fs::metadata("/proc/self/fd").ok().map(|folder| folder.len()) {
+        return Some(count as usize);
+    }
     tokio::task::spawn_blocking(|| std::fs::read_dir("/proc/self/fd").map(Iterator::count)).await.ok()?.ok()
 }
 
