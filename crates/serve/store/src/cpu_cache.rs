@@ -4,7 +4,7 @@ const LINE_BYTES: usize = 64;
 
 /// Starts to fetch the value, and does not wait for it. The processor finds the rest of a long one by itself.
 #[inline(always)]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     let (start, len) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(12 * LINE_BYTES));
     (0..len)
         .step_by(LINE_BYTES)

@@ -41,6 +41,7 @@ mod upgrade;
 mod version;
 
 pub use compaction::Report;
+pub use cpu_cache::prefetch;
 pub use erasure::{Erasure, may_outlast_erasure};
 pub use error::{Error, Failure};
 pub use fallback::Checkpoint;

@@ -183,6 +183,15 @@ impl Bookmark {
         body.line(&Line::Data { bucket: &self.history.bookmark, span, ops });
     }
 
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    /// Whether it has not moved since the last completion, and a diff would say nothing of it.
+    pub fn is_at_rest(&self) -> bool {
+        self.place != Place::default() && self.place.unfinished_count == 0 && self.count == self.told_count
+    }
+
     pub fn note_completion(&mut self, checkpoint: OpId) {
         (self.place, self.count) = (checkpoint.wire().into(), self.told_count);
     }

@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use bucketsync_model::{Holds, WireId, bucket_prefix};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
-    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, TabletPosition, View,
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, TabletPosition, View, prefetch,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
 use crate::lookup::{PathChanges, Scope, count_paths};
+use crate::passages::Recipe;
 use crate::rules::Rules;
 use crate::{Error, Footprint};
 
@@ -48,6 +49,14 @@ impl Bucket {
 
     pub fn is_behind(&self) -> bool {
         !self.position.has(&self.watched.head)
+    }
+
+    /// Adds what its data lines depend on. An op is in one bucket, so the head also tells the name.
+    pub fn describe(&self, recipe: &mut Recipe) {
+        let Head { last_op, checksum, live_rows, digest, .. } = self.watched.head;
+        let sums = u64::from(checksum.0) << 32 | u64::from(live_rows);
+        recipe.add(&[self.watched.id() as u64, last_op.0, sums, digest.0]);
+        recipe.add(&self.position.words());
     }
 
     /// Whether the tablet has all of it, and has nothing to hear of it.
@@ -130,6 +139,47 @@ impl Buckets {
     /// With their indexes, the buckets that may be changed, behind or lost.
     pub fn unsettled(&self) -> impl Iterator<Item = (usize, &Bucket)> {
         self.unsettled.iter().map(|&at| (at, &self.all[at]))
+    }
+
+    /// Adds what a live update's lines depend on. Returns false unless some heads have moved, and that is all the news.
+    pub fn describe_update(&self, recipe: &mut Recipe) -> bool {
+        recipe.add(&[self.is_terse.into(), self.wants_live_rows.into()]);
+        for (_, bucket) in self.unsettled() {
+            if !(bucket.is_granted() && bucket.is_changed && bucket.is_behind()) {
+                return false;
+            }
+            bucket.describe(recipe);
+            let reasons = &self.reasons[bucket.reasons as usize];
+            recipe.add(&[(reasons.len() as u64) << 8 | u64::from(bucket.priority)]);
+            for reason in reasons {
+                recipe.add(&[match *reason {
+                    Reason::Default(index) => u64::from(index) << 1,
+                    Reason::Subscription(index) => u64::from(index) << 1 | 1,
+                }]);
+            }
+        }
+        !self.unsettled.is_empty()
+    }
+
+    /// For when the tablet has been sent that update.
+    pub fn take_update(&mut self) {
+        for &at in &self.unsettled {
+            self.all[at].position = TabletPosition::at(&self.all[at].watched.head);
+        }
+        self.mark_told();
+        self.settle();
+    }
+
+    /// See [`Session::prefetch`](crate::Session::prefetch).
+    pub fn prefetch(&self, changes: Option<ChangedBuckets>) {
+        let Some(changes) = changes else {
+            prefetch(&*self.bits);
+            return prefetch(&*self.reasons);
+        };
+        let changed =
+            self.bits.iter().zip(&self.all).take(PREFETCHED_BUCKETS).filter(|it| changes.has(*it.0));
+        changed.take(4).for_each(|(_, bucket)| prefetch(bucket));
+        self.reasons.iter().take(4).for_each(|reasons| prefetch(&**reasons));
     }
 
     /// For the end of a round.

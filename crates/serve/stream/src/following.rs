@@ -45,6 +45,10 @@ impl Watched {
         self.followed.bit()
     }
 
+    pub fn id(&self) -> usize {
+        self.followed.id()
+    }
+
     pub fn followers(&self) -> usize {
         self.followed.followers()
     }

@@ -103,6 +103,10 @@ impl Grants {
         self.timer.iter_mut().for_each(|timer| timer.shorten(following, until));
     }
 
+    pub fn prefetch(&self) {
+        self.lookups.prefetch();
+    }
+
     pub fn any_is_held(&self, holds: &Holds) -> bool {
         self.lookups.iter().any(|lookup| holds.covers(&lookup.name()))
     }

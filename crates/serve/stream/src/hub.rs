@@ -13,6 +13,7 @@ use crate::alarms::Alarms;
 use crate::hold::{Departures, HoldReport};
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
+use crate::passages::Passages;
 use crate::provenance::{History, HistoryCache};
 use crate::rules::RuleCache;
 use crate::stats::Counters;
@@ -20,6 +21,8 @@ use crate::{Contents, Error, Session, Stats};
 
 /// A position in a request, with its bucket's prefix and without its parameters.
 const POSITION_BYTES: usize = 200;
+/// Passages take one part in this many of the cache.
+const PASSAGES_SHARE: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -54,6 +57,7 @@ pub struct Hub {
     store: Arc<Store>,
     pub(crate) limits: bucketsync_rules::Limits,
     pub(crate) cache: LineCache,
+    pub(crate) passages: Passages,
     pub(crate) counters: Counters,
     pub(crate) departures: Departures,
     pub(crate) rules: RuleCache,
@@ -70,7 +74,8 @@ impl Hub {
             lookups: SharedLookups::new(store.clone(), limits.of_rules()),
             store,
             limits: limits.of_rules(),
-            cache: LineCache::new(limits.cache_bytes),
+            cache: LineCache::new(limits.cache_bytes - limits.cache_bytes / PASSAGES_SHARE),
+            passages: Passages::new(limits.cache_bytes / PASSAGES_SHARE),
             counters: Counters::default(),
             departures: Departures::default(),
             rules: RuleCache::default(),
@@ -117,10 +122,11 @@ impl Hub {
     /// Frees the shared lines of small buckets that no tablet has been sent since the last call.
     pub fn sweep_lines(&self) {
         self.cache.sweep();
+        self.passages.sweep();
     }
 
     pub fn stats(&self) -> Stats {
-        self.counters.stats(self.cache.bytes())
+        self.counters.stats(self.cache.bytes() + self.passages.bytes())
     }
 
     /// The memory that sessions hold between them, apart from the cache: heads of buckets, and shared lookups.

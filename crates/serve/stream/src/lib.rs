@@ -28,6 +28,7 @@ mod hub;
 mod lines;
 mod long_line;
 mod lookup;
+mod passages;
 mod provenance;
 mod round;
 mod rules;

@@ -1,18 +1,25 @@
 //! Sends what a tablet lacks of one checkpoint: bucket by bucket, the most urgent first.
 
+use std::ops::RangeInclusive;
+
 use bucketsync_model::OpId;
 use bucketsync_store::TabletPosition;
 use bucketsync_wire::Line;
 
-use crate::Error;
 use crate::buckets::Buckets;
 use crate::download::Download;
-use crate::following::Following;
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
+use crate::passages::{Found, Kind, Recipe};
+use crate::{Error, Hub};
 
 /// A client shows this priority while its own writes are pending, but only at a partial completion. So it gets one even
 /// if the full completion comes next.
 const PASSES_UPLOADS: u8 = 0;
+
+/// How many consecutive buckets' lines make a passage.
+const RUN: RangeInclusive<usize> = 8..=64;
+/// A run is given up once its lines come to this much, which bounds a step.
+const MAX_RUN_BYTES: u64 = 256 << 10;
 
 pub(crate) enum Sent {
     /// Some work was done, and more is left.
@@ -30,6 +37,8 @@ pub(crate) struct Round {
     /// Indexes of the buckets that are left. The last is the one being sent.
     queue: Vec<usize>,
     download: Option<Download>,
+    /// The length of the queue at which the next run begins.
+    next_run: usize,
     pub ops_sent: usize,
 }
 
@@ -44,7 +53,7 @@ impl Round {
             (all[at].priority, all[at].watched.head.live_bytes >= WORTH_COMPRESSING_ALONE as u64)
         });
         queue.reverse();
-        Self { queue, download: None, ops_sent: 0 }
+        Self { next_run: queue.len(), queue, download: None, ops_sent: 0 }
     }
 
     /// The oldest id after which the tablet still needs a REMOVE.
@@ -66,24 +75,21 @@ impl Round {
         }
     }
 
-    /// Sends one data line, as a rule.
+    /// Sends one data line as a rule, or those of one run.
     pub fn step(&mut self, buckets: &mut Buckets, mut sender: Sender) -> Result<Sent, Error> {
-        let following = sender.following;
-        let Following { checkpoint, .. } = following;
+        let checkpoint = sender.following.checkpoint;
         while let Some(&at) = self.queue.last() {
+            if self.queue.len() == self.next_run
+                && let Some(sent) = self.send_run(buckets, &mut sender)?
+            {
+                return Ok(sent);
+            }
             let bucket = &mut buckets.all[at];
             let (head, priority) = (bucket.watched.head, bucket.priority);
             if !bucket.position.has(&head) {
-                // Before, so that the cursor does not take missing ops for damage.
-                following.ensure_not_rewound()?;
-                let download = self.download.get_or_insert_with(|| Download::new(bucket, *checkpoint));
-                let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, &mut sender)?;
-                self.ops_sent += op_count;
-                return Ok(sent);
+                return self.send_line(buckets, at, &mut sender);
             }
-            bucket.position = TabletPosition::at(&head);
-            self.download = None;
-            self.queue.pop();
+            self.pass(buckets);
             if self.priority(buckets).map_or(priority == PASSES_UPLOADS, |next| next > priority) {
                 sender.body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
             }
@@ -91,5 +97,68 @@ impl Round {
         sender.body.line(&Line::Complete { last_op_id: checkpoint.wire() });
         buckets.settle();
         Ok(Sent::All)
+    }
+
+    fn send_line(&mut self, buckets: &mut Buckets, at: usize, sender: &mut Sender) -> Result<Sent, Error> {
+        // Before, so that the cursor does not take missing ops for damage.
+        sender.following.ensure_not_rewound()?;
+        let bucket = &mut buckets.all[at];
+        let download =
+            self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
+        let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, sender)?;
+        self.ops_sent += op_count;
+        Ok(sent)
+    }
+
+    /// Goes on from a bucket that has all been sent.
+    fn pass(&mut self, buckets: &mut Buckets) {
+        let bucket = &mut buckets.all[self.queue.pop().expect("a bucket is being sent")];
+        (bucket.position, self.download) = (TabletPosition::at(&bucket.watched.head), None);
+    }
+
+    /// Sends the next buckets of one priority as a passage, if other tablets want the same. The last stays in the queue.
+    fn send_run(&mut self, buckets: &mut Buckets, sender: &mut Sender) -> Result<Option<Sent>, Error> {
+        let priority = self.priority(buckets);
+        let next = self.queue.iter().rev().take(*RUN.end()).map(|&at| &buckets.all[at]);
+        let run = next.take_while(|bucket| Some(bucket.priority) == priority);
+        self.next_run -= run.clone().count();
+        let behind = run.filter(|bucket| bucket.is_behind());
+        if !RUN.contains(&behind.clone().count()) {
+            return Ok(None);
+        }
+        let mut recipe = Recipe::new(Kind::Run, sender.following, sender.body, sender.takes_any_order);
+        recipe.add(&[sender.is_terse.into()]);
+        behind.for_each(|bucket| bucket.describe(&mut recipe));
+        let Hub { passages, counters, .. } = &*sender.following.hub;
+        let draft = match passages.send(&recipe, sender.body, sender.reserve, counters) {
+            Found::Missing(None) => return Ok(None),
+            Found::Missing(Some(draft)) => draft,
+            Found::Sent(op_count) => {
+                for &at in &self.queue[self.next_run..] {
+                    buckets.all[at].position = TabletPosition::at(&buckets.all[at].watched.head);
+                }
+                self.ops_sent += op_count;
+                return Ok(Some(Sent::Part));
+            }
+        };
+        let place = sender.bookmark.place();
+        let (ops_before, most_bytes) = (self.ops_sent, sender.body.plain_total() + MAX_RUN_BYTES);
+        while let Some(&at) = self.queue.last() {
+            if buckets.all[at].is_behind() {
+                let sent = self.send_line(buckets, at, sender)?;
+                // A line that leaves its bucket unfinished must follow a move of the tablet's own bookmark.
+                if buckets.all[at].is_behind() || sender.body.plain_total() > most_bytes {
+                    return Ok(Some(sent));
+                }
+            }
+            if self.queue.len() == self.next_run + 1 {
+                break;
+            }
+            self.pass(buckets);
+        }
+        if sender.bookmark.place() == place {
+            passages.keep(draft, sender.body, self.ops_sent - ops_before, counters);
+        }
+        Ok(Some(Sent::Part))
     }
 }

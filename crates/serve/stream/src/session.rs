@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::{OpId, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
-use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head};
+use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
 use bucketsync_wire::{Body, StreamRequest};
 use serde_json::Value;
 
@@ -16,6 +16,7 @@ use crate::following::Following;
 use crate::grants::{Grants, asker};
 use crate::hold::{Aim, Hold};
 use crate::lines::Sender;
+use crate::passages::{Draft, Found, Kind, Recipe};
 use crate::round::{Round, Sent};
 use crate::rules::Rules;
 use crate::write_checkpoint::WriteRecord;
@@ -117,9 +118,10 @@ impl Session {
             self.interruptions += 1;
             self.give_up_round();
         }
+        let mut draft = None;
         for _ in 0..STEPS_PER_ADVANCE {
             let Some(round) = &mut self.round else {
-                match self.begin_round(body, may_block, reserve)? {
+                match self.begin_round(body, may_block, reserve, &mut draft)? {
                     Some(progress) => return Ok(progress),
                     None => continue,
                 }
@@ -142,21 +144,38 @@ impl Session {
                 Sent::NeedsMemory(needed) => return Ok(Progress::NeedsMemory(needed)),
                 Sent::Overtaken => {
                     counters.retargets.fetch_add(1, Relaxed);
+                    draft = None;
                     self.give_up_round();
                 }
                 Sent::All => {
-                    counters.checkpoints_completed.fetch_add(1, Relaxed);
-                    (self.round, self.interruptions, self.completed) =
-                        (None, 0, Some(self.following.checkpoint));
-                    self.bookmark.note_completion(self.following.checkpoint);
-                    let served = self.hold.as_ref().and_then(|hold| hold.served_config);
-                    self.completed_config = served.unwrap_or(self.grants.catalog().version);
-                    self.is_complete = true;
-                    return Ok(self.rest());
+                    if let Some(draft) = draft.filter(|_| self.bookmark.is_at_rest()) {
+                        self.following.hub.passages.keep(draft, body, round.ops_sent, counters);
+                    }
+                    return Ok(self.complete());
                 }
             }
         }
         Ok(Progress::More)
+    }
+
+    fn complete(&mut self) -> Progress {
+        self.following.hub.counters.checkpoints_completed.fetch_add(1, Relaxed);
+        (self.round, self.interruptions, self.completed) = (None, 0, Some(self.following.checkpoint));
+        self.bookmark.note_completion(self.following.checkpoint);
+        let served = self.hold.as_ref().and_then(|hold| hold.served_config);
+        self.completed_config = served.unwrap_or(self.grants.catalog().version);
+        self.is_complete = true;
+        self.rest()
+    }
+
+    /// Starts to bring what a live update reads into the processor's cache. Each `depth`, from 0 to 1, reads what the one
+    /// before it fetched. Taking many sessions through each in turn makes their cache misses overlap.
+    pub fn prefetch(&self, depth: usize) {
+        if depth == 0 {
+            prefetch(&*self.following.follower);
+            self.grants.prefetch();
+        }
+        self.buckets.prefetch((depth > 0).then(|| self.following.follower.changes()));
     }
 
     /// Resolves once something that the tablet follows may have changed. It is cancel-safe.
@@ -333,12 +352,14 @@ impl Session {
         self.following.ensure_not_rewound()
     }
 
-    /// Announces the newest checkpoint. If it does not, it returns why the step ends.
+    /// Announces the newest checkpoint. If it does not, it returns why the step ends. It leaves a `draft` if other tablets
+    /// want the same round.
     fn begin_round(
         &mut self,
         body: &mut Body,
         may_block: bool,
         reserve: &mut dyn FnMut(usize) -> bool,
+        draft: &mut Option<Draft>,
     ) -> Result<Option<Progress>, Error> {
         if !self.is_aimed {
             self.aim(may_block)?;
@@ -357,6 +378,15 @@ impl Session {
             Some((grants, carried)) => (grants, *carried, News::Everything),
             None => (&self.grants, self.write_record.carried(), News::Entries),
         };
+        if let Some(recipe) = self.update_recipe(body, carried) {
+            let Hub { passages, counters, .. } = &*self.following.hub;
+            let Found::Missing(begun) = passages.send(&recipe, body, reserve, counters) else {
+                self.announced = Some((self.following.checkpoint, carried));
+                self.buckets.take_update();
+                return Ok(Some(self.complete()));
+            };
+            *draft = begun;
+        }
         let needed = 2 * self.buckets.entry_bytes(self.news == News::Everything);
         if !reserve(body.len() + needed) {
             self.hold.iter_mut().for_each(|hold| hold.is_due = true);
@@ -383,6 +413,16 @@ impl Session {
         (self.round, self.is_aimed) = (Some(Box::new(round)), false);
         self.buckets.mark_told();
         Ok(None)
+    }
+
+    /// None unless the round would be an ordinary live update.
+    fn update_recipe(&self, body: &Body, carried: Option<u64>) -> Option<Recipe> {
+        if self.news != News::Entries || self.is_held() || !self.bookmark.is_at_rest() {
+            return None;
+        }
+        let mut recipe = Recipe::new(Kind::Update, &self.following, body, self.takes_any_order);
+        recipe.add(&[self.following.checkpoint.0, carried.is_some().into(), carried.unwrap_or(0)]);
+        self.buckets.describe_update(&mut recipe).then_some(recipe)
     }
 
     /// Aims a held tablet at a fallback, if a review is due and finds something to send. Returns that checkpoint's grants

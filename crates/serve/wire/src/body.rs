@@ -126,6 +126,15 @@ impl EncodedLines {
     }
 }
 
+/// A place between two pieces of a [`Body`].
+#[derive(Clone, Copy, Debug)]
+pub struct Mark {
+    taken: u64,
+    offset: usize,
+    plain_total: u64,
+    crc: u32,
+}
+
 /// One connection's response. After [`Body::take`] it holds no heap memory.
 #[derive(Debug)]
 pub struct Body {
@@ -142,6 +151,8 @@ pub struct Body {
     /// The CRC of all plain bytes so far, for gzip's trailer.
     crc: Hasher,
     plain_total: u64,
+    /// How often it has been [taken](Body::take).
+    taken: u64,
 }
 
 impl Body {
@@ -159,6 +170,7 @@ impl Body {
             plain,
             crc: Hasher::new(),
             plain_total: 0,
+            taken: 0,
         }
     }
 
@@ -199,6 +211,34 @@ impl Body {
         }
     }
 
+    /// Ends the text that is being compressed, so that what follows stands alone.
+    pub fn mark(&mut self) -> Mark {
+        self.compress_pending();
+        let (taken, plain_total) = (self.taken, self.plain_total);
+        Mark { taken, offset: self.len(), plain_total, crc: self.crc.clone().finalize() }
+    }
+
+    /// A copy of all that it has been given since one of its marks, unless that has been taken or is over `max_bytes`.
+    pub fn since(&mut self, start: Mark, max_bytes: usize) -> Option<EncodedLines> {
+        let end = Some(self.mark()).filter(|end| end.taken == start.taken)?;
+        let len = Some(end.offset - start.offset).filter(|&len| len <= max_bytes)?;
+        let (mut bytes, mut skipped) = (Vec::with_capacity(len), start.offset);
+        for piece in self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]) {
+            bytes.extend_from_slice(piece.get(skipped..).unwrap_or_default());
+            skipped = skipped.saturating_sub(piece.len());
+        }
+        // Combining CRCs is an exclusive or, and so also takes the first part's out of the whole's.
+        let (mut crc, plain_len) = (Hasher::new_with_initial(start.crc), end.plain_total - start.plain_total);
+        crc.combine(&Hasher::new_with_initial_len(end.crc, plain_len));
+        Some(EncodedLines {
+            bytes: bytes.into(),
+            plain_len: plain_len.try_into().ok().filter(|&len| len > 0)?,
+            crc: crc.finalize(),
+            kind: (self.format, self.encoding),
+            effort: self.effort,
+        })
+    }
+
     /// The bytes pending. Lines that are not yet compressed count at their plain size.
     pub fn len(&self) -> usize {
         self.chunks_len + self.tail.len() + self.plain.len()
@@ -218,7 +258,7 @@ impl Body {
     pub fn take(&mut self) -> Vec<Bytes> {
         self.compress_pending();
         self.cut_tail();
-        self.chunks_len = 0;
+        (self.chunks_len, self.taken) = (0, self.taken + 1);
         mem::take(&mut self.chunks)
     }
 

@@ -15,7 +15,7 @@ mod messages;
 mod request;
 mod zstd_blocks;
 
-pub use body::{Body, EncodedLines};
+pub use body::{Body, EncodedLines, Mark};
 pub use bson::{split_documents, take_document};
 pub use bucketsync_model::WireOp;
 pub use line::{BucketEntry, DEFAULT_PRIORITY, Line, LiveRows, Reason, Span, StreamEntry, StreamError};

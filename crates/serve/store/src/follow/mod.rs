@@ -61,6 +61,11 @@ impl Followed {
         self.bit
     }
 
+    /// The same for all who follow the bucket now, and no other followed bucket's. It touches no memory.
+    pub fn id(&self) -> usize {
+        Arc::as_ptr(&self.topic).addr()
+    }
+
     /// How many follow the bucket now.
     pub fn followers(&self) -> usize {
         self.topic.state.lock().follower_count()

@@ -82,6 +82,12 @@ impl TabletPosition {
         })
     }
 
+    /// Equal only for equal positions.
+    pub fn words(&self) -> [u64; 3] {
+        let holds = if let Possession::Sum(sum) = self.holds { sum.0.into() } else { u64::MAX };
+        [self.id.0, holds, self.first_aim.0]
+    }
+
     /// Whether it was cut off in a download.
     pub(super) fn is_tagged(&self) -> bool {
         self.id.tag() != Era(0)

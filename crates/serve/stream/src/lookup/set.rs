@@ -67,6 +67,10 @@ impl LookupSet {
         self.0.iter_mut().map(|entry| &mut entry.lookup)
     }
 
+    pub fn prefetch(&self) {
+        bucketsync_store::prefetch(&*self.0);
+    }
+
     pub fn footprint(&self) -> Footprint {
         Footprint::own(self.0.capacity() * size_of::<Entry>()) + self.iter().map(Lookup::footprint).sum()
     }

@@ -1,0 +1,148 @@
+//! Consecutive lines that many tablets are sent alike, made and compressed once.
+//!
+//! A passage is either a whole live update, or the data lines of a run of buckets. It is found by its [`Recipe`], which spells
+//! out all that its bytes depend on. So nothing invalidates one, and a tablet that takes one reads nothing from the store.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use bucketsync_wire::{Body, EncodedLines, Mark};
+use foldhash::quality::RandomState;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
+use smallvec::SmallVec;
+
+use crate::following::Following;
+use crate::stats::Counters;
+
+/// A recipe's passage is kept once this many tablets have made their own. Few that two want are wanted by a third.
+const SIGHTINGS_TO_KEEP: u32 = 2;
+const RECENT_RECIPES: usize = 4096;
+const MAX_BYTES: usize = 512 << 10;
+/// What the cache itself takes for an entry.
+const ENTRY_BYTES: usize = 192;
+const SHARDS: usize = 4;
+
+/// All that a passage's bytes depend on. Clients choose some of it, so it is compared whole and not by its hash.
+pub(crate) struct Recipe(SmallVec<[u64; 32]>);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Update,
+    Run,
+}
+
+impl Recipe {
+    pub fn new(kind: Kind, following: &Following, body: &Body, takes_any_order: bool) -> Self {
+        let (format, encoding) = (body.format() as u8, body.encoding() as u8);
+        let manner = [kind as u8, format, encoding, body.effort as u8, takes_any_order.into(), 0, 0, 0];
+        Self(SmallVec::from_slice(&[u64::from_le_bytes(manner), following.rewinds]))
+    }
+
+    pub fn add(&mut self, words: &[u64]) {
+        self.0.extend_from_slice(words);
+    }
+}
+
+struct Passage {
+    recipe: Box<[u64]>,
+    lines: EncodedLines,
+    op_count: usize,
+    /// Whether it has been made or sent since the last [sweep](Passages::sweep).
+    is_wanted: AtomicBool,
+}
+
+#[derive(Clone)]
+struct Bytes;
+
+impl Weighter<u64, Arc<Passage>> for Bytes {
+    fn weight(&self, _: &u64, passage: &Arc<Passage>) -> u64 {
+        (passage.lines.len() + size_of_val(&*passage.recipe) + ENTRY_BYTES) as u64
+    }
+}
+
+pub(crate) enum Found {
+    /// The body has the passage, which holds this many ops.
+    Sent(usize),
+    /// The tablet must make the lines, and should keep them if it is given a draft.
+    Missing(Option<Draft>),
+}
+
+/// A passage that is being written to a body.
+pub(crate) struct Draft {
+    hash: u64,
+    recipe: Box<[u64]>,
+    start: Mark,
+}
+
+pub(crate) struct Passages {
+    kept: Cache<u64, Arc<Passage>, Bytes, RandomState>,
+    /// Part of a recent recipe's hash, plus how often it has been seen. A race here only delays or hastens the keeping.
+    sightings: Box<[AtomicU32]>,
+    hasher: RandomState,
+}
+
+impl Passages {
+    pub fn new(bytes: u64) -> Self {
+        let mut options = OptionsBuilder::new();
+        options.shards(SHARDS).estimated_items_capacity(RECENT_RECIPES).weight_capacity(bytes);
+        let options = options.build().expect("all are given");
+        Self {
+            kept: Cache::with_options(options, Bytes, Default::default(), Default::default()),
+            sightings: (0..RECENT_RECIPES).map(|_| 0.into()).collect(),
+            hasher: RandomState::default(),
+        }
+    }
+
+    /// Appends the recipe's passage, if it is kept and there is memory for it.
+    pub fn send(
+        &self,
+        Recipe(recipe): &Recipe,
+        body: &mut Body,
+        reserve: &mut dyn FnMut(usize) -> bool,
+        counters: &Counters,
+    ) -> Found {
+        let hash = self.hasher.hash_one(recipe);
+        let Some(passage) = self.kept.get(&hash).filter(|passage| *passage.recipe == **recipe) else {
+            let draft = || Draft { hash, recipe: recipe[..].into(), start: body.mark() };
+            return Found::Missing(self.is_popular(hash).then(draft));
+        };
+        if !reserve(body.len() + passage.lines.len()) {
+            return Found::Missing(None);
+        }
+        body.block(&passage.lines);
+        passage.is_wanted.store(true, Relaxed);
+        counters.ops_sent.fetch_add(passage.op_count as u64, Relaxed);
+        counters.shared_lines.fetch_add(1, Relaxed);
+        Found::Sent(passage.op_count)
+    }
+
+    /// Keeps all that the body has been given since the draft began.
+    pub fn keep(&self, draft: Draft, body: &mut Body, op_count: usize, counters: &Counters) {
+        let Draft { hash, recipe, start } = draft;
+        if let Some(lines) = body.since(start, MAX_BYTES) {
+            counters.shared_lines.fetch_add(1, Relaxed);
+            counters.cache_misses.fetch_add(1, Relaxed);
+            self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, is_wanted: true.into() }));
+        }
+    }
+
+    fn is_popular(&self, hash: u64) -> bool {
+        let (slot, name) = (&self.sightings[hash as usize % RECENT_RECIPES], (hash >> 33) as u32);
+        let seen = slot.load(Relaxed).wrapping_sub(name);
+        let seen = if seen <= SIGHTINGS_TO_KEEP { seen } else { 0 };
+        slot.store(name + SIGHTINGS_TO_KEEP.min(seen + 1), Relaxed);
+        seen == SIGHTINGS_TO_KEEP
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.kept.weight()
+    }
+
+    /// Drops those that nobody has wanted since the last call.
+    pub fn sweep(&self) {
+        self.kept.retain(|_, passage| passage.is_wanted.swap(false, Relaxed));
+    }
+}
