@@ -88,7 +88,7 @@ impl Opened<'_> {
             }
         };
         stream.notices.postpone(Instant::now().into());
-        Some(Pump::new(&shared.streaming, begun, stream, admission))
+        Some(Pump::new(begun, stream, admission))
     }
 }
 

@@ -126,6 +126,8 @@ impl Server {
         let admin = admin.fallback(routes::not_found);
         // On a worker, whose own queue then takes the new connections' tasks, even if this future is not.
         let mut work = tokio::task::JoinSet::new();
+        let gate = shared.overload.gate.clone();
+        work.spawn(async move { gate.keep_time().await });
         work.spawn(async move {
             tokio::join!(
                 port::accept(&shared, listener, admin),

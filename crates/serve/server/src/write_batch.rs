@@ -63,12 +63,17 @@ fn write_all(sockets: Vec<Arc<Mutex<Inner>>>) {
         let mut socket = socket.lock();
         let Some(task) = socket.task.take() else { continue };
         // The task meets any error itself.
-        let written = socket.tcp.try_write(&socket.parked).unwrap_or(0);
+        let written = send(&socket.tcp, &socket.parked).unwrap_or(0);
         socket.advance(written);
         if !socket.parked.is_empty() {
             task.wake();
         }
     }
+}
+
+/// Writes without asking the runtime whether the socket has room. It nearly always has, and asking is a cache miss.
+fn send(tcp: &TcpStream, data: &[u8]) -> io::Result<usize> {
+    socket2::SockRef::from(tcp).send(data)
 }
 
 impl Inner {
@@ -102,6 +107,10 @@ impl BatchedTcp {
     /// finds no room for.
     pub fn batch_next_write(&mut self, batch: &Arc<WriteBatch>, delay: Duration) {
         self.batch = Some((Arc::downgrade(batch), delay));
+    }
+
+    pub fn prefetch(&self) {
+        bucketsync_store::prefetch(&*self.inner);
     }
 
     pub fn inspect<T>(&self, look: impl FnOnce(&TcpStream) -> T) -> T {
@@ -139,7 +148,12 @@ impl AsyncWrite for BatchedTcp {
             .and_then(|(batch, delay)| Some((batch.upgrade()?, delay)));
         let Some((batch, delay)) = batch else {
             return match pieces {
-                [data] => Pin::new(&mut inner.tcp).poll_write(cx, data),
+                [data] => match send(&inner.tcp, data) {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        Pin::new(&mut inner.tcp).poll_write(cx, data)
+                    }
+                    outcome => Poll::Ready(outcome),
+                },
                 _ => Pin::new(&mut inner.tcp).poll_write_vectored(cx, pieces),
             };
         };

@@ -7,7 +7,7 @@ mod rsocket;
 mod websocket;
 
 use std::future::poll_fn;
-use std::io::Write;
+use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::http::Version;
+use bucketsync_store::prefetch;
 use bucketsync_wire::Encoding;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -155,16 +156,32 @@ impl Link {
         if let Poll::Ready(event) = self.poll_input(cx, limit) {
             return Poll::Ready(event);
         }
+        ready!(self.poll_output(cx)).map_or(Poll::Ready(Ok(Event::Left)), |()| Poll::Pending)
+    }
+
+    /// Ready once it has written all that it has credit for.
+    pub fn poll_output(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
             if let Framing::RSocket(rsocket) = &mut self.framing {
                 rsocket.release(&mut self.outbox);
             }
-            if ready!(self.outbox.poll_flush(&mut self.socket, cx)).is_err() {
-                return Poll::Ready(Ok(Event::Left));
-            }
+            ready!(self.outbox.poll_flush(&mut self.socket, cx))?;
             if !matches!(&self.framing, Framing::RSocket(rsocket) if rsocket.has_replies()) {
-                return Poll::Pending;
+                return Poll::Ready(Ok(()));
             }
+        }
+    }
+
+    /// See [`Resting::prefetch`](crate::overload::Resting::prefetch).
+    pub fn prefetch(&self, depth: usize) {
+        match (&self.socket, depth) {
+            (Socket::Left(tcp), 0) => tcp.prefetch(),
+            (Socket::Right(tls), 0) => prefetch(&**tls),
+            (Socket::Right(tls), 1) => tls.get_ref().prefetch(),
+            _ => {}
+        }
+        if let (Framing::RSocket(rsocket), 0) = (&self.framing, depth) {
+            prefetch(&**rsocket);
         }
     }
 

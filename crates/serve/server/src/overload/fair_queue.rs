@@ -101,6 +101,11 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
         Some((job, Receipt { class: index, is_last, paid }))
     }
 
+    /// The next job of the same class, to be done and settled with the receipt's.
+    pub fn pop_more(&mut self, receipt: Receipt) -> Option<T> {
+        self.classes[receipt.class].jobs.pop_first().map(|(_, job)| job)
+    }
+
     pub fn settle(&mut self, Receipt { class, is_last, paid }: Receipt, cost: Duration) {
         let (class, cost) = (&mut self.classes[class], cost.min(Self::MAX_COST));
         class.clock = (class.clock + cost).saturating_sub(paid);

@@ -3,357 +3,235 @@
 //! The runtime's own queue is first come, first served. A commit that woke 15,000 tasks, or a herd of handshakes, would
 //! keep every later task waiting behind it. So such work waits here instead, in a [`FairQueue`], and its task is woken
 //! only when its turn has come. A turn must not be held while the task waits for anything.
+//!
+//! One turn covers a batch of live updates, so most tasks sleep through their own: see [`Ticket`].
 
-use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Wake, Waker};
+use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use bucketsync_store::Follower;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::timeout_at;
 
 use super::controller::SHORT_CROWD_DELAY;
 use super::fair_queue::{FairQueue, Receipt};
+use super::ticket::Ticket;
 
 const HANDSHAKES: usize = 0;
 const SMALL_UPDATES: usize = 1;
 /// Live updates are classed by all the work that their cause makes, in bytes of lines. These are the classes' bounds.
 const UPDATE_BOUNDS: [usize; 3] = [32 << 10, 1 << 20, 32 << 20];
 const CLASSES: usize = UPDATE_BOUNDS.len() + 2;
-/// Waking a task and writing to its socket take about as long as making this many bytes of lines.
+/// Writing to a socket takes about as long as making this many bytes of lines.
 const WRITE_AS_BYTES: usize = 4 << 10;
+/// A batch is about this much work, which is half a millisecond.
+const BATCH_BYTES: usize = 256 << 10;
 /// A handshake's turn covers only its first flight. The rest, the token and the opening follow it, and take the same cores.
 const HANDSHAKE_WEIGHT: u32 = 4;
-/// A tablet counts as one of a crowd until it has had this many small updates in a row.
-const CROWD_MEMORY: u8 = 4;
+/// Updates that were held back are let go at most this often, so that they share their batches.
+const TICK: Duration = Duration::from_millis(2);
 
-pub struct Gate(Mutex<Waiting>);
-
-struct Waiting {
-    /// By when their work arose.
-    tickets: FairQueue<Instant, Arc<Ticket>, CLASSES>,
-    turns: usize,
-    free_turns: usize,
-    crowd_delay: Duration,
+/// `T` is what a stream leaves with its ticket.
+pub struct Gate<T> {
+    waiting: Mutex<Waiting<T>>,
+    /// Rung when [`Waiting::alarm`] is brought forward.
+    clock: Notify,
 }
 
-impl Waiting {
+struct Waiting<T> {
+    /// By when their work arose, or may begin.
+    tickets: FairQueue<Instant, Queued<T>, CLASSES>,
+    turns: usize,
+    free_turns: usize,
+    /// Whether a turn for live updates has been given, and has not taken its batch yet. No other is given meanwhile.
+    is_gathering: bool,
+    crowd_delay: Duration,
+    alarm: Option<Instant>,
+}
+
+pub(super) struct Queued<T> {
+    pub ticket: Arc<Ticket<T>>,
+    since: Instant,
+    bytes: usize,
+}
+
+/// A live update that is called for.
+pub(super) struct Wish {
+    /// The work of the tablet's last update.
+    pub last_bytes: usize,
+    /// How many tablets have the same cause.
+    pub crowd: usize,
+    pub was_of_crowd: bool,
+    pub changed_at: Instant,
+    pub not_before: Instant,
+}
+
+impl Wish {
+    fn class(&self) -> usize {
+        let work = (WRITE_AS_BYTES + self.last_bytes).saturating_mul(self.crowd);
+        SMALL_UPDATES + UPDATE_BOUNDS.partition_point(|&bound| bound < work)
+    }
+
+    pub fn is_of_crowd(&self) -> bool {
+        self.class() > SMALL_UPDATES
+    }
+}
+
+impl<T> Waiting<T> {
     fn delay(&self, class: usize) -> Duration {
         if class > SMALL_UPDATES { self.crowd_delay } else { Duration::ZERO }
+    }
+
+    fn first_due(&self, class: usize) -> Option<Instant> {
+        Some(*self.tickets.first_key(class)? + self.delay(class))
     }
 
     /// Gives a turn to the next ticket, if one is free and wanted. Returns the task to wake.
     fn grant(&mut self, now: Instant) -> Option<Waker> {
         let delays: [_; CLASSES] = std::array::from_fn(|class| self.delay(class));
         while self.free_turns > 0 {
-            let (ticket, receipt) = self.tickets.pop(|class, queued| now - *queued >= delays[class])?;
-            let mut state = ticket.state.lock();
-            match std::mem::replace(&mut *state, State::Granted(receipt)) {
-                State::Queued(task) => {
-                    self.free_turns -= 1;
-                    return Some(task);
-                }
-                // Its task gave up waiting.
-                other => {
-                    *state = other;
-                    self.tickets.settle(receipt, Duration::ZERO);
-                }
+            let is_due = |class, since: &Instant| {
+                class == HANDSHAKES || !self.is_gathering && *since + delays[class] <= now
+            };
+            let (Queued { ticket, .. }, receipt) = self.tickets.pop(is_due)?;
+            if let Some(task) = ticket.grant(receipt) {
+                self.free_turns -= 1;
+                self.is_gathering |= receipt.class() != HANDSHAKES;
+                return Some(task);
             }
+            self.tickets.settle(receipt, Duration::ZERO);
         }
         None
     }
 }
 
-/// One task's way through the gate, used for one turn after another.
-pub struct Ticket {
-    gate: Arc<Gate>,
-    /// Absent for a handshake.
-    follower: Option<Weak<Follower>>,
-    state: Mutex<State>,
-    /// For how many more small updates it counts as one of a crowd.
-    crowd_memory: AtomicU8,
-}
-
-enum State {
-    Unused,
-    /// The task waits for its buckets to change. Its last update was of this many bytes.
-    Following(Waker, usize),
-    Queued(Waker),
-    Granted(Receipt),
-}
-
 /// The gate lets the next task in when this is dropped.
-pub struct Pass {
-    gate: Arc<Gate>,
+pub struct Pass<T> {
+    gate: Arc<Gate<T>>,
     receipt: Receipt,
     began: Instant,
+    is_gathering: bool,
 }
 
-impl Gate {
+impl<T> Gate<T> {
     pub fn new(turns: usize) -> Arc<Self> {
         // Before its handshake, a probe or an upload cannot be told from the herd ahead of it.
         let tickets = FairQueue::default().with_both_ends(HANDSHAKES, 1);
-        Arc::new(Self(Mutex::new(Waiting { tickets, turns, free_turns: turns, crowd_delay: Duration::ZERO })))
+        let (is_gathering, crowd_delay, alarm) = Default::default();
+        let waiting = Waiting { tickets, turns, free_turns: turns, is_gathering, crowd_delay, alarm };
+        Arc::new(Self { waiting: waiting.into(), clock: Notify::new() })
     }
 
     pub fn handshakes_waiting(&self) -> usize {
-        self.0.lock().tickets.len_of(HANDSHAKES)
+        self.waiting.lock().tickets.len_of(HANDSHAKES)
     }
 
     /// For how long the oldest live update has been ready to go.
     pub fn longest_update_wait(&self) -> Duration {
-        let waiting = self.0.lock();
-        let wait =
-            |class| Some(waiting.tickets.first_key(class)?.elapsed().saturating_sub(waiting.delay(class)));
-        (SMALL_UPDATES..CLASSES).filter_map(wait).max().unwrap_or_default()
+        let waiting = self.waiting.lock();
+        let oldest = (SMALL_UPDATES..CLASSES).filter_map(|class| waiting.first_due(class)).min();
+        oldest.map_or(Duration::ZERO, |due| due.elapsed())
     }
 
-    /// Holds back all but small updates for this long. The gate has no timer, so call this often while it is not zero.
+    /// Holds back all but small updates for this long.
     pub fn delay_crowds(&self, delay: Duration) {
         self.update(|waiting, _| waiting.crowd_delay = delay);
     }
 
-    pub async fn handshake(self: &Arc<Self>) -> Pass {
-        Entry { ticket: &self.new_ticket(None), last_bytes: 0 }.await
+    /// Lets updates go as they come due. Never returns.
+    pub async fn keep_time(&self) {
+        loop {
+            let alarm = self.waiting.lock().alarm;
+            let Some(alarm) = alarm else {
+                self.clock.notified().await;
+                continue;
+            };
+            if timeout_at((alarm + TICK).into(), self.clock.notified()).await.is_err() {
+                self.update(|waiting, _| waiting.alarm = None);
+            }
+        }
     }
 
-    pub fn ticket(self: &Arc<Self>, follower: &Arc<Follower>) -> Arc<Ticket> {
-        self.new_ticket(Some(Arc::downgrade(follower)))
+    pub(super) fn queue_handshake(&self, ticket: Arc<Ticket<T>>) {
+        self.update(|waiting, since| {
+            waiting.tickets.push(HANDSHAKES, since, Queued { ticket, since, bytes: 0 })
+        });
     }
 
-    fn new_ticket(self: &Arc<Self>, follower: Option<Weak<Follower>>) -> Arc<Ticket> {
-        Arc::new(Ticket {
-            gate: self.clone(),
-            follower,
-            state: Mutex::new(State::Unused),
-            crowd_memory: 0.into(),
-        })
+    pub(super) fn queue_update(&self, ticket: Arc<Ticket<T>>, wish: &Wish) {
+        self.update(|waiting, now| {
+            // Past capacity, its own changes wait for the crowd's too. Those of a tablet in no crowd never do.
+            let joins_crowd = wish.was_of_crowd && waiting.crowd_delay > SHORT_CROWD_DELAY;
+            let class = wish.class().max(SMALL_UPDATES + usize::from(joins_crowd));
+            // A change that came while the tablet was being served has had that much of its delay already.
+            let delay = waiting.delay(class);
+            let since = (wish.changed_at + delay).max(wish.not_before).max(now) - delay;
+            waiting.tickets.push(
+                class,
+                since,
+                Queued { ticket, since, bytes: WRITE_AS_BYTES + wish.last_bytes },
+            );
+        });
     }
 
     /// Changes the queue, and then gives out the turns that are free and wanted.
-    fn update(&self, change: impl FnOnce(&mut Waiting, Instant)) {
-        let (mut waiting, now) = (self.0.lock(), Instant::now());
+    fn update(&self, change: impl FnOnce(&mut Waiting<T>, Instant)) {
+        let (mut waiting, now) = (self.waiting.lock(), Instant::now());
         change(&mut waiting, now);
         while let Some(task) = waiting.grant(now) {
             MutexGuard::unlocked(&mut waiting, || task.wake());
         }
+        // Otherwise another call is coming.
+        if !waiting.is_gathering {
+            let dues = (SMALL_UPDATES..CLASSES).filter_map(|class| waiting.first_due(class));
+            let alarm = dues.filter(|&due| due > now).chain(waiting.alarm).min();
+            if std::mem::replace(&mut waiting.alarm, alarm) != alarm {
+                self.clock.notify_one();
+            }
+        }
+    }
+}
+
+impl<T> Pass<T> {
+    pub(super) fn new(gate: Arc<Gate<T>>, receipt: Receipt) -> Self {
+        Self { gate, receipt, began: Instant::now(), is_gathering: receipt.class() != HANDSHAKES }
     }
 
-    fn leave(&self, receipt: Receipt, took: Duration) {
-        self.update(|waiting, _| {
-            waiting.tickets.settle(receipt, took);
-            waiting.free_turns += 1;
-            assert!(waiting.free_turns <= waiting.turns, "a turn was given back twice");
+    /// Whether it is for updates that a busy node holds back.
+    pub fn is_for_crowd(&self) -> bool {
+        self.receipt.class() > SMALL_UPDATES
+    }
+
+    /// Takes the updates that are next in its class, to go with one whose last was of this many bytes.
+    pub(super) fn gather(&mut self, last_bytes: usize) -> Vec<Queued<T>> {
+        let (class, mut batch, mut bytes) = (self.receipt.class(), Vec::new(), WRITE_AS_BYTES + last_bytes);
+        self.gate.update(|waiting, now| {
+            while bytes < BATCH_BYTES && waiting.first_due(class).is_some_and(|due| due <= now) {
+                batch.extend(waiting.tickets.pop_more(self.receipt).inspect(|queued| bytes += queued.bytes));
+            }
+            waiting.is_gathering &= !std::mem::take(&mut self.is_gathering);
+        });
+        batch
+    }
+
+    /// Returns some of those to their places.
+    pub(super) fn put_back(&self, rest: Vec<Queued<T>>) {
+        self.gate.update(|waiting, _| {
+            rest.into_iter()
+                .for_each(|queued| waiting.tickets.push(self.receipt.class(), queued.since, queued));
         });
     }
 }
 
-impl Ticket {
-    /// Waits until the follower's buckets have changed, and then for a turn. It is cancel-safe.
-    pub fn update(self: &Arc<Self>, last_bytes: usize) -> impl Future<Output = Pass> {
-        Entry { ticket: self, last_bytes }
-    }
-
-    fn follower(&self) -> Option<Arc<Follower>> {
-        self.follower.as_ref()?.upgrade()
-    }
-
-    /// Registers this ticket in the task's place, so that a change queues the ticket and does not wake the task.
-    fn has_work(self: &Arc<Self>) -> bool {
-        let waker = Waker::from(self.clone());
-        self.follower()
-            .is_none_or(|follower| pin!(follower.changed()).poll(&mut Context::from_waker(&waker)).is_ready())
-    }
-
-    /// Notes the class of a new turn, and returns whether the tablet has lately been one of a crowd.
-    fn remember(&self, class: usize) -> bool {
-        let before = self.crowd_memory.load(Relaxed);
-        self.crowd_memory
-            .store(if class > SMALL_UPDATES { CROWD_MEMORY } else { before.saturating_sub(1) }, Relaxed);
-        before > 0
-    }
-
-    fn class(&self, last_bytes: usize) -> usize {
-        self.follower().map_or(HANDSHAKES, |follower| {
-            let work = (WRITE_AS_BYTES + last_bytes).saturating_mul(follower.crowd());
-            SMALL_UPDATES + UPDATE_BOUNDS.partition_point(|&bound| bound < work)
-        })
-    }
-}
-
-impl Wake for Ticket {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        let mut state = self.state.lock();
-        match std::mem::replace(&mut *state, State::Unused) {
-            State::Following(task, last_bytes) => {
-                *state = State::Queued(task);
-                drop(state);
-                let (class, changed_at) = (self.class(last_bytes), self.follower().map(|it| it.changed_at()));
-                let is_of_crowd = self.remember(class);
-                self.gate.update(|waiting, now| {
-                    // Past capacity, its own changes wait for the crowd's too. Those of a tablet in no crowd never do.
-                    let joins_crowd = is_of_crowd && waiting.crowd_delay > SHORT_CROWD_DELAY;
-                    let class = if joins_crowd { class.max(SMALL_UPDATES + 1) } else { class };
-                    // A change that came while the task was busy has had that much of its delay already.
-                    let waited = changed_at.map_or(Duration::ZERO, |at| (now - at).min(waiting.delay(class)));
-                    waiting.tickets.push(class, now - waited, self.clone());
-                });
-            }
-            other => *state = other,
-        }
-    }
-}
-
-struct Entry<'a> {
-    ticket: &'a Arc<Ticket>,
-    last_bytes: usize,
-}
-
-impl Future for Entry<'_> {
-    type Output = Pass;
-
-    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Pass> {
-        let Self { ticket, last_bytes } = *self;
-        let mut state = ticket.state.lock();
-        match &mut *state {
-            &mut State::Granted(receipt) => {
-                *state = State::Unused;
-                return Poll::Ready(Pass { gate: ticket.gate.clone(), receipt, began: Instant::now() });
-            }
-            State::Following(task, _) | State::Queued(task) => task.clone_from(cx.waker()),
-            State::Unused => {
-                *state = State::Following(cx.waker().clone(), last_bytes);
-                drop(state);
-                if ticket.has_work() {
-                    ticket.wake_by_ref();
-                }
-            }
-        }
-        Poll::Pending
-    }
-}
-
-impl Drop for Entry<'_> {
-    fn drop(&mut self) {
-        let state = std::mem::replace(&mut *self.ticket.state.lock(), State::Unused);
-        if let State::Granted(receipt) = state {
-            self.ticket.gate.leave(receipt, Duration::ZERO);
-        }
-    }
-}
-
-impl Pass {
-    /// Whether it is for one of the updates that a busy node holds back.
-    pub fn is_for_crowd(&self) -> bool {
-        self.receipt.class() > SMALL_UPDATES
-    }
-}
-
-impl Drop for Pass {
+impl<T> Drop for Pass<T> {
     fn drop(&mut self) {
         let weight = if self.receipt.class() == HANDSHAKES { HANDSHAKE_WEIGHT } else { 1 };
-        self.gate.leave(self.receipt, weight * self.began.elapsed());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bucketsync_store::BucketKey;
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_small_update_goes_ahead_of_a_crowd_of_large_ones_and_of_handshakes() {
-        let (gate, order) = (Gate::new(1), Arc::new(Mutex::new(Vec::new())));
-        let held = gate.handshake().await;
-        let mut tasks = tokio::task::JoinSet::new();
-        for (count, name, last_bytes) in
-            [(500, "handshake", None), (500, "large", Some(200_000)), (1, "small", Some(300))]
-        {
-            for _ in 0..count {
-                let (gate, order, follower) = (gate.clone(), order.clone(), Follower::new());
-                follower.notify(&BucketKey::new("a[]"));
-                tasks.spawn(async move {
-                    let _pass = match last_bytes {
-                        Some(bytes) => gate.ticket(&follower).update(bytes).await,
-                        None => gate.handshake().await,
-                    };
-                    order.lock().push(name);
-                });
-            }
-        }
-        while gate.0.lock().tickets.len() < 1001 {
-            tokio::task::yield_now().await;
-        }
-        drop(held);
-        tasks.join_all().await;
-        assert_eq!(order.lock().len(), 1001);
-        assert!(order.lock()[..3].contains(&"small"));
-    }
-
-    #[test]
-    fn a_delay_holds_back_large_updates_only_and_until_it_is_lifted() {
-        let (gate, follower) = (Gate::new(4), Follower::new());
-        gate.delay_crowds(Duration::from_secs(3600));
-        follower.notify(&BucketKey::new("a[]"));
-        let tickets = [(); 2].map(|()| gate.ticket(&follower));
-        let [mut small, mut large] =
-            [(0, 300), (1, 200_000)].map(|(at, bytes)| Box::pin(tickets[at].update(bytes)));
-        let has_turn =
-            |entry: &mut Pin<Box<_>>| (0..2).any(|_| FutureExt::now_or_never(&mut *entry).is_some());
-        assert!(has_turn(&mut small) && !has_turn(&mut large));
-        gate.delay_crowds(Duration::ZERO);
-        assert!(has_turn(&mut large));
-    }
-
-    #[test]
-    fn past_capacity_a_crowds_tablet_has_its_next_few_small_updates_held_back_too() {
-        let (gate, follower) = (Gate::new(1), Follower::new());
-        follower.notify(&BucketKey::new("a[]"));
-        let ticket = gate.ticket(&follower);
-        let has_turn = |bytes| {
-            let mut update = Box::pin(ticket.update(bytes));
-            (0..2).any(|_| (&mut update).now_or_never().is_some())
-        };
-        assert!(has_turn(200_000));
-        gate.delay_crowds(Duration::from_secs(3600));
-        assert_eq!([300; 5].map(has_turn), [false, false, false, false, true]);
-    }
-
-    #[test]
-    fn a_change_that_came_during_a_download_is_not_held_back_again() {
-        let (gate, follower, delay) = (Gate::new(1), Follower::new(), Duration::from_millis(50));
-        gate.delay_crowds(delay);
-        follower.notify(&BucketKey::new("a[]"));
-        std::thread::sleep(delay);
-        let ticket = gate.ticket(&follower);
-        let mut update = Box::pin(ticket.update(200_000));
-        assert!((0..2).any(|_| (&mut update).now_or_never().is_some()));
-    }
-
-    #[test]
-    fn a_turn_is_given_only_after_a_change_and_none_is_lost_when_a_task_gives_up() {
-        let (gate, follower) = (Gate::new(1), Follower::new());
-        let ticket = gate.ticket(&follower);
-        let mut waiting = Box::pin(ticket.update(0));
-        assert!((&mut waiting).now_or_never().is_none() && (&mut waiting).now_or_never().is_none());
-        follower.notify(&BucketKey::new("a[]"));
-        let pass = waiting.now_or_never().unwrap();
-
-        // One gives up while it is queued, and one after it was granted the turn.
-        assert!(ticket.update(0).now_or_never().is_none());
-        let mut granted = Box::pin(gate.handshake());
-        assert!((&mut granted).now_or_never().is_none());
-        drop(pass);
-        drop(granted);
-        let waiting = gate.0.lock();
-        assert_eq!((waiting.tickets.len(), waiting.free_turns), (0, 1));
+        self.gate.update(|waiting, now| {
+            waiting.tickets.settle(self.receipt, weight * (now - self.began));
+            waiting.is_gathering &= !self.is_gathering;
+            waiting.free_turns += 1;
+            assert!(waiting.free_turns <= waiting.turns, "a turn was given back twice");
+        });
     }
 }

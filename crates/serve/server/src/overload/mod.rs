@@ -23,6 +23,7 @@ mod stage;
 #[cfg(test)]
 mod tests;
 mod thread_times;
+mod ticket;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,16 +32,18 @@ use std::time::Instant;
 use bucketsync_wire::StreamRequest;
 use parking_lot::{Mutex, RwLock};
 
-use self::controller::{Controller, Decisions, Measurements, PERIOD};
-pub use self::controller::{RESERVE_THREADS, Resource};
+use self::controller::{Controller, Measurements, PERIOD};
+pub use self::controller::{Decisions, RESERVE_THREADS, Resource};
 use self::fair_queue::FairQueue;
-pub use self::gate::{Gate, Pass, Ticket};
+pub use self::gate::Gate;
 use self::load::Counts;
 pub use self::load::Load;
 use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
 use self::thread_times::{Demand, ThreadTimes};
+pub use self::ticket::{Rest, Resting, Ticket, Woken};
 use crate::catch_up;
+use crate::pump::Pump;
 use crate::registry::End;
 use crate::server::Shared;
 
@@ -48,7 +51,7 @@ use crate::server::Shared;
 const TURNS_PER_CORE: usize = 4;
 
 pub struct Overload {
-    pub gate: Arc<Gate>,
+    pub gate: Arc<Gate<Pump>>,
     decisions: RwLock<Decisions>,
     openings: Mutex<Openings>,
 }

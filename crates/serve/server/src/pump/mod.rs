@@ -3,39 +3,32 @@
 //! Nothing is taken from the session while anything is unwritten. A slow reader therefore holds one step's
 //! bytes, and finds the newest checkpoint when it is ready for more.
 
+mod live;
 mod offload;
 mod output;
 
-use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
-use std::time::Duration;
 
 use bucketsync_stream::Progress;
 use bucketsync_wire::Body;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use self::offload::Download;
+use self::output::Step;
 pub use self::output::{FirstStep, SessionOutput};
-use self::output::{SHORT_STEP_BYTES, Step};
 use crate::budget::Reservation;
 use crate::downloads::Downloads;
 use crate::enrollment::Enrollment;
 use crate::metrics::Metrics;
 use crate::open_stream::OpenStream;
 use crate::opening::StreamPermit;
-use crate::overload::{Overload, Pass, Stage, Ticket};
+use crate::overload::{Decisions, Overload};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
 use crate::write_batch::WriteBatch;
 use crate::{Backend, Timeouts, goodbye};
-
-/// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
-const BUCKETS_AS_LINES: usize = 32;
-/// How long a held tablet that is connected waits for a review. Most holds end sooner.
-const REVIEW_DELAY: Duration = Duration::from_secs(2);
 
 /// All of the node that a stream with a session uses.
 pub struct Streaming {
@@ -62,9 +55,10 @@ pub struct Pump {
     /// Until its lines are sent.
     first_step: Option<FirstStep>,
     stream: OpenStream,
-    ticket: Arc<Ticket>,
-    /// Held from a live update's turn until its first write, or until it has to wait.
-    pass: Option<Pass>,
+    /// A step that a batch has taken, and left to the stream's own task to send.
+    handed_back: Option<Box<Result<(Progress, Reservation), End>>>,
+    /// During a live update: when its cause was published, and the body's total before it.
+    update: Option<(std::time::Instant, u64)>,
     /// The work of its last live update, in bytes of lines. None until it has caught up.
     update_bytes: Option<usize>,
     download: Download,
@@ -79,11 +73,11 @@ pub struct Pump {
 }
 
 impl Pump {
-    pub fn new(node: &Streaming, begun: Begun, stream: OpenStream, permit: StreamPermit) -> Box<Self> {
+    pub fn new(begun: Begun, stream: OpenStream, permit: StreamPermit) -> Box<Self> {
         let Begun { output, first_step, enrollment } = begun;
         Box::new(Self {
-            ticket: node.overload.gate.ticket(output.session().follower()),
-            pass: None,
+            handed_back: None,
+            update: None,
             update_bytes: None,
             output: Some(output),
             download: Download::begin(&stream, first_step.stage),
@@ -99,17 +93,19 @@ impl Pump {
 
     pub async fn run(mut self: Box<Self>, node: &Streaming) {
         let end = {
+            let ticket = node.overload.gate.ticket(Arc::downgrade(self.output().session().follower()));
             let mut timer = pin!(sleep_until(self.stream.notices.next()));
             loop {
                 if let Err(end) = self.catch_up(node, timer.as_mut()).await {
                     break end;
                 }
-                if let Err(end) = self.idle(node, timer.as_mut()).await {
+                let Some((pump, outcome)) = self.idle(node, &ticket, timer.as_mut()).await else { return };
+                self = pump;
+                if let Err(end) = outcome {
                     break end;
                 }
             }
         };
-        self.pass = None;
         self.stream.note_end(&node.metrics, end, self.failure.as_ref());
         Box::pin(self.say_goodbye(node, end)).await;
         self.stream.count_written(&node.metrics);
@@ -117,13 +113,13 @@ impl Pump {
 
     /// Brings the tablet up to date.
     async fn catch_up(&mut self, node: &Streaming, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
-        let (mut waited_for, plain_before) = (None, self.output().body.plain_total());
-        let changed_at = self.update_bytes.map(|_| self.output().session().follower().changed_at());
+        let mut waited_for = None;
         loop {
-            self.check_clock()?;
-            let (before, (progress, reservation)) = match self.first_step.take() {
-                Some(FirstStep { outcome, .. }) => (0, *outcome),
-                None => (self.output().body.plain_total(), self.step(node, waited_for.take()).await?),
+            self.check_clock(false)?;
+            let (before, (progress, reservation)) = match (self.first_step.take(), self.handed_back.take()) {
+                (Some(FirstStep { outcome, .. }), _) => (0, *outcome),
+                (_, Some(outcome)) => (self.update.map_or(0, |(_, before)| before), (*outcome)?),
+                _ => (self.output().body.plain_total(), self.step(node, waited_for.take()).await?),
             };
             self.send(node, Some(reservation), timer.as_mut()).await?;
             self.note_completion(&node.metrics);
@@ -139,62 +135,8 @@ impl Pump {
                 Progress::Idle => break,
             }
         }
-        changed_at.inspect(|at| node.metrics.update_delay.record(at.elapsed()));
-        let SessionOutput { charged, body } = &**self.output.as_ref().expect("no step is running");
-        let lines = self.update_bytes.map_or(0, |_| (body.plain_total() - plain_before) as usize);
-        self.update_bytes = Some(lines + charged.charge.footprint().own / BUCKETS_AS_LINES);
+        self.end_update(&node.metrics);
         Ok(())
-    }
-
-    /// Sends keepalives until something that the tablet follows has changed, and its turn has come.
-    async fn idle(&mut self, node: &Streaming, mut timer: Pin<&mut Sleep>) -> Result<(), End> {
-        // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.
-        let rested = Instant::now() + node.overload.decisions().live_gap;
-        let (may_need_review, review_at) = (self.output().session().may_need_review(), self.review_at);
-        self.review_at = may_need_review.then(|| review_at.unwrap_or_else(|| Instant::now() + REVIEW_DELAY));
-        while self.pass.is_none() {
-            if self.review_at.take_if(|at| *at <= Instant::now()).is_some() {
-                if !self.output().charged.session.schedule_review() {
-                    self.review_at = Some(Instant::now() + REVIEW_DELAY);
-                    continue;
-                }
-                self.update_bytes = None;
-                break;
-            }
-            match self.turn_before_notice(timer.as_mut()).await? {
-                Some(pass) if Instant::now() >= rested => self.pass = Some(pass),
-                Some(too_early) => {
-                    drop(too_early);
-                    timer.as_mut().reset(rested);
-                    timer.as_mut().await;
-                }
-                None => {
-                    self.check_clock()?;
-                    self.send(node, None, timer.as_mut()).await?;
-                }
-            }
-        }
-        let is_small = self.update_bytes <= Some(SHORT_STEP_BYTES);
-        self.download = Download::begin(&self.stream, if is_small { Stage::Update } else { Stage::Sent(0) });
-        Ok(())
-    }
-
-    /// None if a keepalive or a review is due first.
-    async fn turn_before_notice(&mut self, mut timer: Pin<&mut Sleep>) -> Result<Option<Pass>, End> {
-        let Self { ticket, stream, update_bytes, review_at, .. } = self;
-        let due = review_at.iter().copied().fold(stream.notices.next(), Instant::min);
-        if timer.deadline() != due {
-            timer.as_mut().reset(due);
-        }
-        let mut turn = pin!(ticket.update(update_bytes.unwrap_or(0)));
-        poll_fn(|cx| match stream.poll_end(cx) {
-            Poll::Ready(end) => Poll::Ready(Err(end)),
-            Poll::Pending => match turn.as_mut().poll(cx) {
-                Poll::Ready(pass) => Poll::Ready(Ok(Some(pass))),
-                Poll::Pending => timer.as_mut().poll(cx).map(|()| Ok(None)),
-            },
-        })
-        .await
     }
 
     fn output(&mut self) -> &mut SessionOutput {
@@ -202,8 +144,8 @@ impl Pump {
     }
 
     /// Ends the stream if its time has come, and otherwise adds a keepalive if one is due.
-    fn check_clock(&mut self) -> Result<(), End> {
-        self.stream.check_clock(self.pass.is_some())?.inspect(|notice| self.output().body.line(notice));
+    fn check_clock(&mut self, shares_packet: bool) -> Result<(), End> {
+        self.stream.check_clock(shares_packet)?.inspect(|notice| self.output().body.line(notice));
         Ok(())
     }
 
@@ -219,17 +161,20 @@ impl Pump {
         let mut reservation =
             waited_for.map_or_else(|| Reservation::new(output.charged.charge.user().clone()), |boxed| *boxed);
         let outcome = if may_block || output.session().is_catching_up() {
-            self.pass = None;
             let Self { download, stream, output, .. } = self;
             Box::pin(download.step(&node.downloads, stream, output, reservation)).await?
         } else {
             output.step(&mut reservation, Step::LIVE).map(|progress| (progress, reservation))
         };
-        outcome.map_err(|failure| match self.failure.insert(failure).reason {
+        outcome.map_err(|failure| self.fail(failure))
+    }
+
+    fn fail(&mut self, failure: Refusal) -> End {
+        match self.failure.insert(failure).reason {
             Reason::TooManyBuckets | Reason::TooLarge => End::TooManyBuckets,
             Reason::OverQuota | Reason::Overloaded => End::OverQuota,
             _ => End::Failed,
-        })
+        }
     }
 
     /// Keeps its place in the queue while it sends keepalives.
@@ -250,7 +195,7 @@ impl Pump {
             if began.elapsed() >= node.timeouts.stalled {
                 self.output().charged.session.stalled();
             }
-            self.check_clock()?;
+            self.check_clock(false)?;
             self.send(node, None, timer.as_mut()).await?;
         }
     }
@@ -262,19 +207,8 @@ impl Pump {
         memory: Option<Reservation>,
         timer: Pin<&mut Sleep>,
     ) -> Result<(), End> {
-        let chunks = self.output().body.take();
-        let decisions = node.overload.decisions();
-        let (batch, delay) = if self.pass.as_ref().is_some_and(Pass::is_for_crowd) {
-            (&node.crowd_writes, decisions.crowd_write_delay)
-        } else {
-            (&node.other_writes, decisions.write_delay)
-        };
-        if !(delay.is_zero() || chunks.is_empty()) && self.update_bytes.is_some() {
-            self.stream.link.batch_next_write(batch, delay);
-        }
-        self.stream.link.queue(chunks);
+        self.queue_body(node, &node.overload.decisions(), false);
         self.stream.write_now().await?;
-        self.pass = None;
         if !self.stream.link.is_flushed() {
             self.was_blocked = true;
             let stalled = || self.output.iter_mut().for_each(|output| output.charged.session.stalled());
@@ -283,6 +217,19 @@ impl Pump {
         }
         self.stream.count_written(&node.metrics);
         Ok(())
+    }
+
+    fn queue_body(&mut self, node: &Streaming, decisions: &Decisions, is_for_crowd: bool) {
+        let chunks = self.output().body.take();
+        let (batch, delay) = if is_for_crowd {
+            (&node.crowd_writes, decisions.crowd_write_delay)
+        } else {
+            (&node.other_writes, decisions.write_delay)
+        };
+        if !(delay.is_zero() || chunks.is_empty()) && self.update_bytes.is_some() {
+            self.stream.link.batch_next_write(batch, delay);
+        }
+        self.stream.link.queue(chunks);
     }
 
     fn note_completion(&mut self, metrics: &Metrics) {

@@ -101,6 +101,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
         Ok(stream)
     }
 
+    pub fn get_ref(&self) -> &S {
+        &self.socket
+    }
+
     pub fn socket(&mut self) -> &mut S {
         &mut self.socket
     }
