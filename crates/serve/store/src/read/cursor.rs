@@ -208,6 +208,7 @@ impl Cursor {
         let picks = Vec::with_capacity(pages.iter().map(|page| page.entries.len()).sum::<usize>().min(256));
         let mut line = DataLine { name_hash: key.hash, picks, ..DataLine::default() };
         let scanned_before = self.scanned.id;
+        let line_bytes = self.line_bytes(store, &pages);
         for number in 0.. {
             if number == pages.len() {
                 let Some(page) = unread.next() else { break };
@@ -216,13 +217,13 @@ impl Cursor {
             let page = &pages[number];
             adjoin(key.name(), self.scanned, page)?;
             for (index, entry) in page.entries.iter().enumerate() {
-                if self.scanned.id < entry.id && entry.id <= self.head.last_op && self.needs(entry) {
+                if self.needs(entry) {
                     line.picks.push((number, index));
                     line.row_bytes += entry.row_len as usize;
                 }
             }
             self.scanned = if page.end.id <= self.head.last_op { page.end } else { self.end_within(page)? };
-            if line.row_bytes >= store.options.line_bytes {
+            if line.row_bytes >= line_bytes {
                 pages.truncate(number + 1);
                 break;
             }
@@ -234,8 +235,20 @@ impl Cursor {
         Ok(line)
     }
 
+    /// All that the tablet lacks is one line if it fits in two. Such a line moves no bookmark, and other tablets can be sent it
+    /// with no read.
+    fn line_bytes(&self, store: &Store, read: &[Page]) -> usize {
+        let usual = store.options.line_bytes;
+        let lacking = read.iter().flat_map(|page| &page.entries).filter(|entry| self.needs(entry));
+        let fits = matches!(read, [_, .., last] if last.end.id >= self.head.last_op)
+            && lacking.map(|entry| entry.row_len as usize).sum::<usize>() / 2 < usual;
+        if fits { usize::MAX } else { usual }
+    }
+
     fn needs(&self, entry: &Entry) -> bool {
-        if entry.is_remove() {
+        if entry.id <= self.scanned.id || entry.id > self.head.last_op {
+            false
+        } else if entry.is_remove() {
             // A row that was born after the cursor began is dead at the checkpoint, so it was never sent.
             entry.born <= self.began && entry.id > self.position.floor()
         } else {
