@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use bucketsync_model::{Holds, WireId, bucket_prefix};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
-    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Head, Prefetched, TabletPosition, View, prefetch,
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Follower, Head, Prefetched, TabletPosition, View,
+    prefetch,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
@@ -171,15 +172,19 @@ impl Buckets {
     }
 
     /// See [`Session::prefetch`](crate::Session::prefetch).
-    pub fn prefetch(&self, changes: Option<ChangedBuckets>) {
-        let Some(changes) = changes else {
+    pub fn prefetch(&self, depth: usize, follower: &Follower) {
+        if depth == 0 {
             prefetch(&*self.bits);
             return prefetch(&*self.reasons);
-        };
-        let changed =
-            self.bits.iter().zip(&self.all).take(PREFETCHED_BUCKETS).filter(|it| changes.has(*it.0));
-        changed.take(4).for_each(|(_, bucket)| prefetch(bucket));
-        self.reasons.iter().take(4).for_each(|reasons| prefetch(&**reasons));
+        }
+        let (changes, first) = (follower.changes(), self.bits.iter().zip(&self.all).take(PREFETCHED_BUCKETS));
+        let changed = first.filter_map(|(bit, bucket)| changes.has(*bit).then_some(bucket)).take(8);
+        if depth == 1 {
+            changed.for_each(prefetch);
+            self.reasons.iter().take(4).for_each(|reasons| prefetch(&**reasons));
+        } else {
+            changed.for_each(|bucket| bucket.watched.prefetch());
+        }
     }
 
     /// For the end of a round.

@@ -49,6 +49,10 @@ impl Watched {
         self.followed.id()
     }
 
+    pub fn prefetch(&self) {
+        self.followed.prefetch();
+    }
+
     pub fn followers(&self) -> usize {
         self.followed.followers()
     }

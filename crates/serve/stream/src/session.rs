@@ -168,14 +168,14 @@ impl Session {
         self.rest()
     }
 
-    /// Starts to bring what a live update reads into the processor's cache. Each `depth`, from 0 to 1, reads what the one
+    /// Starts to bring what a live update reads into the processor's cache. Each `depth`, from 0 to 2, reads what the one
     /// before it fetched. Taking many sessions through each in turn makes their cache misses overlap.
     pub fn prefetch(&self, depth: usize) {
         if depth == 0 {
             prefetch(&*self.following.follower);
             self.grants.prefetch();
         }
-        self.buckets.prefetch((depth > 0).then(|| self.following.follower.changes()));
+        self.buckets.prefetch(depth, &self.following.follower);
     }
 
     /// Resolves once something that the tablet follows may have changed. It is cancel-safe.

@@ -93,14 +93,16 @@ impl Pump {
 
 impl Resting for Pump {
     type Node = Streaming;
-    const PREFETCH_DEPTHS: usize = 4;
+    const PREFETCH_DEPTHS: usize = 5;
 
     fn prefetch(&self, depth: usize) {
         let Some(depth) = depth.checked_sub(1) else { return prefetch(self) };
         let Some(output) = self.output.as_deref() else { return };
         self.stream.link.prefetch(depth);
         if let Some(depth) = depth.checked_sub(1) {
-            prefetch(&**output.charged.charge.user());
+            if depth == 0 {
+                prefetch(&**output.charged.charge.user());
+            }
             return output.session().prefetch(depth);
         }
         prefetch(&**self.stream.info());

@@ -66,6 +66,11 @@ impl Followed {
         Arc::as_ptr(&self.topic).addr()
     }
 
+    /// Starts to bring the bucket's head into the processor's cache.
+    pub fn prefetch(&self) {
+        crate::prefetch(&*self.topic);
+    }
+
     /// How many follow the bucket now.
     pub fn followers(&self) -> usize {
         self.topic.state.lock().follower_count()
