@@ -10,6 +10,9 @@ pub const WINDOW: usize = 32 << 10;
 /// How many bytes are hashed to find a match. A shorter match would save a few bits, and cost a mispredicted branch.
 const HASHED_BYTES: usize = 6;
 const HASH_BITS: u32 = 13;
+/// A piece this short uses only so many slots.
+const SHORT_BYTES: usize = 4 << 10;
+const SHORT_SLOTS: usize = 1 << 10;
 /// A match often runs a byte or two into the next word by chance. That word is still looked up.
 const OVERLAP: usize = HASHED_BYTES - MIN_LENGTH;
 /// Text with no breaks is looked up this often. It is what one unaligned word of the bitmap is sure to hold.
@@ -33,10 +36,7 @@ impl Matcher {
 
     /// Turns one block, which is `plain` from `start` on, into tokens. The blocks of a piece come in order.
     pub fn spell<'a>(&mut self, plain: &[u8], start: usize, mut tokens: Tokens<'a>) -> &'a [Token] {
-        if start == 0 {
-            // A slot that is still empty then makes as good a guess as any other.
-            self.seen.fill(MARGIN as u16);
-        }
+        let slots = self.prepare_table(start, plain.len());
         let (first, last) = (start.max(MARGIN + 1), plain.len().saturating_sub(2 * MARGIN));
         self.mark_starts(plain.get(first..last).unwrap_or_default());
         let (seen, starts) = (&mut *self.seen, &*self.starts);
@@ -49,7 +49,7 @@ impl Matcher {
                 break;
             }
             next = at + 1;
-            let slot = &mut seen[hash(word(plain, at))];
+            let slot = &mut seen[hash(word(plain, at)) & (slots - 1)];
             // A place that has left the window wraps to one within it, where the bytes will simply differ.
             let distance = (at - 1).wrapping_sub(usize::from(*slot)) % WINDOW + 1;
             *slot = at as u16;
@@ -65,6 +65,22 @@ impl Matcher {
         }
         tokens.literals(&plain[spelled..], plain.len() - spelled);
         tokens.finish()
+    }
+
+    /// Returns how many slots a piece of this length uses. Clearing them all would take as long as a live update's search.
+    fn prepare_table(&mut self, done: usize, len: usize) -> usize {
+        if done == 0 {
+            // A slot that is still empty then makes as good a guess as any other.
+            self.seen[..SHORT_SLOTS].fill(MARGIN as u16);
+        }
+        if len <= SHORT_BYTES {
+            return SHORT_SLOTS;
+        }
+        if done <= SHORT_BYTES {
+            let (first, rest) = self.seen.split_at_mut(SHORT_SLOTS);
+            rest.chunks_mut(SHORT_SLOTS).for_each(|part| part.copy_from_slice(first));
+        }
+        self.seen.len()
     }
 
     /// Marks where words start: after a space, a quote, a comma or a control byte, and after each character that is not
