@@ -320,3 +320,31 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn what_one_body_was_given_since_a_mark_suits_another() {
+    let encodings = [Encoding::Identity, Encoding::Gzip, Encoding::Zstd, Encoding::Messages];
+    let data = String::from_iter((0..3000u64).map(|number| (number * number % 99_991).to_string()));
+    let row = Row { data: &data, ..Row::default() };
+    let ops = &[WireOp::Put { id: WireId(1), checksum: Checksum(1), row }];
+    let (short, long) = (Line::TokenExpiresIn, Line::Data { bucket: "a", span: None, ops });
+    for encoding in encodings {
+        let [mut first, mut second] = [(); 2].map(|()| Body::new(Format::Bson, encoding));
+        let block = EncodedLines::encode(&long, Format::Bson, encoding, Effort::Quick);
+        first.block(&block);
+        first.line(&short(1));
+        let mark = first.mark();
+        first.line(&short(2));
+        first.block(&block);
+        first.line(&short(3));
+        assert!(first.since(mark, block.len()).is_none());
+        second.line(&short(4));
+        second.block(&first.since(mark, usize::MAX).unwrap());
+        second.finish();
+        let mut expected = Vec::new();
+        [short(4), short(2), long, short(3)].iter().for_each(|line| line.write(Format::Bson, &mut expected));
+        assert!(decode_whole(encoding, &second.take().concat()) == expected, "{encoding:?}");
+        first.take();
+        assert!(first.since(mark, usize::MAX).is_none());
+    }
+}

@@ -102,8 +102,9 @@ impl<K: Ord, T, const CLASSES: usize> FairQueue<K, T, CLASSES> {
     }
 
     /// The next job of the same class, to be done and settled with the receipt's.
-    pub fn pop_more(&mut self, receipt: Receipt) -> Option<T> {
-        self.classes[receipt.class].jobs.pop_first().map(|(_, job)| job)
+    pub fn pop_more(&mut self, receipt: Receipt, is_wanted: impl FnOnce(&T) -> bool) -> Option<T> {
+        let first = self.classes[receipt.class].jobs.first_entry()?;
+        is_wanted(first.get()).then(|| first.remove())
     }
 
     pub fn settle(&mut self, Receipt { class, is_last, paid }: Receipt, cost: Duration) {

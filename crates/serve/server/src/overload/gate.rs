@@ -207,9 +207,12 @@ impl<T> Pass<T> {
     pub(super) fn gather(&mut self, last_bytes: usize) -> Vec<Queued<T>> {
         let (class, mut batch, mut bytes) = (self.receipt.class(), Vec::new(), WRITE_AS_BYTES + last_bytes);
         self.gate.update(|waiting, now| {
-            while bytes < BATCH_BYTES && waiting.first_due(class).is_some_and(|due| due <= now) {
-                batch.extend(waiting.tickets.pop_more(self.receipt).inspect(|queued| bytes += queued.bytes));
-            }
+            let delay = waiting.delay(class);
+            let mut fits = |queued: &Queued<T>| {
+                bytes += queued.bytes;
+                bytes <= BATCH_BYTES && queued.since + delay <= now
+            };
+            batch.extend(std::iter::from_fn(|| waiting.tickets.pop_more(self.receipt, &mut fits)));
             waiting.is_gathering &= !std::mem::take(&mut self.is_gathering);
         });
         batch
@@ -235,3 +238,6 @@ impl<T> Drop for Pass<T> {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;
