@@ -9,8 +9,8 @@ use crate::catch_up::CatchUps;
 use crate::overload::Stage;
 use crate::refusal::Refusal;
 
-/// For a stream's task and record (2.5 kB), its TLS state (1.2 kB) and its socket in the kernel.
-pub const STREAM_BYTES: usize = 8 << 10;
+/// For a stream's task and record (2.5 kB), its TLS state (4 kB) and its socket in the kernel.
+pub const STREAM_BYTES: usize = 11 << 10;
 /// A session of about 200 buckets, which takes 20 µs to leave them.
 const QUICK_TO_DROP_BYTES: usize = 32 << 10;
 

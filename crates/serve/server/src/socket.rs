@@ -11,7 +11,7 @@ use tokio_util::either::Either;
 use crate::tls::TlsStream;
 use crate::write_batch::BatchedTcp;
 
-/// TLS state is about a kilobyte, which plain connections should not pay for.
+/// TLS state is over a kilobyte, which plain connections should not pay for.
 pub type Socket = Either<BatchedTcp, Box<TlsStream<BatchedTcp>>>;
 
 /// How long a connection that is being closed gets, to take our last bytes and to hang up.

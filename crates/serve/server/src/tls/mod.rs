@@ -1,7 +1,6 @@
 //! TLS for a client's connection. It holds no buffer while it is idle.
 
 mod config;
-mod handshake;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -16,11 +15,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::ServerConfig;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub use self::config::{config, provider};
-use self::handshake::Handshake;
-use self::records::Records;
+use self::records::{Outgoing, Records};
 
 /// The most that one write takes. Nothing more is taken until the socket has had it all.
 pub const MAX_WRITE_BYTES: usize = 64 << 10;
@@ -32,8 +30,6 @@ const REQUEST_WAIT: Duration = Duration::from_millis(5);
 pub struct TlsStream<S> {
     socket: S,
     records: Records,
-    /// The start of a record.
-    received: Vec<u8>,
     decrypted: Queue,
     unsent: Queue,
     /// Whether `unsent` is only a ticket, which waits to share a packet with the first response.
@@ -60,37 +56,18 @@ impl Queue {
     }
 }
 
-/// Reads the socket once. An end that TLS has not announced is an error.
-fn poll_append(
-    socket: &mut (impl AsyncRead + Unpin),
-    cx: &mut Context<'_>,
-    to: &mut Vec<u8>,
-) -> Poll<io::Result<()>> {
-    let mut space = [MaybeUninit::uninit(); READ_BYTES];
-    let mut input = ReadBuf::uninit(&mut space);
-    ready!(Pin::new(socket).poll_read(cx, &mut input))?;
-    to.extend_from_slice(input.filled());
-    Poll::Ready(if input.filled().is_empty() { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
-}
-
 impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
-    pub async fn accept(config: Arc<ServerConfig>, mut socket: S) -> io::Result<Box<Self>> {
-        let (mut handshake, mut received, mut unsent) = (Handshake::new(config)?, Vec::new(), Vec::new());
-        while !handshake.is_complete() {
-            socket.write_all(&unsent).await?;
-            unsent.clear();
-            poll_fn(|cx| poll_append(&mut socket, cx, &mut received)).await?;
-            if let Err(error) = handshake.advance(&mut received, &mut unsent) {
-                // The alert that says why goes out if the socket has room.
-                let _ = futures::FutureExt::now_or_never(socket.write_all(&unsent));
-                return Err(error);
+    pub async fn accept(config: Arc<ServerConfig>, socket: S) -> io::Result<Box<Self>> {
+        let (records, (decrypted, unsent, holds_ticket)) = (Records::new(config)?, Default::default());
+        let mut stream = Box::new(Self { socket, records, decrypted, unsent, holds_ticket });
+        while stream.records.is_handshaking() {
+            if stream.records.has_peer_closed() {
+                return Err(ErrorKind::UnexpectedEof.into());
             }
+            poll_fn(|cx| stream.poll_send(cx)).await?;
+            poll_fn(|cx| stream.poll_receive(cx)).await?;
         }
-        let records = handshake.into_records()?;
-        let (holds_ticket, unsent) = (records.is_tls_13(), Queue { bytes: unsent, taken: 0 });
-        let mut stream =
-            Box::new(Self { socket, records, received, decrypted: Queue::default(), unsent, holds_ticket });
-        poll_fn(|cx| Poll::Ready(stream.open_received(cx))).await?;
+        stream.holds_ticket = stream.records.is_tls_13();
         if stream.holds_ticket {
             match tokio::time::timeout(REQUEST_WAIT, poll_fn(|cx| stream.poll_data(cx))).await {
                 Ok(request) => request?,
@@ -112,21 +89,32 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
     /// Ready once there is something to read, or the client has closed its side.
     fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while self.decrypted.rest().is_empty() && !self.records.has_peer_closed() {
-            ready!(poll_append(&mut self.socket, cx, &mut self.received))?;
-            self.open_received(cx)?;
+            ready!(self.poll_receive(cx))?;
         }
         Poll::Ready(Ok(()))
     }
 
-    fn open_received(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
-        let outcome =
-            self.records.open(&mut self.received, &mut self.decrypted.bytes, &mut self.unsent.bytes);
+    fn process(&mut self, outgoing: Outgoing) -> io::Result<()> {
+        self.holds_ticket &= matches!(outgoing, Outgoing::Nothing);
+        self.records.process(outgoing, &mut self.decrypted.bytes, &mut self.unsent.bytes)
+    }
+
+    /// Reads the socket once. An end that TLS has not announced is an error.
+    fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES];
+        let mut input = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut input))?;
+        if input.filled().is_empty() {
+            return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+        }
+        self.records.received.extend_from_slice(input.filled());
+        let outcome = self.process(Outgoing::Nothing);
         if outcome.is_err() {
             // The alert that says why goes out if the socket has room.
             self.holds_ticket = false;
             let _ = self.poll_send(cx);
         }
-        outcome
+        Poll::Ready(outcome)
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -168,8 +156,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
         let this = self.get_mut();
         ready!(this.poll_send(cx))?;
         let len = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(MAX_WRITE_BYTES);
-        this.records.seal(pieces, len, &mut this.unsent.bytes)?;
-        this.holds_ticket = false;
+        if let [data] = pieces {
+            this.process(Outgoing::Data(&data[..len]))?;
+        } else {
+            let mut data = Vec::with_capacity(len);
+            pieces
+                .iter()
+                .for_each(|piece| data.extend_from_slice(&piece[..piece.len().min(len - data.len())]));
+            this.process(Outgoing::Data(&data))?;
+        }
         let _ = this.poll_send(cx)?;
         Poll::Ready(Ok(len))
     }
@@ -185,8 +180,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        this.records.close(&mut this.unsent.bytes);
-        this.holds_ticket = false;
+        this.process(Outgoing::Close)?;
         ready!(this.poll_send(cx))?;
         Pin::new(&mut this.socket).poll_shutdown(cx)
     }
