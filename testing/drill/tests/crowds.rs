@@ -47,6 +47,24 @@ fn a_live_update_is_made_by_three_tablets_and_its_runs_outlast_its_checkpoint() 
 }
 
 #[test]
+fn tablets_that_each_lack_another_bucket_still_share_each_line() {
+    let replica = Replica::new(Default::default());
+    let (mut source, mut readers) = crowd(&replica, 1 << 20);
+    let mut hits = |source: &mut Source| {
+        let (published, before) = (source.publish(), replica.hub.stats().cache_hits);
+        replica.catch_up(source);
+        readers
+            .iter_mut()
+            .for_each(|reader| assert_eq!(reader.read(usize::MAX, source).unwrap(), Some(published)));
+        replica.hub.stats().cache_hits - before
+    };
+    (0..10).for_each(|user| source.delete(Key::Member { user, id: user }));
+    hits(&mut source);
+    (0..20).for_each(|list| source.put(Key::Item(list), list));
+    assert_eq!(hits(&mut source), 10 * 6 + 10 * 7);
+}
+
+#[test]
 fn a_crowd_that_falls_out_of_step_gets_the_sources_rows() {
     for seed in 0..12 {
         let (replica, mut random) = (Replica::new(Replica::tiny_pages()), StdRng::seed_from_u64(seed));

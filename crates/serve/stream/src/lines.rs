@@ -25,6 +25,7 @@ use crate::bookmark::Bookmark;
 use crate::cuts::Slot;
 use crate::following::{Following, Watched};
 use crate::long_line::{LongLine, sort_by_row};
+use crate::passages::Draft;
 use crate::{Error, Hub};
 
 /// An entry must fit in one, and a long line takes megabytes.
@@ -141,6 +142,8 @@ pub(crate) struct Sender<'a> {
     pub long_line_bytes: Option<usize>,
     pub may_make_long_line: bool,
     pub reserve: &'a mut dyn FnMut(usize) -> bool,
+    /// Present if the next line is to be kept, should it finish its bucket.
+    pub draft: Option<Draft>,
 }
 
 impl<'a> Sender<'a> {
@@ -241,6 +244,14 @@ impl<'a> Sender<'a> {
         let (format, encoding, effort) = (self.body.format(), self.body.encoding(), self.body.effort);
         let stands_alone = line.row_bytes >= WORTH_COMPRESSING_ALONE;
         let is_whole_journey = is_terse && !line.suits.is_empty();
+        if let Some(draft) = self.draft.take().filter(|_| !(stands_alone || line.has_more || line.resets)) {
+            let block = on_the_wire(store, name, line, is_terse, |line| {
+                EncodedLines::encode(line, format, Encoding::Identity, effort)
+            })?;
+            self.body.block(&block);
+            hub.passages.keep(draft, block, op_count, counters);
+            return Ok(());
+        }
         if !(stands_alone || is_whole_journey) || !self.is_worth_keeping(bucket) {
             return on_the_wire(store, name, line, is_terse, |line| self.body.line(line));
         }

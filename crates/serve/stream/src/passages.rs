@@ -1,7 +1,7 @@
 //! Consecutive lines that many tablets are sent alike, made and compressed once.
 //!
-//! A passage is either a whole live update, or the data lines of a run of buckets. It is found by its [`Recipe`], which spells
-//! out all that its bytes depend on. So nothing invalidates one, and a tablet that takes one reads nothing from the store.
+//! A passage is found by its [`Recipe`], which spells out all that its bytes depend on. So nothing invalidates one, and a
+//! tablet that takes one reads nothing from the store.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::stats::Counters;
 
 /// A recipe's passage is kept once this many tablets have made their own. Few that two want are wanted by a third.
 const SIGHTINGS_TO_KEEP: u32 = 2;
-const RECENT_RECIPES: usize = 4096;
+const RECENT_RECIPES: usize = 8192;
 const MAX_BYTES: usize = 512 << 10;
 /// What the cache itself takes for an entry.
 const ENTRY_BYTES: usize = 192;
@@ -30,8 +30,12 @@ pub(crate) struct Recipe(SmallVec<[u64; 32]>);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
+    /// A whole live update.
     Update,
+    /// The data lines of consecutive buckets.
     Run,
+    /// One bucket's line in a large live update, for tablets whose runs differ. It is kept uncompressed.
+    Line,
 }
 
 impl Recipe {
@@ -70,11 +74,10 @@ pub(crate) enum Found {
     Missing(Option<Draft>),
 }
 
-/// A passage that is being written to a body.
+/// A passage that is being made.
 pub(crate) struct Draft {
     hash: u64,
     recipe: Box<[u64]>,
-    start: Mark,
 }
 
 pub(crate) struct Passages {
@@ -106,7 +109,7 @@ impl Passages {
     ) -> Found {
         let hash = self.hasher.hash_one(recipe);
         let Some(passage) = self.kept.get(&hash).filter(|passage| *passage.recipe == **recipe) else {
-            let draft = || Draft { hash, recipe: recipe[..].into(), start: body.mark() };
+            let draft = || Draft { hash, recipe: recipe[..].into() };
             return Found::Missing(self.is_popular(hash).then(draft));
         };
         if !reserve(body.len() + passage.lines.len()) {
@@ -119,21 +122,38 @@ impl Passages {
         Found::Sent(passage.op_count)
     }
 
-    /// Keeps all that the body has been given since the draft began.
-    pub fn keep(&self, draft: Draft, body: &mut Body, op_count: usize, counters: &Counters) {
-        let Draft { hash, recipe, start } = draft;
+    /// Keeps all that the body has been given since the mark.
+    pub fn keep_since(
+        &self,
+        (draft, start): (Draft, Mark),
+        body: &mut Body,
+        op_count: usize,
+        counters: &Counters,
+    ) {
         if let Some(lines) = body.since(start, MAX_BYTES) {
-            counters.shared_lines.fetch_add(1, Relaxed);
-            counters.cache_misses.fetch_add(1, Relaxed);
-            self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, is_wanted: true.into() }));
+            self.keep(draft, lines, op_count, counters);
         }
     }
 
+    pub fn keep(
+        &self,
+        Draft { hash, recipe }: Draft,
+        lines: EncodedLines,
+        op_count: usize,
+        counters: &Counters,
+    ) {
+        counters.shared_lines.fetch_add(1, Relaxed);
+        counters.cache_misses.fetch_add(1, Relaxed);
+        self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, is_wanted: true.into() }));
+    }
+
+    /// Each recipe has three slots, or two that came in turn could put each other out of one for ever.
     fn is_popular(&self, hash: u64) -> bool {
-        let (slot, name) = (&self.sightings[hash as usize % RECENT_RECIPES], (hash >> 33) as u32);
-        let seen = slot.load(Relaxed).wrapping_sub(name);
-        let seen = if seen <= SIGHTINGS_TO_KEEP { seen } else { 0 };
-        slot.store(name + SIGHTINGS_TO_KEEP.min(seen + 1), Relaxed);
+        let slots = [0, 13, 26].map(|shift| &self.sightings[(hash >> shift) as usize % RECENT_RECIPES]);
+        let name = (hash >> 39) as u32 * (SIGHTINGS_TO_KEEP + 1);
+        let counts = slots.iter().map(|slot| slot.load(Relaxed).wrapping_sub(name));
+        let seen = counts.filter(|&count| count <= SIGHTINGS_TO_KEEP).max().unwrap_or(0);
+        slots.iter().for_each(|slot| slot.store(name + SIGHTINGS_TO_KEEP.min(seen + 1), Relaxed));
         seen == SIGHTINGS_TO_KEEP
     }
 

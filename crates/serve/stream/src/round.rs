@@ -6,7 +6,7 @@ use bucketsync_model::OpId;
 use bucketsync_store::TabletPosition;
 use bucketsync_wire::Line;
 
-use crate::buckets::Buckets;
+use crate::buckets::{Bucket, Buckets};
 use crate::download::Download;
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
 use crate::passages::{Found, Kind, Recipe};
@@ -39,6 +39,8 @@ pub(crate) struct Round {
     download: Option<Download>,
     /// The length of the queue at which the next run begins.
     next_run: usize,
+    /// Whether it has enough buckets for a run.
+    is_large: bool,
     pub ops_sent: usize,
 }
 
@@ -53,7 +55,13 @@ impl Round {
             (all[at].priority, all[at].watched.head.live_bytes >= WORTH_COMPRESSING_ALONE as u64)
         });
         queue.reverse();
-        Self { next_run: queue.len(), queue, download: None, ops_sent: 0 }
+        Self {
+            next_run: queue.len(),
+            is_large: queue.len() >= *RUN.start(),
+            queue,
+            download: None,
+            ops_sent: 0,
+        }
     }
 
     /// The oldest id after which the tablet still needs a REMOVE.
@@ -103,6 +111,17 @@ impl Round {
         // Before, so that the cursor does not take missing ops for damage.
         sender.following.ensure_not_rewound()?;
         let bucket = &mut buckets.all[at];
+        sender.draft = None;
+        if self.is_large && self.download.is_none() && bucket.position.is_known() {
+            match send_passage(Kind::Line, [&*bucket], sender) {
+                Found::Missing(draft) => sender.draft = draft,
+                Found::Sent(op_count) => {
+                    bucket.position = TabletPosition::at(&bucket.watched.head);
+                    self.ops_sent += op_count;
+                    return Ok(Sent::Part);
+                }
+            }
+        }
         let download =
             self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
         let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, sender)?;
@@ -126,13 +145,9 @@ impl Round {
         if !RUN.contains(&behind.clone().count()) {
             return Ok(None);
         }
-        let mut recipe = Recipe::new(Kind::Run, sender.following, sender.body, sender.takes_any_order);
-        recipe.add(&[sender.is_terse.into()]);
-        behind.for_each(|bucket| bucket.describe(&mut recipe));
-        let Hub { passages, counters, .. } = &*sender.following.hub;
-        let draft = match passages.send(&recipe, sender.body, sender.reserve, counters) {
+        let draft = match send_passage(Kind::Run, behind, sender) {
             Found::Missing(None) => return Ok(None),
-            Found::Missing(Some(draft)) => draft,
+            Found::Missing(Some(draft)) => (draft, sender.body.mark()),
             Found::Sent(op_count) => {
                 for &at in &self.queue[self.next_run..] {
                     buckets.all[at].position = TabletPosition::at(&buckets.all[at].watched.head);
@@ -157,8 +172,17 @@ impl Round {
             self.pass(buckets);
         }
         if sender.bookmark.place() == place {
-            passages.keep(draft, sender.body, self.ops_sent - ops_before, counters);
+            let Hub { passages, counters, .. } = &*sender.following.hub;
+            passages.keep_since(draft, sender.body, self.ops_sent - ops_before, counters);
         }
         Ok(Some(Sent::Part))
     }
+}
+
+fn send_passage<'a>(kind: Kind, buckets: impl IntoIterator<Item = &'a Bucket>, sender: &mut Sender) -> Found {
+    let mut recipe = Recipe::new(kind, sender.following, sender.body, sender.takes_any_order);
+    recipe.add(&[sender.is_terse.into()]);
+    buckets.into_iter().for_each(|bucket| bucket.describe(&mut recipe));
+    let Hub { passages, counters, .. } = &*sender.following.hub;
+    passages.send(&recipe, sender.body, sender.reserve, counters)
 }

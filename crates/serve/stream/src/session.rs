@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bucketsync_model::{OpId, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
 use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
-use bucketsync_wire::{Body, StreamRequest};
+use bucketsync_wire::{Body, Mark, StreamRequest};
 use serde_json::Value;
 
 use crate::announcement::{Announcement, News};
@@ -136,6 +136,7 @@ impl Session {
                 long_line_bytes,
                 may_make_long_line,
                 reserve,
+                draft: None,
             };
             match round.step(&mut self.buckets, sender)? {
                 Sent::BeforeScan => break,
@@ -149,7 +150,7 @@ impl Session {
                 }
                 Sent::All => {
                     if let Some(draft) = draft.filter(|_| self.bookmark.is_at_rest()) {
-                        self.following.hub.passages.keep(draft, body, round.ops_sent, counters);
+                        self.following.hub.passages.keep_since(draft, body, round.ops_sent, counters);
                     }
                     return Ok(self.complete());
                 }
@@ -359,7 +360,7 @@ impl Session {
         body: &mut Body,
         may_block: bool,
         reserve: &mut dyn FnMut(usize) -> bool,
-        draft: &mut Option<Draft>,
+        draft: &mut Option<(Draft, Mark)>,
     ) -> Result<Option<Progress>, Error> {
         if !self.is_aimed {
             self.aim(may_block)?;
@@ -385,7 +386,7 @@ impl Session {
                 self.buckets.take_update();
                 return Ok(Some(self.complete()));
             };
-            *draft = begun;
+            *draft = begun.map(|draft| (draft, body.mark()));
         }
         let needed = 2 * self.buckets.entry_bytes(self.news == News::Everything);
         if !reserve(body.len() + needed) {

@@ -170,7 +170,10 @@ impl TopicState {
 
     fn mark(&self, bits: u64, now: Duration, least_crowd: usize, woken: &mut Vec<Arc<Follower>>) {
         let crowd = self.follower_count().max(least_crowd);
-        for follower in self.followers().filter(|each| each.mark(bits, now)) {
+        // Each mark would otherwise wait for its own cache miss.
+        let mut ahead = self.followers().map(|follower| crate::prefetch(&**follower));
+        ahead.nth(8);
+        for follower in self.followers().inspect(|_| _ = ahead.next()).filter(|each| each.mark(bits, now)) {
             follower.set_crowd(crowd);
             woken.push(follower.clone());
         }

@@ -82,6 +82,11 @@ impl TabletPosition {
         })
     }
 
+    /// Whether this connection has sent it some of the bucket, or found that it has all.
+    pub fn is_known(&self) -> bool {
+        self.holds != Possession::Claim && *self != Self::EMPTY
+    }
+
     /// Equal only for equal positions.
     pub fn words(&self) -> [u64; 3] {
         let holds = if let Possession::Sum(sum) = self.holds { sum.0.into() } else { u64::MAX };
