@@ -114,7 +114,10 @@ impl Node {
         if let Some(peers) = &self.shared.peers {
             serve.args(["--peer-listen", &self.peer_address().to_string(), "--peers", peers]);
         }
-        let process = Process::spawn(serve.args(&self.shared.args), &self.log_path(), Signal::SIGKILL)?;
+        // An instrumented build writes its profile only as it exits.
+        let end_with =
+            if std::env::var_os("LLVM_PROFILE_FILE").is_some() { Signal::SIGTERM } else { Signal::SIGKILL };
+        let process = Process::spawn(serve.args(&self.shared.args), &self.log_path(), end_with)?;
         *running = Some(Running { process, paused: false });
         Ok(())
     }
