@@ -2,7 +2,7 @@
 
 use bucketsync_client::Mode;
 use bucketsync_drill::{Key, Reader, Replica, Source};
-use bucketsync_wire::Format;
+use bucketsync_wire::{Format, StreamRequest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -119,4 +119,23 @@ fn returning_tablets_that_lack_just_over_a_line_are_sent_it_with_no_read() {
         replica.store.stats().reads
     }));
     assert!(reads[0] > 0 && reads[0] == reads[9], "{reads:?}");
+}
+
+#[test]
+fn a_long_update_moves_a_tablets_bookmark_though_the_crowd_before_it_has_none() {
+    let replica = Replica::new(Replica::tiny_pages());
+    replica.hub.withhold_bookmarks(true);
+    let (mut source, mut readers) = crowd(&replica, 1 << 20);
+    replica.hub.withhold_bookmarks(false);
+    readers[9].sync(&replica.hub, &source).unwrap();
+    (100..200).for_each(|id| source.put(Key::Item(id), 0));
+    let published = source.publish();
+    replica.catch_up(&source);
+    for reader in &mut readers[..9] {
+        assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(published));
+    }
+    assert_eq!(readers[9].read(3, &source).unwrap(), None);
+    let request: StreamRequest = serde_json::from_slice(&readers[9].tablet.connect()).unwrap();
+    let bookmark = request.buckets.iter().find(|it| it.name.starts_with("!bookmark")).unwrap();
+    assert_eq!(bookmark.after.op().plus(1), published);
 }

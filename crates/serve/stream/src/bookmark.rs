@@ -183,6 +183,10 @@ impl Bookmark {
         body.line(&Line::Data { bucket: &self.history.bookmark, span, ops });
     }
 
+    pub fn priority(&self) -> u8 {
+        self.priority
+    }
+
     pub fn place(&self) -> Place {
         self.place
     }

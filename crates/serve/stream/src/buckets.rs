@@ -143,10 +143,13 @@ impl Buckets {
     }
 
     /// Adds what a live update's lines depend on. Returns false unless some heads have moved, and that is all the news.
-    pub fn describe_update(&self, recipe: &mut Recipe) -> bool {
+    /// A priority past `least_urgent` is news too, since the bookmark takes it.
+    pub fn describe_update(&self, recipe: &mut Recipe, least_urgent: u8) -> bool {
         recipe.add(&[self.is_terse.into(), self.wants_live_rows.into()]);
         for (_, bucket) in self.unsettled() {
-            if !(bucket.is_granted() && bucket.is_changed && bucket.is_behind()) {
+            if !(bucket.is_granted() && bucket.is_changed && bucket.is_behind())
+                || bucket.priority > least_urgent
+            {
                 return false;
             }
             bucket.describe(recipe);

@@ -42,6 +42,8 @@ pub(crate) struct Round {
     /// Whether it has enough buckets for a run.
     is_large: bool,
     pub ops_sent: usize,
+    /// Whether a line has left its bucket unfinished. Such a line must follow a move of the tablet's own bookmark.
+    pub has_split_bucket: bool,
 }
 
 impl Round {
@@ -61,6 +63,7 @@ impl Round {
             queue,
             download: None,
             ops_sent: 0,
+            has_split_bucket: false,
         }
     }
 
@@ -126,6 +129,7 @@ impl Round {
             self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
         let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, sender)?;
         self.ops_sent += op_count;
+        self.has_split_bucket |= op_count > 0 && bucket.is_behind();
         Ok(sent)
     }
 
@@ -161,7 +165,6 @@ impl Round {
         while let Some(&at) = self.queue.last() {
             if buckets.all[at].is_behind() {
                 let sent = self.send_line(buckets, at, sender)?;
-                // A line that leaves its bucket unfinished must follow a move of the tablet's own bookmark.
                 if buckets.all[at].is_behind() || sender.body.plain_total() > most_bytes {
                     return Ok(Some(sent));
                 }

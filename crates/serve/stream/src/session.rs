@@ -149,7 +149,9 @@ impl Session {
                     self.give_up_round();
                 }
                 Sent::All => {
-                    if let Some(draft) = draft.filter(|_| self.bookmark.is_at_rest()) {
+                    if let Some(draft) =
+                        draft.filter(|_| !round.has_split_bucket && self.bookmark.is_at_rest())
+                    {
                         self.following.hub.passages.keep_since(draft, body, round.ops_sent, counters);
                     }
                     return Ok(self.complete());
@@ -423,7 +425,7 @@ impl Session {
         }
         let mut recipe = Recipe::new(Kind::Update, &self.following, body, self.takes_any_order);
         recipe.add(&[self.following.checkpoint.0, carried.is_some().into(), carried.unwrap_or(0)]);
-        self.buckets.describe_update(&mut recipe).then_some(recipe)
+        self.buckets.describe_update(&mut recipe, self.bookmark.priority()).then_some(recipe)
     }
 
     /// Aims a held tablet at a fallback, if a review is due and finds something to send. Returns that checkpoint's grants
