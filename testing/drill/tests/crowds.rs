@@ -128,9 +128,15 @@ fn a_long_update_moves_a_tablets_bookmark_though_the_crowd_before_it_has_none() 
     let (mut source, mut readers) = crowd(&replica, 1 << 20);
     replica.hub.withhold_bookmarks(false);
     readers[9].sync(&replica.hub, &source).unwrap();
-    (100..200).for_each(|id| source.put(Key::Item(id), 0));
-    let published = source.publish();
-    replica.catch_up(&source);
+    (100..135).for_each(|id| source.put(Key::Item(id), 0));
+    // From a few stored pages, the update's lines are all made in one step.
+    for _ in 0..3 {
+        source.put(Key::Item(1000), 1000);
+        source.publish();
+        replica.catch_up(&source);
+        replica.store.flush().unwrap();
+    }
+    let published = source.published();
     for reader in &mut readers[..9] {
         assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(published));
     }
