@@ -45,6 +45,13 @@ const LEADER_CHECK: Duration = Duration::from_millis(25);
 
 type Outcome = Result<ReadPoint, Error>;
 
+/// Why a barrier was not passed.
+pub enum Obstacle {
+    Unconfirmed(Error),
+    /// A majority has confirmed a read point, which this node has not reached.
+    Behind,
+}
+
 struct Confirmation {
     finish: oneshot::Sender<Outcome>,
     outcome: Shared<oneshot::Receiver<Outcome>>,
@@ -92,21 +99,28 @@ impl Barrier {
     /// Returns once this node has applied all that was committed anywhere before the call. While the node is in sync it
     /// waits, however slow that is: a tablet that is turned away only comes back, and costs more.
     pub async fn pass(&self) -> Result<(), Error> {
+        self.try_pass().await.map_err(|obstacle| match obstacle {
+            Obstacle::Unconfirmed(error) => error,
+            Obstacle::Behind => Error::unavailable("this node is still catching up"),
+        })
+    }
+
+    pub async fn try_pass(&self) -> Result<(), Obstacle> {
         let (log, applier) = (self.storage.log(), self.storage.applier());
         // With no peer port, nothing is committed anywhere but on this disk, so there is nobody to ask.
         if self.identity.is_alone() && self.sync_state.is_in_sync() && applier.end() >= log.progress().durable
         {
             return Ok(());
         }
-        let mut obstacle = Error::unavailable("the leader has not answered");
+        let mut obstacle = Obstacle::Unconfirmed(Error::unavailable("the leader has not answered"));
         let passed = async {
             loop {
                 match self.read_end().await {
                     Ok(end) => {
-                        obstacle = Error::unavailable("this node is still catching up");
+                        obstacle = Obstacle::Behind;
                         break applier.reach(end).await;
                     }
-                    Err(error) => obstacle = error,
+                    Err(error) => obstacle = Obstacle::Unconfirmed(error),
                 }
             }
         };

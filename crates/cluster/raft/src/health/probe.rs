@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::barrier::{Barrier, PATIENCE};
+use crate::consensus::barrier::{Barrier, Obstacle, PATIENCE};
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::log::Log;
 use crate::membership::survey::{Answers, Reach, Surveyor};
@@ -35,7 +35,7 @@ impl Prober {
     /// fleet that reconnected at once would only add to the load.
     pub async fn run(self) {
         loop {
-            while self.barrier.pass().await.is_err() {}
+            self.catch_up().await;
             self.sync_state.set(true);
             let (mut confirmed, mut term) = (Instant::now(), self.term());
             while self.sync_state.is_in_sync() {
@@ -49,6 +49,17 @@ impl Prober {
                     self.sync_state.lose_contact(confirmed);
                 }
                 term = survey.term();
+            }
+        }
+    }
+
+    /// A node whose log stands still although a majority answers is not cut off. Its readers are better off elsewhere.
+    async fn catch_up(&self) {
+        let mut committed = self.log.progress().committed;
+        while let Err(obstacle) = self.barrier.try_pass().await {
+            let before = std::mem::replace(&mut committed, self.log.progress().committed);
+            if matches!(obstacle, Obstacle::Behind) && before == committed {
+                self.sync_state.set(false);
             }
         }
     }

@@ -11,7 +11,7 @@ use bucketsync_cluster::Export;
 use bucketsync_cluster::host::Host;
 use bucketsync_cluster::{Cluster, Entry, Leader, Machine, MemoryWitness, Options, Peering, Role, Tuning};
 use bucketsync_disk::{Dir, Staging};
-use bucketsync_log::Threads;
+use bucketsync_log::{Threads, Workers};
 use bucketsync_transport::Tcp;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -181,6 +181,31 @@ pub struct Node {
     routes: Option<Arc<Routes>>,
     /// Holds the log of a routed node, in place of a real directory.
     pub log_dir: Option<Dir>,
+    /// A routed node's disk does nothing while this is set.
+    pub disk_hangs: Arc<AtomicBool>,
+}
+
+/// Work waits while the flag is set.
+struct HangingWorkers(Threads, Arc<AtomicBool>);
+
+impl Workers for HangingWorkers {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        let hangs = self.1.clone();
+        if !hangs.load(Ordering::SeqCst) {
+            return self.0.spawn(work);
+        }
+        self.0.0.spawn(async move {
+            while hangs.load(Ordering::SeqCst) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            tokio::task::spawn_blocking(work);
+        });
+    }
+
+    /// Applying needs only memory.
+    fn dedicated(&self, name: &str) -> Option<Arc<dyn Workers>> {
+        (name == "apply").then(|| self.0.dedicated(name))?
+    }
 }
 
 /// A stopped node's log and machine.
@@ -225,6 +250,7 @@ impl Nodes {
                 cluster: None,
                 routes: None,
                 log_dir: None,
+                disk_hangs: Arc::default(),
             }
         };
         Self {
@@ -264,7 +290,8 @@ impl Nodes {
             None => Cluster::start_tuned(options, self.tuning, list),
             Some(routes) => {
                 let network = Routed(Tcp::bind(options.peering.as_ref().unwrap().listen).unwrap(), routes);
-                let workers = Arc::new(Threads(tokio::runtime::Handle::current()));
+                let threads = Threads(tokio::runtime::Handle::current());
+                let workers = Arc::new(HangingWorkers(threads, node.disk_hangs.clone()));
                 let (dir, seed) = (
                     node.log_dir.clone().unwrap_or_else(|| Dir::create(&options.dir).unwrap()),
                     rand::random(),

@@ -102,3 +102,24 @@ async fn the_log_enters_a_far_region_once_even_after_its_gateway_has_died() {
         far.retain(|&at| at != gateway);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_hangs_does_not_count_as_cut_off() {
+    let mut nodes = Nodes::new(1, 1).routed();
+    (0..2).for_each(|at| nodes.start(at));
+    nodes.write(5).await;
+    nodes.agree().await;
+    eventually("it to be in sync", || nodes.at(1).status().in_sync.then_some(())).await;
+    nodes.nodes[1].disk_hangs.store(true, Ordering::SeqCst);
+    while nodes.at(1).status().in_sync {
+        nodes.write(20).await;
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    eventually("it to blame itself", || nodes.at(1).cut_off_for().is_none().then_some(())).await;
+
+    nodes.nodes[1].disk_hangs.store(false, Ordering::SeqCst);
+    nodes.agree().await;
+    eventually("it to be in sync again", || nodes.at(1).status().in_sync.then_some(())).await;
+    nodes.kill(0).await;
+    eventually("it to be cut off", || nodes.at(1).cut_off_for()).await;
+}
