@@ -12,9 +12,10 @@ pub struct Error {
     pub is_sync: bool,
 }
 
+/// The cause of an [`Error`] in a file whose [`Fill`](crate::Fill) has been abandoned.
 #[derive(Debug, thiserror::Error)]
 #[error("its source was lost before all of it had arrived")]
-pub(crate) struct Unfilled;
+pub struct Unfilled;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

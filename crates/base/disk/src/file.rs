@@ -35,6 +35,11 @@ impl File {
         at(&self.path, self.handle.size())
     }
 
+    /// Its size without its holes.
+    pub fn allocated_size(&self) -> Result<u64> {
+        at(&self.path, self.handle.allocated_size())
+    }
+
     /// Reads exactly `len` bytes, or fails with `UnexpectedEof`.
     pub fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         at(&self.path, self.handle.read_at(offset, len))

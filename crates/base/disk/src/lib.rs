@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::path::Path;
 
 pub use dir::{Dir, final_name, is_plain_name};
-pub use error::{Error, Result};
+pub use error::{Error, Result, Unfilled};
 pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
@@ -64,6 +64,10 @@ pub trait DirHandle {
 /// An open file, which stays readable after it is removed.
 pub trait FileHandle: Send + Sync {
     fn size(&self) -> io::Result<u64>;
+    /// Its size without its holes.
+    fn allocated_size(&self) -> io::Result<u64> {
+        self.size()
+    }
     /// Reads exactly `len` bytes, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     /// Reads as `read_at` does, but only from the page cache. Returns `None` instead of waiting or failing.

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::{fs, io};
 
@@ -47,7 +47,6 @@ impl Disk for Os {
 
     #[cfg(target_os = "linux")]
     fn remove_gently(&self, path: &Path) -> io::Result<()> {
-        use std::os::unix::fs::MetadataExt;
         const STEP_BYTES: u64 = 4 << 20;
         let len = fs::metadata(path)?.len();
         let file = (len > STEP_BYTES).then(|| fs::File::options().write(true).open(path));
@@ -96,6 +95,10 @@ impl DirHandle for fs::File {
 impl FileHandle for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn allocated_size(&self) -> io::Result<u64> {
+        self.metadata().map(|file| file.len().min(512 * file.blocks()))
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -1,6 +1,8 @@
 //! Read replicas that serve while their copy of the store is still arriving.
 
 use bucketsync_testkit::Postgres;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::*;
 
@@ -117,5 +119,29 @@ async fn an_erasure_covers_a_replica_that_is_filling() {
     tokio::join!(replica.admin(&["erase"]), speed_up).0.unwrap();
     assert!(before.len() > 16 && !files().any(|name| before.contains(&name)));
     assert_eq!(copies(replica).await, 1.0);
+    finish_filled(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica() {
+    let rig = start(1).await;
+    let replica = rig.cluster.node(3);
+    replica.start().unwrap();
+    let source = serves_while_filling(&rig, replica).await;
+    source.pause().unwrap();
+    let body = r#"{"parameters":{"cold":7}}"#;
+    let (token, length) = (rig.cluster.token("cold"), body.len());
+    let request = format!(
+        "POST /sync/stream HTTP/1.0\r\nAuthorization: Token {token}\r\nContent-Length: {length}\r\n\r\n{body}"
+    );
+    let mut socket = TcpStream::connect(replica.url().trim_start_matches("http://")).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    let _ = socket.read_to_string(&mut answer).await;
+    let is_cut = answer.starts_with("HTTP/1.0 200") && !answer.contains("\"checkpoint_complete");
+    assert!(is_cut || answer.starts_with("HTTP/1.0 503"), "{answer:.500}");
+    source.resume().unwrap();
+    wait_until("another root", async || copies(replica).await > 1.0).await;
+    assert!(!replica.log().contains("a stream failed"), "{}", replica.log());
     finish_filled(rig).await;
 }

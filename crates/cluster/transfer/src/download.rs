@@ -112,7 +112,7 @@ impl Download {
             let dir = staging(part)?;
             free = free.min(dir.free_bytes()?);
             for name in dir.list()? {
-                staged += dir.open(&name, Mode::Read)?.size()?;
+                staged += dir.open(&name, Mode::Read)?.allocated_size()?;
             }
         }
         let bytes: u64 = listing.iter().map(|it| it.bytes).sum();

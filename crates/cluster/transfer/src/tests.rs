@@ -154,3 +154,15 @@ proptest! {
         prop_assert_eq!(files_in(&staging), files);
     }
 }
+
+#[test]
+fn the_holes_that_a_fill_has_left_still_need_room() {
+    let (_temp, staging) = dir_of(&Files::new());
+    let bytes = 2 * staging.free_bytes().unwrap();
+    bucketsync_disk::Fill::begin(&staging, "", &[("a".into(), bytes)], 1 << 30).unwrap();
+    let listing = [Listed { part: "part".into(), name: "a".into(), bytes }];
+    // The second is as a restart finds it.
+    for dir in [staging.clone(), Dir::existing(staging.path())] {
+        assert!(Download::lacking_bytes(&listing, |_| Ok(dir.clone())).unwrap() > 0);
+    }
+}

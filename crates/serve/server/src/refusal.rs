@@ -101,6 +101,9 @@ impl From<bucketsync_stream::Error> for Refusal {
             }
             Error::Limit(limit) if limit.is_about_size() => Reason::TooLarge.because(limit.to_string()),
             Error::Limit(_) => Reason::TooManyBuckets.because(error.to_string()),
+            Error::Store(error) if error.is_unfilled() => {
+                Reason::NotReady.because("this node cannot fetch the data that it still lacks")
+            }
             // These name files and quote the config, which is for the operator to see.
             Error::BadConfig(_) | Error::Store(_) => {
                 tracing::error!("a stream failed: {error}");

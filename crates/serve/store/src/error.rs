@@ -41,6 +41,16 @@ pub enum Failure {
 }
 
 impl Error {
+    /// Whether a fill was given up, after which the node takes another copy by itself.
+    pub fn is_unfilled(&self) -> bool {
+        match self {
+            Self::Io { source, .. } => {
+                source.get_ref().is_some_and(|it| it.is::<bucketsync_disk::Unfilled>())
+            }
+            other => matches!(other, Self::Stopped(Failure::Unfilled)),
+        }
+    }
+
     pub(crate) fn is_for_want_of_room(&self) -> bool {
         matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::StorageFull)
     }

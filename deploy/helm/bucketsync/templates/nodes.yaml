@@ -7,6 +7,8 @@
 {{- end }}
 {{- $scheme := ternary "HTTPS" "HTTP" (not (empty $config.tls)) }}
 {{- $isAutoscaled := gt (int .Values.replicas.maxCount) (int .Values.replicas.count) }}
+{{- $setsZone := false }}
+{{- range .Values.env }}{{ $setsZone = or $setsZone (eq .name "BUCKETSYNC_ZONE") }}{{ end }}
 
 {{- range $role, $group := dict "voter" .Values.voters "replica" .Values.replicas }}
 {{- $labels := printf "%s\napp.kubernetes.io/component: %s" (include "bucketsync.labels" $) $role }}
@@ -76,7 +78,9 @@ spec:
             # Kubernetes copies these labels from the machine since 1.35. Without them, the node has no zone.
             - { name: POD_REGION, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/region']" } } }
             - { name: POD_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+            {{- if not $setsZone }}
             - { name: BUCKETSYNC_ZONE, value: "$(POD_REGION)/$(POD_ZONE)" }
+            {{- end }}
             - { name: POWERSYNC_CONFIG_PATH, value: /config/service.yaml }
             - { name: BUCKETSYNC_DATA_DIR, value: /data }
             - { name: BUCKETSYNC_LISTEN, value: "0.0.0.0:8080" }

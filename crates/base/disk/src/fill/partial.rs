@@ -166,6 +166,10 @@ impl FileHandle for Arc<Partial> {
         Ok(self.len)
     }
 
+    fn allocated_size(&self) -> io::Result<u64> {
+        self.file.allocated_size().map_err(|error| error.cause)
+    }
+
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let bytes = offset..offset.saturating_add(len as u64);
         if !self.has(&bytes) {
