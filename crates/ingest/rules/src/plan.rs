@@ -82,6 +82,16 @@ impl Plan {
         self.reads_clock
     }
 
+    /// The definitions whose rows somebody gets through another table and the clock. Some may come twice.
+    pub fn granted_for_a_time(&self) -> impl Iterator<Item = &Definition> {
+        let grants = self.streams.values().filter(|_| self.reads_clock).flat_map(|stream| &stream.grants);
+        let timed = grants.filter(|Grant { route, definition, .. }| {
+            let mut deciding = self.definitions[*definition].links().chain(route.lookups());
+            deciding.any(|lookup| self.definitions[lookup].reads_clock() || route.reads_clock())
+        });
+        timed.map(|grant| &self.definitions[grant.definition])
+    }
+
     pub fn warnings(&self) -> &[Diagnostic] {
         &self.warnings
     }
@@ -232,6 +242,19 @@ impl Route {
             Step::Unless(denials) => denials.iter().flat_map(|it| it.route.lookups()).collect(),
         };
         self.steps.iter().flat_map(of_step).collect()
+    }
+
+    fn reads_clock(&self) -> bool {
+        let any = |exprs: &[Expr<Slot>]| exprs.iter().any(Expr::reads_clock);
+        let of_step = |step: &Step| match step {
+            Step::Require(exprs) | Step::Lookup { key: exprs, .. } => any(exprs),
+            Step::Each(array) => array.reads_clock(),
+            Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).any(Self::reads_clock),
+            Step::Unless(denials) => {
+                denials.iter().any(|it| any(&it.arguments) || any(&it.probe) || it.route.reads_clock())
+            }
+        };
+        any(&self.parameters) || self.steps.iter().any(of_step)
     }
 
     pub fn has_inner_routes(&self) -> bool {

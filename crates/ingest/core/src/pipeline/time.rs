@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use bucketsync_model::unix_micros;
-use bucketsync_rules::DefinitionKind;
+use bucketsync_rules::{Definition, DefinitionKind};
 
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
@@ -15,8 +15,10 @@ use crate::writer::Writer;
 const SECOND: i64 = 1_000_000;
 /// The source's clock counts while it is at most this far ahead of ours.
 const TRUSTED_LEAD: i64 = 2 * SECOND;
-/// Past this, the earlier clock may be the wrong one, and rows would stay too long.
-const MAX_SKEW: i64 = 60 * SECOND;
+/// Past this lead of the source's clock, what it ends at its `now()` could go on for over 10 s.
+const MAX_LEAD: i64 = 8 * SECOND;
+/// Past this lag, it may be the wrong one, and rows would stay too long.
+const MAX_LAG: i64 = 60 * SECOND;
 /// If both clocks have gone back by less, `now()` only waits for them.
 const MAX_SETBACK: i64 = 5 * SECOND;
 
@@ -36,9 +38,8 @@ pub fn is_awaited(writer: &Writer, rules: &Rules) -> bool {
 pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
     let Some(marker) = writer.progress.last_commit else { return };
     let (source, ours) = (unix_micros(marker.time), writer.now.unix.as_micros() as i64);
-    let agree = (ours - age.as_micros() as i64 - MAX_SKEW..=ours + MAX_SKEW).contains(&source);
-    // A held lookup would hide revocations, and nodes end its grants by their own clocks.
-    let held = if agree { BTreeSet::new() } else { timed(rules, |kind| kind == DefinitionKind::Data) };
+    let agree = (ours - age.as_micros() as i64 - MAX_LAG..=ours + MAX_LEAD).contains(&source);
+    let held = if agree { BTreeSet::new() } else { served_by_the_clock(rules) };
     if held != writer.state().held_for_clocks {
         tracing::info!(source_lead_seconds = (source - ours) / SECOND, agree, "compared the clocks");
         writer.state_mut().held_for_clocks = held;
@@ -51,7 +52,7 @@ pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
 /// The row index forgets rows whose time is over, so only a copy can bring them back.
 fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
     writer.progress.clock = now;
-    let timed = timed(rules, |_| true);
+    let timed = ids(rules, Definition::reads_clock);
     if timed.is_empty() {
         return;
     }
@@ -65,8 +66,14 @@ fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
     }
 }
 
-fn timed(rules: &Rules, is_wanted: impl Fn(DefinitionKind) -> bool) -> BTreeSet<DefinitionId> {
-    let timed =
-        rules.definitions().filter(|(definition, _)| is_wanted(definition.kind) && definition.reads_clock());
-    timed.map(|(_, target)| target.id).collect()
+/// Leaves out lookups, since a held one would hide revocations. What they grant is held instead.
+fn served_by_the_clock(rules: &Rules) -> BTreeSet<DefinitionId> {
+    let plans = rules.plans().chain(rules.standby_plans());
+    let granted =
+        BTreeSet::from_iter(plans.flat_map(|plan| plan.granted_for_a_time()).map(|it| it.fingerprint));
+    ids(rules, |it| it.kind == DefinitionKind::Data && it.reads_clock() || granted.contains(&it.fingerprint))
+}
+
+fn ids(rules: &Rules, is_wanted: impl Fn(&Definition) -> bool) -> BTreeSet<DefinitionId> {
+    rules.definitions().filter(|(definition, _)| is_wanted(definition)).map(|(_, target)| target.id).collect()
 }

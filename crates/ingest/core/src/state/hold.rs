@@ -59,7 +59,7 @@ impl Hold {
                 "a masked column is noted in our record in Postgres; look for a lock or a missing standby"
             }
             Self::Clocks => {
-                "the clocks of Postgres and the leader are over a minute apart; set the one that is wrong"
+                "the clocks of Postgres and the leader are too far apart; set the one that is wrong"
             }
             Self::Unsettled => {
                 "a transaction that changes their tables' publication or types is open, or waits for a synchronous standby"

@@ -119,3 +119,20 @@ async fn a_leader_whose_clock_is_ahead_publishes_nothing_early() {
     clock.0.store(0, Relaxed);
     rig.assert_serves("all", &truth()).await;
 }
+
+/// Otherwise `SET until = now()` would revoke nothing until the leader's clock had got there.
+#[tokio::test]
+async fn readers_of_a_timed_grant_wait_while_the_sources_clock_leads() {
+    let config = "bucket_definitions: {granted: {parameters: SELECT id FROM posts WHERE until > now(), \
+                  data: [SELECT * FROM posts WHERE id = bucket.id]}}";
+    let (mut rig, clock) = (Rig::start(POSTS, config).await, Arc::new(Skewed::default()));
+    rig.host = clock.clone();
+    rig.change_leader().await;
+    for lead in [3600, 55] {
+        clock.0.store(-lead, Relaxed);
+        rig.status_until("the hold", |it| it.held_because.as_ref().is_some_and(|why| why.contains("clocks")))
+            .await;
+        clock.0.store(0, Relaxed);
+        rig.status_until("its end", |it| it.held_because.is_none()).await;
+    }
+}

@@ -26,6 +26,14 @@ const CONDITIONS: &str = "
     (at > now()) IS NOT TRUE
     NOT ((at > now()) IS TRUE)
     (now() BETWEEN at AND local) IS FALSE
+    NOT CASE WHEN n > 3 THEN at > now() ELSE now() BETWEEN day AND local END
+    NOT coalesce(at > now(), local > now())
+    coalesce(now() BETWEEN at AND local, true)
+    coalesce(NOT at > now(), true)
+    (at > now()) != true
+    NOT (at > now()) <> (local > now())
+    (at > now() OR local > now()) = false
+    (at > now() AND local > now()) IS NULL
     at IS NULL OR at > now()
     coalesce(at, 'infinity') > now()
     now() BETWEEN at AND coalesce(local, now())
@@ -76,6 +84,11 @@ const CONDITIONS: &str = "
     to_timestamp(seconds) > now()
     (doc ->> 'until')::timestamptz > now()
     doc ->> 'until' IS NOT NULL AND now() < timestamptz '2024-03-31 03:00+02'
+    (doc ->> 'abroad')::date = current_date
+    (doc ->> 'abroad')::timestamp > now() AND (doc ->> 'abroad')::timestamptz::date <= current_date
+    at > timestamp '2024-03-31 09:00+09'
+    at > '2024-03-31 09:00' AT TIME ZONE 'Asia/Tokyo'
+    at::date >= '2024-03-31 12:00'
     at > local - interval '1 day' AND day <> date '2024-02-29'
     NOT at::date = day";
 
@@ -131,7 +144,7 @@ async fn a_row_passes_at_just_the_times_at_which_it_passes_in_postgres() {
            time_of_day time DEFAULT '09:30', seconds bigint, doc jsonb);
          INSERT INTO t (at, local, day, n, span, zone) VALUES {rows};
          UPDATE t SET seconds = extract(epoch FROM at) WHERE isfinite(at);
-         UPDATE t SET doc = jsonb_build_object('until', at);
+         UPDATE t SET doc = jsonb_build_object('until', at, 'abroad', to_char(at, 'YYYY-MM-DD HH24:MI+09:00'));
          CREATE TABLE finite AS SELECT * FROM t WHERE (isfinite(at) AND isfinite(day)) IS NOT FALSE"
     );
     client.batch_execute(&setup).await.unwrap();

@@ -130,7 +130,8 @@ impl Joined {
         {
             return None;
         }
-        if super::time::ends_a_grant(&part.filters, is_share) {
+        let is_tied_for_a_time = self.ties.iter().any(|tie| is_tied(tie) && tie.other.reads_clock());
+        if is_tied_for_a_time || super::time::ends_a_grant(&part.filters, is_share) {
             return None;
         }
         untie_denials(&part, &mut branch, &mut sources)?;

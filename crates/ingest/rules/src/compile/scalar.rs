@@ -59,9 +59,12 @@ impl Lowerer<'_, '_, '_> {
         self.call(function, arguments.into(), &UNPLACED)
     }
 
-    pub fn call(&mut self, function: Function, arguments: Vec<Scalar>, span: &Span) -> Checked<Scalar> {
+    pub fn call(&mut self, function: Function, mut arguments: Vec<Scalar>, span: &Span) -> Checked<Scalar> {
         if function.is_of_time() {
             return self.time_call(function, arguments);
+        }
+        if time::tells_null_from_false(function) && self.context.dialect != Dialect::Sqlite {
+            arguments.iter_mut().for_each(|it| _ = it.keep_unknown_times());
         }
         if arguments.iter().any(time::is_temporal)
             && let Some(lowered) = self.time_operator(function, &arguments, span)?
@@ -389,8 +392,8 @@ impl Lowerer<'_, '_, '_> {
             Operator::Eq => Function::Equal,
             // So it holds for a NULL, in two-valued logic.
             Operator::NotEq if self.context.dialect == Dialect::Edition3 => {
-                let sides = self.all([left, right])?;
-                if sides.iter().any(time::is_temporal) {
+                let mut sides = self.all([left, right])?;
+                if sides.iter_mut().any(|it| time::is_temporal(it) || it.keep_unknown_times()) {
                     return self.build(Function::NotEqual, sides);
                 }
                 let equal = self.build(Function::Equal, sides)?;

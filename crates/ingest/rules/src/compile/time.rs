@@ -63,8 +63,16 @@ pub fn ends_a_grant(filters: &[Scalar], is_share: bool) -> bool {
         }
     }
     fn is_shifted(clock: &Scalar) -> bool {
-        matches!(clock, Expr::Call(function, arguments)
-            if matches!(function, F::TimeAdd | F::TimeSubtract | F::DateTrunc) || arguments.first().is_some_and(is_shifted))
+        let is_within_a_day = |unit: &Scalar| {
+            matches!(unit.as_literal(), Some(Value::Text(unit))
+                if Interval::of_unit(unit).is_some_and(|it| it.months == 0 && it.days <= 1))
+        };
+        match clock {
+            Expr::Call(F::TimeAdd | F::TimeSubtract, _) => true,
+            Expr::Call(F::DateTrunc, arguments) if !is_within_a_day(&arguments[1]) => true,
+            Expr::Call(_, arguments) => arguments.first().is_some_and(is_shifted),
+            _ => false,
+        }
     }
     let only_begins = |filter: &Scalar| matches!(filter, Expr::Call(F::CompareTimes, parts) if [">", ">="].map(Expr::text).contains(&parts[1]));
     let (mut all, mut ending) = (Vec::new(), Vec::new());
@@ -107,13 +115,40 @@ impl Scalar {
         }
     }
 
-    /// Outside the dialect with three-valued logic, [`F::SqlOr`] comes only from a list of times.
+    /// Outside the dialect with three-valued logic, its operators come only from tests of times.
     fn is_time_test(&self) -> bool {
         match self {
-            Expr::Call(F::Equal, sides) => sides[0].is_time_test() || sides[0].gives(F::gives_time),
-            _ => matches!(self, Expr::Call(F::CompareTimes | F::SqlOr, _)),
+            Expr::Call(F::Equal, sides) if sides[0].gives(F::gives_time) => true,
+            // A `coalesce` of one value is the operand of `IS TRUE` or a relative.
+            Expr::Call(function, arguments) if tells_null_from_false(*function) && arguments.len() > 1 => {
+                arguments.iter().any(Self::is_time_test)
+            }
+            _ => matches!(self, Expr::Call(F::CompareTimes | F::SqlAnd | F::SqlOr | F::SqlNot, _)),
         }
     }
+
+    /// Gives Postgres's logic to the operators above a test of times, for use as a value. Returns whether it has such a test.
+    pub fn keep_unknown_times(&mut self) -> bool {
+        match self {
+            Expr::Call(F::TrueIfUnknown, operand) => *self = operand.remove(0),
+            Expr::Call(function @ (F::And | F::Or | F::Not), operands) => {
+                let has_test = operands.iter_mut().fold(false, |found, it| it.keep_unknown_times() | found);
+                if has_test {
+                    *function = match function {
+                        F::And => F::SqlAnd,
+                        F::Or => F::SqlOr,
+                        _ => F::SqlNot,
+                    };
+                }
+            }
+            _ => {}
+        }
+        self.is_time_test()
+    }
+}
+
+pub fn tells_null_from_false(function: F) -> bool {
+    matches!(function, F::Equal | F::NotEqual | F::Is | F::Coalesce | F::Nullif | F::Case)
 }
 
 impl Condition {
@@ -237,7 +272,13 @@ impl Lowerer<'_, '_, '_> {
         let mut arguments = arguments.into();
         let takes_time = (function.gives_time() || function == F::Epoch) && function != F::ToTimestamp;
         if let Some(first) = arguments.first_mut().filter(|_| takes_time) {
-            *first = self.read_as_time(std::mem::replace(first, Expr::NULL))?;
+            *first = match std::mem::replace(first, Expr::NULL) {
+                // Postgres gives a constant this type, whatever its text looks like.
+                time @ Expr::Literal(_) if function == F::AtTimeZone => {
+                    self.time_call(F::CastTimestamptz, [time])?
+                }
+                time => self.read_as_time(time)?,
+            };
         }
         let fails = |reason| Problem::new(UNPLACED, reason, "correct the constant");
         for (nth, argument) in arguments.iter().enumerate() {
@@ -493,7 +534,14 @@ impl Lowerer<'_, '_, '_> {
         if rank(&b) > rank(&a) {
             return self.compare_times(b, mirrored(operator), a);
         }
-        let (is_running, b) = (a.is_running(), self.copied(b, &UNPLACED)?);
+        let b = match (&a, b.as_literal()) {
+            // As in Postgres, a constant takes the other side's type.
+            (Expr::Call(cast @ (F::CastDate | F::CastTimestamp), _), Some(Value::Text(_))) => {
+                self.time_call(*cast, [b])?
+            }
+            _ => self.copied(b, &UNPLACED)?,
+        };
+        let is_running = a.is_running();
         match a {
             Expr::Call(F::Coalesce, mut choices) if is_running => {
                 let rest = choices.split_off(choices.iter().position(Expr::is_running).unwrap_or_default());

@@ -35,6 +35,15 @@ pub struct Time {
 impl Time {
     /// ISO 8601, with or without a time and an offset.
     pub fn parse(text: &str) -> Result<Self, Failure> {
+        Self::read(text, true)
+    }
+
+    /// As `date` and `timestamp` read text, which ignore an offset.
+    pub fn parse_local(text: &str) -> Result<Self, Failure> {
+        Self::read(text, false)
+    }
+
+    fn read(text: &str, heeds_offset: bool) -> Result<Self, Failure> {
         let Ok(pieces) = Pieces::parse(text.trim()) else {
             let micros = match text.to_ascii_lowercase().as_str() {
                 "infinity" | "+infinity" => i64::MAX,
@@ -49,7 +58,8 @@ impl Time {
             };
             return Ok(Self { kind: Kind::Date, micros });
         };
-        let offset = pieces.to_numeric_offset().map(|it| i64::from(it.seconds()) * SECOND);
+        let offset =
+            pieces.to_numeric_offset().filter(|_| heeds_offset).map(|it| i64::from(it.seconds()) * SECOND);
         let kind = match (pieces.time(), offset) {
             (None, _) => Kind::Date,
             (_, None) => Kind::Local,

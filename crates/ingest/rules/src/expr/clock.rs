@@ -234,6 +234,11 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
                 let start = Time::of_epoch(self.number(&arguments[0])?);
                 return Ok(Chain { start, steps: Vec::new(), is_of_clock: false });
             }
+            F::CastDate | F::CastTimestamp if !matches!(arguments[0], Expr::Call(it, _) if it.gives_time()) =>
+            {
+                let start = Time::parse_local(&text::of(self.value(&arguments[0])?))?;
+                Chain { start, steps: Vec::new(), is_of_clock: false }
+            }
             _ => self.chain(&arguments[0])?,
         };
         let (kind, steps) = (chain.start.kind, &mut chain.steps);

@@ -18,6 +18,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use bucketsync_model::Value;
+pub use calendar::{Kind, Time};
 pub use clock::{Clock, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use function::{Function, Notation};
 pub use interval::Interval;

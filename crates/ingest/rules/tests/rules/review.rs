@@ -23,6 +23,7 @@ fn findings(config: &str) -> Vec<Diagnostic> {
         column("name", ColumnType::CollatedText),
         column("day", ColumnType::Date),
         column("starts", ColumnType::Time),
+        column("during", ColumnType::Other),
         column("local", ColumnType::LocalTimestamp),
         column("level", ColumnType::Enum(vec!["low".into(), "high".into()])),
     ]);
@@ -62,6 +63,10 @@ fn a_comparison_that_the_type_defeats_is_refused_or_warned_of() {
         ("starts < now()", Error, "a date or a timestamp is needed"),
         ("at > now() - n", Error, "an interval is needed"),
         ("now() - at < starts", Error, "an interval is needed"),
+        ("upper(during) > now()", Error, "an end of a range"),
+        ("coalesce(lower(during), '-infinity') < now()", Error, "an end of a range"),
+        ("coalesce(local, at) AT TIME ZONE 'Asia/Tokyo' > now()", Error, "with and without a zone"),
+        ("coalesce(local, '2024-03-06') AT TIME ZONE 'Asia/Tokyo' > now()", Error, "with and without a zone"),
         ("at > '3/6/2024'", Error, "no date of the same form"),
         ("uid = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'", Error, "never equals"),
         ("tags = '{a}'", Error, "see as JSON"),

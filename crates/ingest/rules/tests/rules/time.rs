@@ -1,7 +1,7 @@
 //! Grants and denials by two clocks, and the uses of the clock that are refused. Ingest's tests compare conditions with Postgres.
 
 use bucketsync_model::{Period, Value};
-use bucketsync_rules::{Limits, Plan, Scratch, UNKNOWN_ROW};
+use bucketsync_rules::{DefinitionKind, Limits, Plan, Scratch, UNKNOWN_ROW};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -77,6 +77,10 @@ fn a_parent_in_a_window_is_joined_and_a_grant_that_ends_is_not() {
         ("id FROM orders WHERE day BETWEEN current_date AND current_date + 7", true),
         ("id FROM orders WHERE published <= now()", true),
         ("id FROM orders WHERE (until IS NULL OR until > now())", false),
+        ("id FROM orders WHERE until > unixepoch()", false),
+        ("id FROM orders WHERE until >= date_trunc('day', now())", false),
+        ("id FROM orders WHERE at >= date_trunc('month', now())", true),
+        ("CASE WHEN until > now() THEN order_id END FROM shares WHERE true", false),
         ("order_id FROM shares WHERE since <= now()", true),
         ("order_id FROM shares WHERE since > now() - interval '8 hours'", false),
     ] {
@@ -84,6 +88,9 @@ fn a_parent_in_a_window_is_joined_and_a_grant_that_ends_is_not() {
         let query = if subquery.contains("shares") { query.replacen("order_id", "id", 1) } else { query };
         let plan = Plan::compile_joined(&stream(&query)).unwrap();
         assert_eq!(plan.definitions().iter().any(|it| it.is_joined()), is_joined, "{query}");
+        for synced in plan.definitions().iter().filter(|it| it.kind == DefinitionKind::Data) {
+            assert!(plan.granted_for_a_time().any(|it| it.fingerprint == synced.fingerprint), "{query}");
+        }
     }
 }
 

@@ -2,12 +2,29 @@
 
 use super::super::report::{Problem, Report, Span};
 use super::types::{ColumnType, NUMBER, Typed};
-use crate::expr::Function;
+use crate::expr::{Function, Kind, Time};
 
 pub fn check(call: &Typed, span: &Span, report: &mut Report) {
     use ColumnType as C;
     use Function as F;
     let Some(function) = call.function().filter(|it| it.is_of_time()) else { return };
+    if call.arguments.iter().flat_map(choices).any(is_end_of_range) {
+        let fix = "write `during ->> 'lower'` or `during ->> 'upper'`";
+        report.error(Problem::new(
+            span.clone(),
+            "`lower` and `upper` change case, and do not give an end of a range",
+            fix,
+        ));
+    }
+    let is_given = |local| choices(&call.arguments[0]).into_iter().any(|it| is_local(it) == Some(local));
+    if function == F::AtTimeZone && is_given(true) && is_given(false) {
+        let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
+        report.error(Problem::new(
+            span.clone(),
+            "`AT TIME ZONE` is given times with and without a zone",
+            fix,
+        ));
+    }
     for (nth, argument) in call.arguments.iter().enumerate() {
         let (class, is_number) = (argument.of.class, argument.of.sort() == Some(NUMBER));
         let is_time = matches!(class, Some(C::Date | C::Timestamp | C::LocalTimestamp));
@@ -52,5 +69,30 @@ pub fn check(call: &Typed, span: &Span, report: &mut Report) {
             );
             report.error(Problem::new(span.clone(), format!("{what}, where {wanted} is needed"), fix));
         }
+    }
+}
+
+/// The values that it can give, through `CASE` and `coalesce`.
+fn choices<'a, 'e, 't>(value: &'a Typed<'e, 't>) -> Vec<&'a Typed<'e, 't>> {
+    match value.function() {
+        Some(Function::Coalesce) => value.arguments.iter().flat_map(choices).collect(),
+        Some(Function::Case) => value.arguments.chunks(2).filter_map(<[_]>::last).flat_map(choices).collect(),
+        _ => vec![value],
+    }
+}
+
+fn is_end_of_range(value: &Typed) -> bool {
+    matches!(value.function(), Some(Function::Lower | Function::Upper))
+        && value.arguments[0].of.is(&ColumnType::Other)
+}
+
+/// Whether it is evaluated as a `timestamp`. `None` if that is unknown, or makes no difference.
+fn is_local(value: &Typed) -> Option<bool> {
+    match value.constant_text() {
+        Some(text) => Time::parse(text)
+            .ok()
+            .filter(|it| ![i64::MIN, i64::MAX].contains(&it.micros))
+            .map(|it| it.kind == Kind::Local),
+        None => value.of.class.map(|class| *class == ColumnType::LocalTimestamp),
     }
 }
