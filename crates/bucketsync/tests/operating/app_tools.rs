@@ -62,6 +62,8 @@ fn a_test_sees_claims_subscriptions_its_own_rows_and_the_time() {
         "claims: {level: 2}, now: '2027-01-08T09:30:00Z', never_sees: {notices: all}",
         "claims: {crew: se}, subscriptions: [{stream: one_job, parameters: {job: 2}}], sees: {jobs: [1, 2]}",
         "rows: {members: [{user_id: ada, crew: se}]}, sees: {jobs: all}",
+        "rows: {notices: [{id: 2, until: infinity}]}, claims: {level: 2}, sees: {notices: all}",
+        "rows: {wages: [{id: 1}]}, never_sees: {wages: all}",
     ] {
         assert_has(&success(test(keys)), "1 passed");
     }
@@ -78,6 +80,7 @@ fn a_test_names_each_difference_and_each_mistake_in_its_file() {
         ("never_sees: {jobs: [3]}", "line 7: `jobs` has no row 3"),
         ("never_sees: {job: all}", "cannot fail"),
         ("never_sees_columns: {jobs: [titel]}", "cannot fail"),
+        ("rows: {member: [{user_id: ada, crew: se}]}, never_sees: {jobs: [2]}", "no query reads `member`"),
         ("claims: {}", "expects nothing"),
         ("never_see: {}", "line 7"),
         ("subscriptions: [{stream: job}], sees_only: {}", "there is no stream `job`"),
@@ -86,6 +89,23 @@ fn a_test_names_each_difference_and_each_mistake_in_its_file() {
     ] {
         assert_has(&failure(test(keys)), said);
     }
+}
+
+#[test]
+fn forbidding_a_table_that_is_synced_under_another_name_is_an_error() {
+    let config = CONFIG.replace("FROM jobs", "FROM jobs AS tasks");
+    for keys in ["never_sees: {jobs: [1]}", "never_sees_columns: {jobs: [title]}"] {
+        let file = format!("{ROWS}  - {{name: it, user: ada, {keys}}}");
+        let folder = folder(&[("sync-config.yaml", &config), ("t.yaml", &file)]);
+        assert_has(&failure(run(&folder, &["test", "t.yaml"])), "`jobs` is synced as `tasks`");
+    }
+}
+
+#[test]
+fn results_are_not_written_over_a_test_file() {
+    let folder = folder(&[("a.yaml", ROWS)]);
+    failure(run(&folder, &["test", "--junit", "a.yaml", "b.yaml"]));
+    assert_eq!(std::fs::read_to_string(folder.path().join("a.yaml")).unwrap(), ROWS);
 }
 
 #[test]
@@ -144,6 +164,7 @@ async fn only_a_query_that_gives_more_than_the_policies_is_named() {
     assert_has(&failure(against(&["--user", "ada"])), "(200 in all)");
     assert_has(&failure(against(&["--user", "nobody"])), "nothing was compared");
     assert_has(&failure(against(&["--user", "ada", "--role", "absent"])), r#"role "absent" does not exist"#);
+    assert_has(&failure(against(&["--user", "ada", "--role", "postgres"])), "do not apply to");
     assert_has(&failure(against(&[])), "name them with --user");
 }
 

@@ -18,6 +18,38 @@ struct Known {
     columns: BTreeSet<String>,
 }
 
+/// A wrong name would let a test that forbids something pass.
+pub fn check_table_names(plan: &Plan, file: &TestFile) -> Result<()> {
+    let cases = || file.tests.iter().map(|it| &it.value);
+    let forbidden = BTreeMap::from_iter(cases().flat_map(|case| {
+        let columns = case.never_sees_columns.iter().map(|(table, it)| (table.as_str(), at(it)));
+        columns.chain(case.never_sees.iter().map(|(table, it)| (table.as_str(), at(it))))
+    }));
+    let queries = plan.definitions().iter().flat_map(|it| it.synced_queries()).collect_vec();
+    for (&table, line) in &forbidden {
+        let alias =
+            queries.iter().find_map(|it| it.alias.filter(|_| it.table.matches(&it.table.schema, table)));
+        if let Some(alias) = alias
+            && queries.iter().all(|it| it.alias.unwrap_or(&it.table.table) != table)
+        {
+            bail!("{line}: `{table}` is synced as `{alias}`, so this cannot fail; use that name");
+        }
+    }
+    let forbids_all = cases().any(|it| it.sees_only.is_some());
+    for (table, rows) in file.rows.iter().chain(cases().flat_map(|it| &it.rows)) {
+        let (schema, name) = schema_and_name(table);
+        let is_read = plan.definitions().iter().flat_map(|it| &it.tables).any(|it| it.matches(schema, name));
+        if let Some(row) = rows.first().filter(|_| !is_read && !forbidden.contains_key(name)) {
+            ensure!(
+                forbids_all && row.value.contains_key("id"),
+                "{}: no query reads `{table}`; correct the name, or list it under `never_sees`",
+                at(row)
+            );
+        }
+    }
+    Ok(())
+}
+
 pub fn differences(
     plan: &Plan,
     file: &TestFile,

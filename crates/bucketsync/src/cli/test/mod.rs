@@ -40,6 +40,10 @@ struct Outcome {
 
 impl Test {
     pub fn run(self) -> Result<()> {
+        // As `--junit *.yaml` would have it.
+        let is_yaml =
+            self.junit.as_ref().and_then(|it| it.extension()).is_some_and(|it| it == "yaml" || it == "yml");
+        ensure!(!is_yaml, "--junit would overwrite a YAML file; give it a name such as results.xml");
         let mut report = Report::new("bucketsync");
         for path in &self.files {
             let origin = path.display().to_string();
@@ -74,6 +78,7 @@ impl Test {
         let named = path.parent().unwrap_or(path).join(&file.sync_config);
         let plan = SyncFile::read(self.sync_config.as_ref().unwrap_or(&named))?.compile()?;
         let plan = plan.unjoined().unwrap_or(plan);
+        judge::check_table_names(&plan, &file)?;
         let shared = fixture(&plan, &file, None)?;
         let outcomes = file.tests.iter().map(|test| {
             let case = &test.value;

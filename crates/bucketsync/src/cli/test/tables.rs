@@ -70,6 +70,7 @@ fn implied(rows: &[&Spanned<JsonObject>], column: &str) -> Result<Type> {
     for row in rows {
         let ty = match row.value.get(column).unwrap_or(&Value::Null) {
             Value::Null => continue,
+            Value::String(text) if is_infinite(text) => continue,
             Value::Bool(_) => Type::Bool,
             Value::Number(number) if number.is_i64() => Type::Integer,
             Value::Number(_) => Type::Float,
@@ -98,7 +99,7 @@ fn cell(row: &Spanned<JsonObject>, column: &str, ty: &Type) -> Result<Option<Str
         (Type::Float, Value::Number(_)) | (Type::Json, _) => Some(value.to_string()),
         (Type::Text, _) => Some(text_of(value)),
         (Type::Date | Type::Timestamp | Type::TimestampTz, Value::String(text)) => {
-            time(text, ty).or_else(|| matches!(&**text, "infinity" | "-infinity").then(|| text.clone()))
+            time(text, ty).or_else(|| is_infinite(text).then(|| text.clone()))
         }
         _ => None,
     };
@@ -106,6 +107,10 @@ fn cell(row: &Spanned<JsonObject>, column: &str, ty: &Type) -> Result<Option<Str
     text.map(Some).with_context(|| {
         format!("{}: `{column}` has the type {}, which {value} does not fit", at(row), name())
     })
+}
+
+fn is_infinite(text: &str) -> bool {
+    matches!(text, "infinity" | "-infinity")
 }
 
 fn time(text: &str, ty: &Type) -> Option<String> {

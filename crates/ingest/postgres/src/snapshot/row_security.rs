@@ -29,13 +29,17 @@ impl Snapshot {
         // Apps query a partition through its root, and only the policies of the table that is named apply.
         let root = table.names().last().expect("a table has a name");
         let is_granted = format!(
-            "SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ({}, {})
+            "SELECT (relrowsecurity AND NOT row_security_active(c.oid))::int
+             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ({}, {})
                AND has_schema_privilege(n.oid, 'USAGE') AND has_any_column_privilege(c.oid, 'SELECT')",
             escape_literal(&root.schema),
             escape_literal(&root.name)
         );
-        if session.query(&is_granted).await?.is_empty() {
-            return Ok(());
+        let Some(is_exempt) = session.query(&is_granted).await?.pop() else { return Ok(()) };
+        if is_exempt.get::<i32>(0)? == 1 {
+            return Err(Error::Config(format!(
+                "the policies of {root} do not apply to {role}, which owns it or bypasses them; give the app's role with --role"
+            )));
         }
         let columns = Vec::from_iter(columns.iter().map(|&it| escape_identifier(&table.columns[it].name)));
         let select = format!(
