@@ -15,7 +15,10 @@ were held, which also missed the children of a joined parent in a window. With t
 | Hold what the lookups grant (chosen) | Those tablets wait until a clock is set |
 
 The hold now begins at a lead of 8 s, which with the heartbeat keeps the promise of 10 s. A source that lags may still do so by a minute, since its
-clock is then the one that counts, and the rows are Postgres's answer. Clocks are compared at markers, so commits in the second after a jump are not held.
+clock is then the one that counts, and the rows are Postgres's answer.
+
+Comparing the clocks only at markers still leaked a row that was written just after the jump, in six runs of seven. So each commit's time is checked for
+a lead as well. A first test of that, with one commit, passed without the fix: a lone commit is published together with the marker that follows it.
 
 ## While the source was away
 

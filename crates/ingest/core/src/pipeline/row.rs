@@ -34,6 +34,10 @@ impl RowWriter {
         self.rules = rules;
     }
 
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
     /// Removes a row whatever its count, as `TRUNCATE` does.
     pub fn remove(&self, writer: &mut Writer, table: &str, key: Key, stored: &RowRecord) -> Result {
         writer.remove(&self.rules, table, key, stored).map(drop)

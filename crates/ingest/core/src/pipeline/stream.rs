@@ -213,7 +213,7 @@ impl StreamReader {
                 self.tables_seen = 0;
                 self.relations.begin(xid);
                 copies.begin_transaction(xid);
-                super::time::begin_transaction(writer, committed_at);
+                super::time::begin_transaction(writer, self.rows.rules(), committed_at);
             }
             &Message::Commit { commit_lsn, end_lsn } => {
                 let done = progress.transaction.map(|transaction| transaction.changes_done);

@@ -23,8 +23,19 @@ const MAX_LAG: i64 = 60 * SECOND;
 const MAX_SETBACK: i64 = 5 * SECOND;
 
 /// Call it before the transaction's changes, so that a grant which it ends at `now()` has ended by its checkpoint.
-pub fn begin_transaction(writer: &mut Writer, committed_at: SystemTime) {
+pub fn begin_transaction(writer: &mut Writer, rules: &Rules, committed_at: SystemTime) {
     let (source, ours) = (unix_micros(committed_at), writer.now.unix.as_micros() as i64);
+    advance(writer, source, ours);
+    // The next marker would come too late for this commit.
+    if source > ours + MAX_LEAD
+        && writer.state().held_for_clocks.is_empty()
+        && rules.plans().any(|plan| plan.reads_clock())
+    {
+        hold(writer, served_by_the_clock(rules), source - ours);
+    }
+}
+
+fn advance(writer: &mut Writer, source: i64, ours: i64) {
     writer.progress.clock =
         writer.progress.clock.max(if source <= ours + TRUSTED_LEAD { source } else { ours });
 }
@@ -39,13 +50,18 @@ pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
     let Some(marker) = writer.progress.last_commit else { return };
     let (source, ours) = (unix_micros(marker.time), writer.now.unix.as_micros() as i64);
     let agree = (ours - age.as_micros() as i64 - MAX_LAG..=ours + MAX_LEAD).contains(&source);
-    let held = if agree { BTreeSet::new() } else { served_by_the_clock(rules) };
-    if held != writer.state().held_for_clocks {
-        tracing::info!(source_lead_seconds = (source - ours) / SECOND, agree, "compared the clocks");
-        writer.state_mut().held_for_clocks = held;
-    }
+    // Ours may have been set since the marker began.
+    advance(writer, source, ours);
+    hold(writer, if agree { BTreeSet::new() } else { served_by_the_clock(rules) }, source - ours);
     if agree && source.max(ours) + MAX_SETBACK < writer.progress.clock {
         set_back(writer, rules, source.min(ours));
+    }
+}
+
+fn hold(writer: &mut Writer, held: BTreeSet<DefinitionId>, lead: i64) {
+    if held != writer.state().held_for_clocks {
+        tracing::info!(source_lead_seconds = lead / SECOND, agree = held.is_empty(), "compared the clocks");
+        writer.state_mut().held_for_clocks = held;
     }
 }
 

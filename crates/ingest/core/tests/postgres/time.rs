@@ -136,3 +136,21 @@ async fn readers_of_a_timed_grant_wait_while_the_sources_clock_leads() {
         rig.status_until("its end", |it| it.held_because.is_none()).await;
     }
 }
+
+#[tokio::test]
+async fn the_first_commit_after_a_jump_is_held() {
+    let (mut rig, clock) = (Rig::start(POSTS, &config()).await, Arc::new(Skewed::default()));
+    rig.host = clock.clone();
+    rig.change_leader().await;
+    rig.catch_up().await;
+    rig.at_every_checkpoint(|published| assert_eq!(published.served("all").count(), 0));
+    // A lone commit would be published together with a marker.
+    for id in 0..40 {
+        clock.0.store(if id < 20 { 0 } else { -3600 }, Relaxed);
+        rig.sql(&format!("INSERT INTO posts VALUES ({id}, 'expired', '-infinity', now() - interval '1 us')"));
+    }
+    rig.status_until("the hold", |it| it.held_because.as_ref().is_some_and(|why| why.contains("clocks")))
+        .await;
+    clock.0.store(0, Relaxed);
+    rig.assert_serves("all", &truth()).await;
+}

@@ -421,7 +421,7 @@ impl Lowerer<'_, '_, '_> {
                 if [left, right].into_iter().any(|it| self.scalar(it).is_ok_and(|it| it.is_running())) =>
             {
                 let fix = "compare its ends, as in `during ->> 'lower' <= now() AND \
-                           coalesce(during ->> 'upper', 'infinity') > now()`";
+                           coalesce(during ->> 'upper', 'infinity') > now()`; an end that is unbounded is NULL";
                 return refuse("a range cannot be searched", fix);
             }
             Operator::AtArrow | Operator::ArrowAt | Operator::Question => {
