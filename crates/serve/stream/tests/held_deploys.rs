@@ -153,3 +153,17 @@ fn known_issue_a_revocation_waits_for_a_tablet_with_no_fallback() {
     served(&mut behind)
         .expect("known issue: a tablet that cannot be brought to the fallback keeps a lost bucket");
 }
+
+#[test]
+fn a_session_that_opens_just_as_a_hold_ends_is_woken() {
+    let node = Node::new();
+    for _ in 0..300 {
+        node.hold_news(Brief);
+        let last_held = std::thread::scope(|scope| {
+            let first = node.connect();
+            scope.spawn(|| node.publish(|batch| batch.event(Event::Hold(Holds::default()))));
+            std::iter::repeat_with(|| node.connect()).take_while(Session::is_held).last().unwrap_or(first)
+        });
+        assert!(!last_held.follower().changes().is_empty());
+    }
+}
