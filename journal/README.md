@@ -85,6 +85,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [An erasure that can be believed](an-erasure-that-can-be-believed.md) | Current |
 | [A dictionary that forgets](a-dictionary-that-forgets.md) | Current |
 | [What a change costs the store](what-a-change-costs-the-store.md) | Current |
+| [Indexes by the page](indexes-by-the-page.md) | Current |
+| [Merging in segments](merging-in-segments.md) | Current |
 
 ## The cluster
 
@@ -135,6 +137,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [A tablet's CPU: four tries that gained little](a-tablets-cpu.md) | Continued in [a-tablet-in-a-wave](a-tablet-in-a-wave.md) |
 | [A tablet in a wave](a-tablet-in-a-wave.md) | Current |
 | [The wave on two cores](the-wave-on-two-cores.md) | Current |
+| [Live updates in batches](live-updates-in-batches.md) | Current |
+| [Passages: lines that a crowd shares](passages.md) | Current |
 
 ## The wire and the device
 
@@ -153,6 +157,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Write checkpoints that nobody recorded](write-checkpoints-that-nobody-recorded.md) | Current |
 | [An example that gets copied](an-example-that-gets-copied.md) | Current |
 | [An upload path to copy](an-upload-path-to-copy.md) | Current |
+| [Back to rustls's records](back-to-rustls-records.md) | Current |
 
 ## Operating it
 
@@ -219,9 +224,11 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
 - [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
 - [Three faults where a hold meets a lost history](bug-a-hold-beside-a-lost-history.md)
+- [A hung disk passed for a lost majority](bug-a-hung-disk-passed-for-a-lost-majority.md)
 - [A replica that was late for two seconds lost its place in every log](bug-a-late-replica-lost-its-entries.md)
 - [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
 - [After a reboot, a tablet that had missed a deploy needed Postgres](bug-a-missed-deploy-passes-for-lost-history.md)
+- [A new session missed the end of a hold](bug-a-new-session-missed-the-end-of-a-hold.md)
 - [A read barrier gave up on voters that were only late](bug-a-read-gave-up-on-late-voters.md)
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
 - [A reboot of both sides makes every tablet download everything](bug-a-reboot-renames-every-bucket.md)
@@ -230,15 +237,18 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restart put off the purge, the scrub and the log's expiry](bug-a-restart-put-off-purge-and-scrub.md)
 - [A restore of both sides: checkpoints went back, and a deploy is undone](bug-a-restore-of-both-sides.md)
 - [The record of an earlier cluster stopped the present one](bug-a-restored-record-of-an-earlier-cluster.md)
+- [Rows that a savepoint took back were published](bug-a-rolled-back-savepoint-is-published.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
 - [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
+- [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
 - [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
 - [In a rolling upgrade, each bookmark that met an old node cost an era](bug-bookmarks-spend-eras-in-an-upgrade.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
+- [Checks of a config that could not fail](bug-config-checks-that-could-not-fail.md)
 - [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
 - [A write during a concurrent detach kept Postgres crashing](bug-detach-crash-loop.md)
@@ -259,6 +269,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`status` said Healthy while a user was locked out](bug-healthy-while-locked-out.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
 - [A deploy lost count of identical rows, and a later delete removed a row that was still there](bug-identical-rows-miscounted-after-tidying.md)
+- [A deploy during an upgrade left a voter of 0.3 serving nobody](bug-join-deployed-while-an-old-voter-is-away.md)
 - [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)
 - [A shared lookup was bounded by its number of results, and not their size](bug-lookup-outgrows-budget.md)
 - [A lost leader's sessions froze the application, and could keep its successor out](bug-lost-nodes-sessions.md)
@@ -297,6 +308,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A snapshot resumed for the wrong user, and not after an unrelated deploy](bug-snapshot-resume.md)
 - [A sole voter with a damaged log never started](bug-sole-voter-with-a-damaged-log.md)
 - [A node with an older `--peers` never found the cluster](bug-stale-peers.md)
+- [NaN and far times matched the wrong key](bug-stand-ins-as-keys.md)
 - [Restarting a standby made the leader drop its slot](bug-standby-restart-drops-slot.md)
 - [The status page cut its tables off on a phone, and dropped the selection](bug-status-page-on-a-phone.md)
 - [Damage that `verify --repair` could not mend](bug-stray-rows.md)
@@ -310,6 +322,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
 - [The barrier for synchronous standbys, and standing in for one](bug-the-standby-barrier.md)
+- [Timed grants outlived their time](bug-timed-grants-outlived-their-time.md)
+- [Times were read otherwise than in Postgres](bug-times-read-otherwise-than-in-postgres.md)
 - [`REINDEX CONCURRENTLY` starved a `regclass` column's table, and temporary names stayed](bug-transient-objects.md)
 - [A truncated partition passed for one that had been empty](bug-truncate-taken-for-empty.md)
 - [One table's name stopped every checkpoint](bug-unconvertible-name.md)
