@@ -123,9 +123,7 @@ impl<'a> Iterator for Fields<'a> {
             RawField::Text(bytes) => {
                 let end = self.text.len().checked_sub(self.rest.len());
                 let checked = end.and_then(|end| self.text.get(end.checked_sub(bytes.len())?..end));
-                checked
-                    .or_else(|| simdutf8::basic::from_utf8(bytes).ok())
-                    .map_or(Field::Unprintable, Field::Text)
+                checked.or_else(|| str::from_utf8(bytes).ok()).map_or(Field::Unprintable, Field::Text)
             }
         });
         if field.is_err() {

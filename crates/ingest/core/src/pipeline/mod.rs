@@ -244,7 +244,6 @@ impl Pipeline {
             (_, None) => unreachable!("other events come only during a session"),
             (Event::Changes(changes), Some(session)) => {
                 writer.warm(changes.keys());
-                changes.outputs.warm();
                 session.stream.offer(changes);
             }
             (Event::Reconciliation(reconciliation, step), _) => {

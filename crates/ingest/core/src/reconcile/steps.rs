@@ -220,7 +220,6 @@ impl Copies {
         let keys = rows.iter().map(|(key, _)| *key).collect_vec();
         let mut touched = self.reconciliation(id).touched.contains_each(&keys)?.into_iter();
         writer.warm(keys.into_iter());
-        outputs.warm();
         let rows = paced(writer, rows, |writer, (key, prepared)| {
             let is_touched = touched.next().expect("each row has been looked up");
             match prepared {

@@ -64,13 +64,6 @@ impl Outputs {
         Self { text, spans: Vec::with_capacity(rows), scratch: Vec::new() }
     }
 
-    /// Fetches the text from the core that wrote it. Loads in one sweep overlap, and those of one row after another do not.
-    pub fn warm(&self) {
-        /// About what a core's own cache keeps.
-        const MOST_LINES: usize = 8 << 10;
-        std::hint::black_box(self.text.bytes().step_by(64).take(MOST_LINES).fold(0, |sum, byte| sum ^ byte));
-    }
-
     pub fn count(&self) -> usize {
         self.spans.len()
     }
