@@ -97,9 +97,7 @@ impl Flusher {
         let affinities: Vec<_> = memtable.tails().map(|(name, _)| version.seed.affinity(name)).collect();
         let (keys, mut names) = (version.placement.keys(&affinities)?, Vec::new());
         let mut lanes = [(); LANES].map(|()| Vec::with_capacity(keys.len() / (LANES - 2)));
-        let mut prefetcher = memtable.outline_prefetcher();
         for ((name, tail), key) in memtable.tails().zip(keys) {
-            prefetcher.next();
             let (prefix, count) = (prefixes.entry(name), tail.ops.len() as u64);
             prefix.add(&tail.head_at(OpId::MAX), Some(memtable.row(&tail.ops[0])));
             (ops, lookup_ops) = (ops + count, lookup_ops + if prefix.is_lookup { count } else { 0 });

@@ -17,10 +17,6 @@ use crate::key::hash_name;
 const OP_BYTES: usize = 144;
 /// About the size of a log entry, so that the allocator can use the memory of either for the other.
 const PART_BUFFER_BYTES: usize = 64 << 10;
-/// How many buckets to give [`Memtable::prefetch_ends`] at once.
-pub(crate) const PREFETCHED_ENDS: usize = 32;
-/// Each stage of a prefetcher reads what the stage before it fetched this many steps earlier.
-const LEAD: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Memtable {
@@ -139,16 +135,6 @@ impl Memtable {
         }
     }
 
-    /// Starts to fetch what [`Memtable::append`] needs for the buckets with these hashes.
-    pub fn prefetch_ends(&self, hashes: impl Iterator<Item = u64>) {
-        let likely = |half| self.by_name.find(spread(half), |(other, _)| *other == half);
-        let tails = hashes.filter_map(|hash| Some(&self.tails[likely(hash as u32)?.1 as usize]));
-        for tail in SmallVec::<[_; PREFETCHED_ENDS]>::from_iter(tails.inspect(|tail| prefetch(*tail))) {
-            prefetch(&self.names.as_bytes()[tail.name.clone()]);
-            tail.ops.last().into_iter().for_each(prefetch);
-        }
-    }
-
     /// Adds adjoining ops of one bucket. `previous` is its last op before them, if that is known.
     pub fn append(&mut self, hash: u64, ops: &[Op], previous: Option<OpId>) {
         let name = ops[0].bucket;
@@ -200,6 +186,8 @@ impl Memtable {
         &'a self,
         tails: impl Iterator<Item = &'a Tail> + Clone,
     ) -> impl Iterator<Item = ()> {
+        /// Each stage reads what the stage before it fetched this many steps earlier.
+        const LEAD: usize = 4;
         let mut far = tails.clone().skip(2 * LEAD).map(prefetch);
         let mut near = tails.clone().skip(LEAD).map(|tail| {
             prefetch(&tail.ops[..]);
@@ -207,15 +195,6 @@ impl Memtable {
         });
         let tails = tails.inspect(move |_| _ = (far.next(), near.next()));
         tails.flat_map(|tail| &tail.ops).skip(LEAD).map(|op| prefetch(self.row(op)))
-    }
-
-    /// The same for a reader who visits each tail's first row and last op, and takes one step for each tail.
-    pub fn outline_prefetcher(&self) -> impl Iterator<Item = ()> {
-        let mut far = self.tails.iter().skip(4 * LEAD).map(|tail| [tail.ops.first(), tail.ops.last()]);
-        self.tails.iter().skip(2 * LEAD).map(move |tail| {
-            far.next().into_iter().flatten().flatten().for_each(prefetch);
-            tail.ops.first().and_then(|op| self.row(op).first()).into_iter().for_each(prefetch);
-        })
     }
 
     pub fn shared_row(&self, op: &TailOp) -> Bytes {

@@ -15,7 +15,7 @@ use crate::follow::{Followed, Follower, Followers};
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
 use crate::maintenance::Bell;
-use crate::memtable::{Memtable, PREFETCHED_ENDS};
+use crate::memtable::Memtable;
 use crate::placement::Readings;
 use crate::read::Prefetched;
 use crate::timeline::Timeline;
@@ -171,10 +171,7 @@ impl Tree {
     fn append(&self, state: &State, batch: &Batch, by_bucket: &[(u64, &[Op])]) -> Result<(), Malformed> {
         let mut memtable = state.layers.active().table.write();
         memtable.begin_batch(batch);
-        for (nth, (hash, ops)) in by_bucket.iter().enumerate() {
-            if nth.is_multiple_of(PREFETCHED_ENDS) {
-                memtable.prefetch_ends(by_bucket[nth..].iter().take(PREFETCHED_ENDS).map(|(hash, _)| *hash));
-            }
+        for (hash, ops) in by_bucket {
             if ops[0].bucket.is_empty() {
                 return Err(Malformed("a bucket has no name"));
             }
