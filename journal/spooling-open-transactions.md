@@ -55,3 +55,30 @@ microseconds a row, by one profile on a busy machine:
 
 So the floor is 2.5 s until work is moved out of the wait. The next levers are compressing less in a flush that applying waits for (1.6 µs),
 putting off merges (1.0), and evaluating before the commit (up to 1.5).
+
+## Small changes that gained nothing
+
+A second profile was flat: the largest function, zstd's search for matches, had 6 to 7%. We tried what looked like waits for memory.
+Each gain is in samples of its own function or thread, from two alternating runs on a busy machine.
+
+| Tried | Gain by itself, µs a row |
+| --- | --- |
+| Applying prefetches the tails of 32 buckets at a time (7d64f243) | About 0.08 |
+| A flush's first pass prefetches each tail's first row and last op (7d64f243) | About 0.06 |
+| The ordered stage sweeps a chunk's outputs first (f167532a) | None. We had blamed its 0.3 µs of `memmove` on text that lay in a worker's cache. |
+| SIMD checks the UTF-8 of single fields (f167532a) | None |
+
+The first two together did not show on a quiet machine, alternating with b94e1e6d, so they are removed too:
+
+| | Without, s | With, s |
+| --- | --- | --- |
+| An insert | 1.90, 1.89, 2.45 | 1.84, 2.02, 2.08 |
+| An update | 2.58, 2.48, 2.39 | 2.46, 2.74, 2.89 |
+
+An update must lose about 2 of its 10.4 µs, and each lever of that order has a price. None was built:
+
+| Lever | Estimate from the profile, µs | Price |
+| --- | --- | --- |
+| Cache the row index below 8 million keys, while ingest is behind | 0.9, for a read and a copy from the page cache at each lookup | A large transaction would [take more memory](the-row-index-in-memory.md) |
+| Put off the merges of the store and the index until the checkpoint | 1.1 | More runs for each reader and lookup meanwhile |
+| Full entries at zstd level -1 | 0.3 | [28% more bytes](what-a-change-costs-the-store.md#a-later-profile) on each link and disk |

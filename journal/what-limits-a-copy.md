@@ -45,3 +45,6 @@ The one flush thread allowed 670,000. It has since become several, which the run
 | A deploy, s | 12.3, 12.1, 13.2 | 10.9, 13.0, 13.0 |
 
 The repair's floor is Postgres's 2.5 s. We did not find where the other 3 s go.
+
+With the flush on several threads (b94e1e6d), `copies 3000000 16` gave a first copy of 3.7, 3.8 and 3.7 s, and a repair of 2.2, 2.4 and 2.1 s. The table
+is smaller, so these do not compare with the above. That first copy takes 23 s of CPU, which keeps only 6 of the 16 cores busy.
