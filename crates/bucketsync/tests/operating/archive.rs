@@ -172,6 +172,71 @@ async fn losing_every_disk_costs_only_the_buckets_of_the_last_writes_on_s3() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lost_commit_that_changes_a_parent_and_its_children_costs_only_their_buckets() {
+    const JOINED: &str = "\
+config: {edition: 3}
+streams:
+  mine:
+    auto_subscribe: true
+    queries:
+      - SELECT * FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())
+      - SELECT * FROM notes WHERE job IN (SELECT id FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id()))
+";
+    let (bucket, postgres) = (Bucket::folder(), postgres());
+    postgres
+        .sql("CREATE TABLE notes (id int PRIMARY KEY, job int, title text); INSERT INTO notes VALUES (1, 1, 'old')")
+        .unwrap();
+    let cluster = bucket.builder(&postgres, 1).start().await.unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    node.deploy(JOINED).await.unwrap();
+    await_marker(&cluster).await;
+    await_archive(&cluster).await;
+
+    bucket.set_away(true);
+    postgres
+        .sql("BEGIN; UPDATE jobs SET crew = 'west' WHERE id = 1; UPDATE notes SET title = 'new'; COMMIT")
+        .unwrap();
+    await_marker(&cluster).await;
+    let before = rows_sent(&mut device, node, &postgres).await;
+    await_marker(&cluster).await;
+    node.wipe().unwrap();
+    bucket.set_away(false);
+    start_again(node).await;
+    assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
+    assert_no_fault(&device);
+}
+
+/// As when the folder is not mounted yet, or the prefix is mistyped.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_archive_starts_no_new_cluster_until_the_old_is_torn_down() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let before = rows_sent(&mut device, node, &postgres).await;
+    let start_without_objects = async || {
+        await_archive(&cluster).await;
+        node.wipe().unwrap();
+        fs::rename(bucket.path("objects"), bucket.path("elsewhere")).unwrap();
+        fs::create_dir(bucket.path("objects")).unwrap();
+        node.start().unwrap();
+        await_problem(node, "it is empty").await;
+    };
+    start_without_objects().await;
+    fs::rename(bucket.path("elsewhere"), bucket.path("objects")).unwrap();
+    node.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, node, &postgres).await, before);
+
+    start_without_objects().await;
+    node.kill();
+    let mut teardown = Command::new(BINARY);
+    let output =
+        teardown.args(["teardown", "--yes", "--config"]).arg(cluster.config_path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    start_again(node).await;
+    await_archive(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_catches_up_from_the_log_or_from_an_image() {
     let bucket = Bucket::folder();
     let (cluster, postgres) = bucket.start(1).await;
@@ -331,6 +396,7 @@ async fn share_a_prefix(bucket: Bucket) {
     let other = postgres();
     let second = bucket.builder(&other, 1).start().await.unwrap();
     await_problem(second.node(0), "it is that of another cluster").await;
+    assert_has(&refused(second.node(0), &["archive", "reset", "--yes"]).await, "still writing");
     let source = || String::from_utf8(bucket.verify(&first).stdout).unwrap();
     assert!(source().contains("can be restored") && !source().contains(&other.address().to_string()));
 
@@ -377,8 +443,12 @@ async fn an_erasure_leaves_no_object_from_before_it() {
     let node = cluster.node(2);
     node.admin(&["archive", "reset", "--yes"]).await.unwrap();
     let (chunks, segments) = (bucket.objects("data"), bucket.objects("log"));
+    // What a leader leaves if it is killed in the middle of a write.
+    let cut = [&chunks[0], &segments[0]].map(|(path, bytes)| (format!("{}#7", path.display()), bytes));
+    cut.iter().try_for_each(|(path, bytes)| fs::write(path, bytes)).unwrap();
     postgres.sql("DELETE FROM jobs WHERE id > 2").unwrap();
     assert_has(&node.admin(&["erase"]).await.unwrap(), "link: erased\n");
+    assert!(cut.iter().all(|(path, _)| !fs::exists(path).unwrap()), "an unfinished write is left");
 
     let leader = cluster.leader().await.unwrap().data_dir();
     let files =
@@ -524,6 +594,61 @@ async fn a_standby_region_that_lost_nothing_costs_no_download() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_standby_region_that_lost_commits_takes_them_off_the_tablets() {
     lose_the_region(true).await;
+}
+
+/// Under new names, so it takes `voters recover`.
+async fn fail_halfway_through_a_restore(restarts: bool) {
+    let bucket = Bucket::folder();
+    let (old, postgres) = bucket.start(3).await;
+    let mut device = Device::new(&old);
+    let before = rows_sent(&mut device, old.node(0), &postgres).await;
+    await_marker(&old).await;
+    await_archive(&old).await;
+    old.nodes().iter().for_each(Node::kill);
+    let (path, bytes) = bucket.objects("log").into_iter().nth_back(1).unwrap();
+    fs::write(&path, &bytes[1..]).unwrap();
+
+    let builder =
+        bucket.builder(&postgres, 3).configure(|config| config["client_auth"] = old.signer().client_auth());
+    let new = builder.build().unwrap();
+    new.nodes().iter().try_for_each(Node::start).unwrap();
+    for node in new.nodes() {
+        await_problem(node, "voters recover").await;
+    }
+    let mend = async {
+        let has_failed = async || new.nodes().iter().find(|it| it.log().contains("it is damaged"));
+        let node = wait_for("the restore to fail", has_failed).await.unwrap();
+        await_problem(node, "it is damaged").await;
+        if restarts {
+            node.restart().unwrap();
+            let awaits_old_voters = async || {
+                let problems = node.status().await.ok()?["problems"].to_string();
+                let awaits = problems.contains("every voter");
+                (awaits || problems.contains("it is damaged")).then_some(awaits)
+            };
+            let awaits = wait_for("the node to say what it awaits", awaits_old_voters).await.unwrap();
+            assert!(!awaits, "known issue: it waits for the old voters again");
+        }
+        fs::write(&path, &bytes).unwrap();
+    };
+    // The command may give up waiting.
+    _ = tokio::join!(new.node(1).admin(&["voters", "recover"]), mend);
+    new.wait_ready().await.unwrap();
+    new.leader().await.unwrap().kill();
+    let leader = new.leader().await.unwrap();
+    leader.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, leader, &postgres).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_voters_outlast_a_failure_in_the_middle_of_the_archives_log() {
+    fail_halfway_through_a_restore(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it waits for the old voters again")]
+async fn known_issue_a_restart_halfway_through_a_restore_forgets_the_new_voters() {
+    fail_halfway_through_a_restore(true).await;
 }
 
 #[test]

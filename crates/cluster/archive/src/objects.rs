@@ -1,9 +1,10 @@
-//! The object store, and the four calls that are made of it.
+//! The object store, and the calls that are made of it.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use std::{fs, io};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -144,6 +145,31 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// In a folder, an object is first written as `NAME#N`, which no listing shows and a crash leaves behind.
+    pub(crate) async fn delete_unfinished(
+        &self,
+        folder: &'static str,
+        is_old: impl Fn(&str) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let Some(root) = self.url().strip_prefix("file://") else { return Ok(()) };
+        let path = std::path::Path::new(root).join(folder);
+        let delete = move || {
+            for file in fs::read_dir(path)? {
+                let file = file?;
+                let name = format!("{folder}/{}", file.file_name().display());
+                if name.split_once('#').is_some_and(|(name, _)| is_old(name))
+                    && let Err(error) = fs::remove_file(file.path())
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    return Err(error);
+                }
+            }
+            Ok(())
+        };
+        let outcome = tokio::task::spawn_blocking(delete).await.map_err(io::Error::from)?;
+        outcome.map_err(|error| Error::Unavailable(error.to_string()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 
-use crate::format::segment_name;
+use crate::format::{CHUNKS, SEGMENTS, segment_name, sequence_of};
 use crate::{Archive, Chunk, Error, Header, Result, Segment};
 
 const NOTICE: (&str, &str) = (
@@ -50,6 +50,12 @@ impl Archive {
         let (chunks, segments) = (self.chunks().await?, self.sequences().await?);
         let segments = segments.range(..head.image.first_segment).copied().map(segment_name);
         let names = segments.chain(chunks.into_keys().filter(is_useless).map(Chunk::name)).collect();
-        self.delete(names).await
+        self.delete(names).await?;
+        let last = head.sequence;
+        let is_old = move |name: &str| {
+            sequence_of(name).or(Chunk::of_name(name).map(|it| it.generation)).is_some_and(|it| it <= last)
+        };
+        self.delete_unfinished(SEGMENTS, is_old).await?;
+        self.delete_unfinished(CHUNKS, is_old).await
     }
 }

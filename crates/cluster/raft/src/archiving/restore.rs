@@ -15,7 +15,7 @@ use bucketsync_recovery::{Lineage, Obstacle, Owner, Report};
 use bucketsync_transfer::Download;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Archiving;
 use crate::consensus::phase::{Lifecycle, Phase};
@@ -29,6 +29,8 @@ use crate::tasks::Tasks;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Between attempts. It is longer after damage, which a whole download may be needed to find.
 const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
+const EMPTY: &str = "it is empty, although the database has had a cluster. Check its URL and its mount, or run \
+                     `bucketsync teardown --yes --config FILE` if that cluster is not wanted";
 
 pub struct Restorer {
     pub archiving: Archiving,
@@ -69,19 +71,36 @@ impl Restorer {
             if self.failure.lock().is_none() {
                 self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
             }
-            archive.restorable().await.map_err(|error| self.note_failure(error))?
+            let head = archive.restorable().await.and_then(|head| match head {
+                // A new cluster would replace the record, without which the right archive is never restored.
+                None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
+                head => Ok(head),
+            });
+            head.map_err(|error| self.note_failure(error))?
         };
         Ok(head.filter(|head| is_worth_restoring(head, own, record, source_address)))
     }
 
     /// The node's nonce is spent, whatever the outcome. An outer error is a failure of the local log.
-    pub async fn restore(&self, head: &Header) -> io::Result<std::result::Result<(), Obstacle>> {
+    ///
+    /// With `persists`, it tries until it succeeds.
+    pub async fn restore(
+        &self,
+        mut head: Header,
+        persists: bool,
+    ) -> io::Result<std::result::Result<(), Obstacle>> {
         self.lifecycle.enter(Phase::Preparing(None));
         self.attempts.fetch_add(1, SeqCst);
         self.is_unfinished.store(true, SeqCst);
         let began = Instant::now();
-        if let Err(error) = self.take(head).await? {
-            return Ok(Err(self.note_failure(error)));
+        while let Err(error) = self.take(&head).await? {
+            let (pause, obstacle) = (pause_after(&error), self.note_failure(error));
+            if !persists {
+                return Ok(Err(obstacle));
+            }
+            sleep(pause).await;
+            let later = self.archiving.archive.restorable().await.ok().flatten();
+            head = later.filter(|later| continues(&later.lineage, &head)).unwrap_or(head);
         }
         self.is_unfinished.store(false, SeqCst);
         tracing::info!(index = head.end(), took = ?began.elapsed(), "restored from the archive");
@@ -99,7 +118,7 @@ impl Restorer {
     }
 
     fn note_failure(&self, error: Error) -> Obstacle {
-        let pause = if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 };
+        let pause = pause_after(&error);
         let obstacle = Obstacle::Archive(self.archiving.archive.url().into(), error.to_string());
         self.lifecycle.wait_for(obstacle.to_string());
         self.failure.lock().insert((obstacle, Instant::now() + pause)).0.clone()
@@ -182,4 +201,8 @@ impl Restorer {
             ))),
         }
     }
+}
+
+fn pause_after(error: &Error) -> Duration {
+    if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 }
 }

@@ -31,8 +31,10 @@ use crate::types::{LogEntry, Payload, plain};
 use crate::{Leader, Witness};
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// With no entries, a segment still shows that the writer is alive. A rival waits for twice as long.
+/// With no entries, a segment still shows that the writer is alive.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a rival waits to see that it is not.
+const QUIET: Duration = IDLE_INTERVAL.saturating_mul(2);
 const RETRY: Duration = Duration::from_secs(1);
 const REFUSED_RETRY: Duration = Duration::from_secs(15);
 const SEGMENT_BYTES: u64 = 8 << 20;
@@ -220,9 +222,7 @@ impl Uploader {
             Chain { head: watch::Sender::new(head.filter(|_| is_continued)), new_image: new_image.into() };
         tokio::select! {
             Err(error) = self.ship(leader, &chain, next, source) => match error {
-                Error::Fenced if is_reset && chain.head.borrow().is_none() => {
-                    Err(Error::Refused("another cluster is still writing it".into()))
-                }
+                Error::Fenced if is_reset && chain.head.borrow().is_none() => Err(still_written()),
                 error => Err(error),
             },
             never = self.renew_when_due(&chain, next) => match never {},
@@ -237,7 +237,14 @@ impl Uploader {
                 (self.archive.head().await?, self.witness.accepted_instance());
             let (lineage, address) = (&log.manifest().lineage, &self.source_address);
             let claimant = Claimant { lineage, term: leader.term(), address, instance: instance.as_deref() };
-            let head = if is_reset { None } else { header.map_err(|why| Error::Refused(why.to_string()))? };
+            let head = match header {
+                Ok(Some(head)) if is_reset && claimant.right_to(&head) != Right::Granted => {
+                    self.check_quiet(next).await?;
+                    None
+                }
+                _ if is_reset => None,
+                header => header.map_err(|why| Error::Refused(why.to_string()))?,
+            };
             let vacant = if instance.is_some() { Right::Granted } else { Right::Unknown };
             let right = head.as_ref().map_or(vacant, |head| claimant.right_to(head));
             let end = head.as_ref().filter(|head| continues(lineage, head)).map(Header::end);
@@ -255,10 +262,22 @@ impl Uploader {
                         sleep(RETRY / 20).await;
                     }
                 }
-                Right::OnceQuiet if quiet_at.replace(next) != Some(next) => sleep(2 * IDLE_INTERVAL).await,
+                Right::OnceQuiet if quiet_at.replace(next) != Some(next) => sleep(QUIET).await,
                 _ => return Ok((next, head, end.is_some())),
             }
         }
+    }
+
+    /// Calls off a reset if the segment `next` appears. A small upload would otherwise fit between two of its writer's.
+    async fn check_quiet(&self, next: u64) -> Result<()> {
+        self.update(|standing| standing.note_progress(Some("its last writer may still be running".into())));
+        sleep(QUIET).await;
+        self.update(|standing| standing.note_progress(None));
+        if self.archive.head().await?.next == next {
+            return Ok(());
+        }
+        self.is_reset_ordered.store(false, SeqCst);
+        Err(still_written())
     }
 
     /// An erasure does not wait for an archive that is failing.
@@ -468,4 +487,8 @@ impl Uploader {
         let log_bytes = head.map_or(0, |head| head.log_bytes);
         Ok(NewImage { list, last: base.last_log_id.map(plain), machine_end, log_bytes })
     }
+}
+
+fn still_written() -> Error {
+    Error::Refused("another cluster is still writing it".into())
 }

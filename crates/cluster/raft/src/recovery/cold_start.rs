@@ -64,10 +64,16 @@ impl Coordinator {
     }
 
     /// Returns whether it has taken the archive's log.
-    async fn restore(&self, own: &Report, record: Option<&Owner>) -> io::Result<Result<bool, Obstacle>> {
+    async fn restore(
+        &self,
+        own: &Report,
+        record: Option<&Owner>,
+        is_forced: bool,
+    ) -> io::Result<Result<bool, Obstacle>> {
         let Some(restorer) = &self.restorer else { return Ok(Ok(false)) };
         Ok(match restorer.consult(own, record).await {
-            Ok(Some(head)) => restorer.restore(&head).await?.map(|()| true),
+            // Part of the log would bind a founder to the archive's voters, which the operator has given up.
+            Ok(Some(head)) => restorer.restore(head, is_forced && own.is_blank()).await?.map(|()| true),
             other => other.map(|_| false),
         })
     }
@@ -82,7 +88,7 @@ impl Coordinator {
         if view.own.can_lead() || view.own.is_whole && view.own.is_blank() {
             return Ok(Ok(false));
         }
-        self.restore(view.own, record).await
+        self.restore(view.own, record, false).await
     }
 
     /// If there is an obstacle, only a restore from the archive can have changed the log.
@@ -96,7 +102,7 @@ impl Coordinator {
             return Ok(Err(obstacle));
         }
         let mut own = answers.own.clone();
-        let is_restored = match self.restore(&own, start.record.as_ref()).await? {
+        let is_restored = match self.restore(&own, start.record.as_ref(), is_forced).await? {
             // A founder goes on with the voters that it has found, since the archive's may be gone for good.
             Ok(true) if !own.is_blank() => return Ok(Err(Obstacle::Election)),
             Ok(is_restored) => is_restored,

@@ -263,6 +263,10 @@ impl StreamReader {
             if self.differs_from(transaction) {
                 return Err(transaction_lost());
             }
+            // A lost log may have placed those rows before this change, and so superseded more than we will.
+            if may_be_replay(writer) && writer.has_changed_links() {
+                assume_loss(writer);
+            }
             if let Message::Truncate { tables } = message {
                 if self.truncate(writer, copies, tables)? == Outcome::Later {
                     return Ok(Outcome::Later);

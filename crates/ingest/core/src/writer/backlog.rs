@@ -124,11 +124,19 @@ impl Writer {
         if urgent.waiting.len() + unserved.waiting.len() >= MAX_WAITING_LINKS {
             return Ok(self.place_served_rows()? && self.place_unserved_rows()?);
         }
-        // A replay has to supersede all that the lost log did, which may not have waited.
-        match self.progress.transaction.is_none() || self.state.identity.recorded.loss.is_undecided() {
+        // A replay has to supersede all that the lost log did, which may not have waited. But one that is compared with that
+        // log must write the usual ops, and takes a loss for granted instead.
+        let recorded = &self.state.identity.recorded;
+        let is_eager = recorded.loss.is_undecided() && recorded.lost_stretches.is_empty();
+        match self.progress.transaction.is_none() || is_eager {
             true => self.place_served_rows(),
             false => self.place_due_rows(),
         }
+    }
+
+    /// Whether rows that are served have yet to follow a link that has changed.
+    pub fn has_changed_links(&self) -> bool {
+        !self.backlog.urgent.is_empty()
     }
 
     /// Places all that a checkpoint waits for. Returns false if it has run out of room.
