@@ -145,3 +145,29 @@ fn a_long_update_moves_a_tablets_bookmark_though_the_crowd_before_it_has_none() 
     let bookmark = request.buckets.iter().find(|it| it.name.starts_with("!bookmark")).unwrap();
     assert_eq!(bookmark.after.op().plus(1), published);
 }
+
+#[test]
+fn every_reset_is_counted_when_a_fold_passes_a_whole_crowd() {
+    for (lists, is_connected) in [(1, false), (20, false), (1, true), (20, true)] {
+        let replica = Replica::new(Default::default());
+        let (mut source, mut readers) = crowd(&replica, 1 << 20);
+        if !is_connected {
+            readers.iter_mut().for_each(Reader::cut);
+        }
+        (0..lists).for_each(|list| source.delete(Key::Item(list)));
+        (0..lists).for_each(|list| source.put(Key::Item(100 + list), list));
+        source.publish();
+        source.next_era();
+        source.publish();
+        replica.catch_up(&source);
+        replica.store.compact(true).unwrap();
+        for reader in &mut readers {
+            if !is_connected {
+                reader.connect(&replica.hub).unwrap();
+            }
+            assert!(reader.read(usize::MAX, &source).unwrap().is_some());
+            assert_eq!(reader.counters().resets, u64::from(lists), "connected: {is_connected}");
+        }
+        assert_eq!(replica.hub.stats().resets, u64::from(10 * lists), "connected: {is_connected}");
+    }
+}

@@ -42,7 +42,8 @@ pub(crate) struct Round {
     /// Whether it has enough buckets for a run.
     is_large: bool,
     pub ops_sent: usize,
-    /// Whether a line has left its bucket unfinished. Such a line must follow a move of the tablet's own bookmark.
+    /// Whether a step has left its bucket unfinished. It has then moved the tablet's own bookmark, or begun a reset, which
+    /// each tablet must count.
     pub has_split_bucket: bool,
 }
 
@@ -129,7 +130,7 @@ impl Round {
             self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
         let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, sender)?;
         self.ops_sent += op_count;
-        self.has_split_bucket |= op_count > 0 && bucket.is_behind();
+        self.has_split_bucket |= bucket.is_behind();
         Ok(sent)
     }
 
