@@ -16,4 +16,7 @@ The two builds took turns as the replica, [on a busy machine](one-nodes-share.md
 Ours saves about 0.7 µs that can be traced, or 4% of an update, which is 0.005 cores in the wave. The rest is within what two runs of one build differ by. So rustls has the records again, through its interface without buffers.
 A stream is charged 3 kB more. The last commit with our own is the one before "Leave TLS records to rustls".
 
-One test changed with it. Ours refused a TLS 1.3 record whose outer kind or version had been altered. rustls takes it, with its contents intact. The test now allows just that, for those three bytes.
+Two tests changed with it. One wore out a key through a hook in our code, and now does so with a suite whose keys last for 16 records.
+The other alters records. Ours refused a TLS 1.3 record whose outer kind or version had been altered. rustls takes it, with its contents intact. The test now allows just that, for those three bytes.
+
+rustls also ends a connection at its client's 33rd change of keys with no data between. Ours took the 40 that we tried. We know of no client that sends so many.

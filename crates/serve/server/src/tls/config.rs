@@ -31,7 +31,6 @@ pub fn config(options: &TlsOptions, cluster_secret: &str) -> Result<Arc<ServerCo
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| invalid("certificate and key", &error))?;
     config.ignore_client_order = true;
-    config.enable_secret_extraction = true;
     config.ticketer = Arc::new(tickets);
     // A client keeps one connection, so the default second ticket would go unused.
     config.send_tls13_tickets = 1;

@@ -4,7 +4,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::version::{TLS12, TLS13};
 use rustls::{
-    ClientConfig, RootCertStore, SignatureAlgorithm, SupportedCipherSuite, SupportedProtocolVersion,
+    CipherSuiteCommon, ClientConfig, RootCertStore, SignatureAlgorithm, SupportedCipherSuite,
+    SupportedProtocolVersion, Tls12CipherSuite, Tls13CipherSuite,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio_rustls::{TlsConnector, client};
@@ -162,6 +163,54 @@ async fn every_cipher_suite_carries_data_and_keys_change_when_asked_for() {
             client.read_exact(&mut echo).await.unwrap();
             assert!(echo == data, "{suite:?}");
         }
+    }
+}
+
+/// The same suite, with keys that last for only 16 records.
+fn short_lived(suite: SupportedCipherSuite) -> SupportedCipherSuite {
+    let shorten = |common: &CipherSuiteCommon| CipherSuiteCommon { confidentiality_limit: 16, ..*common };
+    match suite {
+        SupportedCipherSuite::Tls12(it) => {
+            (&*Box::leak(Box::new(Tls12CipherSuite { common: shorten(&it.common), ..*it }))).into()
+        }
+        SupportedCipherSuite::Tls13(it) => {
+            (&*Box::leak(Box::new(Tls13CipherSuite { common: shorten(&it.common), ..*it }))).into()
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_worn_key_is_changed_or_ends_the_connection() {
+    for suite in suites() {
+        let (usual, connector) = configs_for(suite);
+        let cipher_suites = vec![short_lived(suite)];
+        let provider = CryptoProvider { cipher_suites, ..Arc::unwrap_or_clone(provider()) };
+        let config = ServerConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[suite.version()])
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(usual.cert_resolver.clone());
+        let (mut server, mut client) = connect_with((config.into(), connector), 1 << 20).await;
+        let mut sent = 0;
+        while sent < 100 && server.write_u8(sent).await.is_ok() {
+            sent += 1;
+        }
+        drop(server);
+        let mut wire = Vec::new();
+        client.get_mut().0.read_to_end(&mut wire).await.unwrap();
+        if suite.version() == &TLS13 {
+            // A byte's record takes 23 bytes, and a change of keys 27.
+            assert!(sent == 100 && wire.len() >= 100 * 23 + 5 * 27, "{suite:?}: {sent}, {}", wire.len());
+        } else {
+            assert!((1..16).contains(&sent), "{suite:?}: {sent}");
+        }
+        let (connection, mut wire, mut text) = (client.get_mut().1, &wire[..], vec![0; sent.into()]);
+        while !wire.is_empty() {
+            connection.read_tls(&mut wire).unwrap();
+            connection.process_new_packets().unwrap();
+        }
+        io::Read::read_exact(&mut connection.reader(), &mut text).unwrap();
+        assert_eq!(text, Vec::from_iter(0..sent));
     }
 }
 
