@@ -187,6 +187,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Model-checking the code that decides](checking-the-recovery-model.md) | Current |
 | [Random migrations](random-migrations.md) | Current |
 | [Testing with the stock SDKs](testing-with-stock-sdks.md) | Current |
+| [Fills, the backlog and zones under an independent test](fills-under-an-independent-test.md) | Current |
 
 ## Words
 
@@ -221,10 +222,12 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
 - [A stopping node waited for a whole merge](bug-a-drain-waited-for-a-merge.md)
 - [A stale dump was taken for a `pg_upgrade`](bug-a-dump-passes-for-an-upgrade.md)
+- [One failed read left a standby region waiting for the old voters](bug-a-failed-restore-stranded-a-standby-region.md)
 - [`status` said Healthy while every flush failed](bug-a-failing-store-was-healthy.md)
 - [A node whose disk was over half full could not catch up](bug-a-half-full-disk.md)
 - [Three faults where a hold meets a lost history](bug-a-hold-beside-a-lost-history.md)
 - [A hung disk passed for a lost majority](bug-a-hung-disk-passed-for-a-lost-majority.md)
+- [One commit to a joined table made every tablet download everything after a restore](bug-a-joined-commit-spoilt-the-replays-proof.md)
 - [A replica that was late for two seconds lost its place in every log](bug-a-late-replica-lost-its-entries.md)
 - [A list of hosts was taken for one address](bug-a-list-of-hosts-was-one-address.md)
 - [After a reboot, a tablet that had missed a deploy needed Postgres](bug-a-missed-deploy-passes-for-lost-history.md)
@@ -233,6 +236,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A reboot activated a deploy before its migration](bug-a-reboot-activates-a-waiting-deploy.md)
 - [A reboot of both sides makes every tablet download everything](bug-a-reboot-renames-every-bucket.md)
 - [A cut download lacked a row for good, when DDL turned a replay into a copy](bug-a-replay-that-became-a-copy.md)
+- [A reset on staging replaced production's archive](bug-a-reset-took-a-live-archive.md)
 - [A restart deployed an old file](bug-a-restart-deploys-an-old-file.md)
 - [A restart put off the purge, the scrub and the log's expiry](bug-a-restart-put-off-purge-and-scrub.md)
 - [A restore of both sides: checkpoints went back, and a deploy is undone](bug-a-restore-of-both-sides.md)
@@ -240,6 +244,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Rows that a savepoint took back were published](bug-a-rolled-back-savepoint-is-published.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
 - [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
+- [An archive that was not mounted yet cost the fleet every bucket](bug-an-empty-archive-started-a-new-cluster.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
@@ -258,6 +263,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An emptied voter whose name was late served as a ready read replica](bug-emptied-voter-stays-replica.md)
 - [A start on empty disks took a held table's rows off every tablet](bug-empty-disks-forget-a-hold.md)
 - [`erase` said Done while a replica held the row](bug-erase-forgot-a-replica.md)
+- [`erase` missed the files of unfinished writes in a folder](bug-erase-missed-unfinished-archive-files.md)
 - [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
@@ -299,6 +305,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A copy that read what it had not described](bug-rows-copied-twice.md)
 - [Clients within the limits used up a node's open files](bug-runs-out-of-files.md)
 - [A secret's name became the secret, and a key went to the log](bug-secrets-name-becomes-the-secret.md)
+- [Bug: shared updates hid resets](bug-shared-updates-hid-resets.md)
 - [No slot could be made beside jobs with many savepoints](bug-slot-snapshot-too-large.md)
 - [A leader that was starved of processor time kept the lead](bug-slow-leader-keeps-the-lead.md)
 - [A leader that took over 25 s to resume its stream lost its claim, again and again](bug-slow-resume-loses-claim.md)
