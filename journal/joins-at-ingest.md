@@ -76,10 +76,42 @@ the CPU times more than the waits. The first table is one run of `BENCHMARK=join
 Fieldline's config has nothing to join, so it pays only for the checks. In seven pairs of
 `bucketsync-fleet bench --launch 3 --only ingest,wave --away-nights 1 --wave-seconds 4 --steady-seconds 2`, ingest took 9.73 CPU seconds (8.49–13.65)
 against 9.68 (8.62–13.72), and the wave 6.63 (5.94–7.11) against 6.96 (5.65–8.65). The wave's p99 ran from 73 to 4,784 ms, against 50 to 5,014. It was
-higher in five of the seven pairs, and needs a quiet machine.
+higher in five of the seven pairs, which [a quiet machine](#on-a-quiet-machine) did not bear out.
 
 Users with few grants lose. In the scenario `turnover`, a commit sends 840 to 990 ops where 0.3.0 sent 318, since a closed order is now REMOVEs and not a
 bucket that goes. In `large-lookup`, the first copy took 2.1 CPU seconds against 0.38, before links counted equal results.
+
+## On a quiet machine
+
+These are release builds of fd7b372 (0.3.0) and 7d86677, on a 32-core AMD EPYC virtual machine that ran nothing else. Every run passed its checks.
+
+The Fieldline command above ran six times, in this order, with 7d86677's simulator and no warm-up. **The pair compares whole versions, and not
+the joins alone.** The store, ingest and serving changed too, so a gain there could hide a cost here.
+
+| Pair | Build | Ingest, CPU s | Changes/s | Wave, CPU s | p50, ms | p99, ms | Longest, ms | The machine's CPUs waited for their host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | fd7b372 | 12.72 | 156,100 | 8.60 | 16.4 | 27.3 | 31.6 | 0.17 |
+| 1 | 7d86677 | 14.16 | 159,300 | 8.39 | 16.3 | 26.6 | 32.0 | 0.71, with the joins' benchmark that followed |
+| 2 | fd7b372 | 17.75 | 139,100 | 9.47 | 17.7 | 28.4 | 34.0 | 3.67 |
+| 2 | 7d86677 | 18.11 | 142,600 | 9.38 | 17.0 | 28.8 | 40.2 | 3.74 |
+| 3 | fd7b372 | 15.51 | 149,700 | 8.97 | 16.8 | 27.4 | 36.6 | 1.43 |
+| 3 | 7d86677 | 14.71 | 146,900 | 9.24 | 17.0 | 27.4 | 36.1 | 1.65 |
+
+The wave's CPU and p99 differ by at most 3% in each pair, so they meet the target of 5%. Ingest's CPU was 11% more, 2% more and 5% less. Its
+median is 5% less and its sum 2% more, but 0.3.0's own runs differ by 40%, in step with the wait for the host. Three pairs cannot settle 5%.
+
+The joins' benchmark ran once, in two minutes. It takes the forms one after another, not alternately.
+
+| | The crew is copied into the row | Through the parent | Shared one by one |
+| --- | --- | --- | --- |
+| The stock SDK's five first syncs of 6,000 rows, sorted, ms | 137, 143, 152, 152, 221 | 147, 156, 158, 170, 194; unjoined, once, 14,148 | 226, 238, 246, 247, 268 |
+| An up-to-date reconnect with 150,000 rows and 100,000 parents, the mean of 1,000, CPU ms | 2.50 | 3.85 | 6.60 |
+| Its bytes | 1,630 | 1,636 | 9,975 |
+| The first copy of those, CPU s | 2.79 | 8.64 | 14.07 |
+| An edit of every row, CPU s | 2.29 | 8.78 | 12.29 |
+| Every row goes to another crew or user, CPU s | 6.03 | 10.81 | 18.38 |
+
+The first sync's targets are 1.5 times the copied column's, and twice for shares. Even the slowest syncs meet them, at 1.28 and 1.76 times its median.
 
 ## Wrong guesses
 
