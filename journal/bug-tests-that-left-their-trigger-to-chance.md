@@ -28,6 +28,7 @@ No assertion, load or seed changed. Each test gained a step.
 | `the_first_copy_outlives_its_leader_…` | Two kills land inside one copy | A run that missed is judged, and another begins. This is the one that is still not certain: five runs must all miss. |
 | `a_thousand_flaky_tablets_…` | Enough tablets roam, and each node strips or folds, in 18 s | The load goes on until they have |
 | `compaction_is_measured_…` | A change arrives within 2 s | The benchmark's phase lasts until one has |
+| `a_tablet_that_waited_for_a_lost_peer_…` | The peer stays paused until the replica gives it up, after 5 s. It was resumed when the stream ended, which in one run of seven was at the loss of readiness, after 3 s. | It is resumed once the replica has another root |
 
 We left the write checkpoints of the first of those, since two tablets ask for one after every checkpoint. We also left "no damage was noticed",
 where one of the kinds of damage always cuts a file short.

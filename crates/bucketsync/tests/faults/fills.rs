@@ -140,8 +140,8 @@ async fn a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica() {
     let _ = socket.read_to_string(&mut answer).await;
     let is_cut = answer.starts_with("HTTP/1.0 200") && !answer.contains("\"checkpoint_complete");
     assert!(is_cut || answer.starts_with("HTTP/1.0 503"), "{answer:.500}");
-    source.resume().unwrap();
     wait_until("another root", async || copies(replica).await > 1.0).await;
+    source.resume().unwrap();
     assert!(!replica.log().contains("a stream failed"), "{}", replica.log());
     finish_filled(rig).await;
 }
