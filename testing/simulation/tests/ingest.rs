@@ -44,6 +44,19 @@ fn a_run_makes_the_same_entries_from_the_same_seed() {
     assert_ne!(digests[0], digests[1]);
 }
 
+/// The digests cover every op, key, record and stored state, and the order of the entries. So a change that is meant to keep
+/// ingest's behaviour must keep them. After any other, or one to the simulation, run this test with `RECORD_GOLDEN=1`.
+#[test]
+fn fixed_seeds_make_the_entries_that_were_recorded() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ingest_digests.txt");
+    let line = |seed| format!("{seed} {:016x}\n", ingest::run(seed).digest);
+    let digests: String = (200..224).into_par_iter().map(line).collect();
+    if std::env::var_os("RECORD_GOLDEN").is_some() {
+        std::fs::write(path, &digests).unwrap();
+    }
+    assert_eq!(digests, std::fs::read_to_string(path).unwrap());
+}
+
 /// Each has found a fault once. Any change to the simulation gives a seed another story, so those faults have scripted
 /// tests too: `a_verification_whose_caller_has_gone_is_dropped`,
 /// `a_value_that_was_kept_before_a_lapse_is_not_written_beside_a_new_guard` and

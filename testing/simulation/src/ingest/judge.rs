@@ -63,7 +63,7 @@ impl Part {
 pub struct Judge {
     pub breach: Option<String>,
     pub counts: BTreeMap<&'static str, u64>,
-    /// Of every entry.
+    /// Of every entry, with its changes to the row index.
     pub digest: u64,
     /// The earliest commit that the last checkpoint can be of.
     commit: usize,

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::judge::Judge;
 use super::source::FakeSource;
@@ -175,6 +176,7 @@ impl Committer {
         let log = &mut *self.log.lock();
         (log.term == self.term).then(|| {
             log.judge.apply(shared, &self.source.0.lock());
+            log.judge.digest = xxh3_64_with_seed(voters_only, log.judge.digest);
             log.entries.push(voters_only.clone());
             log.entries.len() as u64
         })
