@@ -20,7 +20,7 @@
 //! | --- | --- |
 //! | I/O | `handle`, `driver` |
 //! | The ordered stage | `pipeline` |
-//! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `tidy` |
+//! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `index_gc` |
 //! | Entries of the log | `writer` |
 //! | Questions that only read | `inspect`, `validate` |
 //! | The replicated state, and the decisions that need no more | `state`, `schema`, `identity` |
@@ -38,6 +38,7 @@ mod driver;
 mod handle;
 mod identity;
 mod index;
+mod index_gc;
 mod inspect;
 mod pipeline;
 mod placement;
@@ -49,7 +50,6 @@ mod shared_status;
 mod state;
 mod stop;
 mod table;
-mod tidy;
 mod validate;
 mod write_checkpoints;
 mod writer;

@@ -64,7 +64,7 @@ impl Read {
         let columns = table.columns.iter().map(resolve).collect::<Option<Vec<_>>>().ok_or_else(changed)?;
         let rows = then.rows.iter().filter(|row| match &self.extent {
             RowScope::Keys(keys) => keys.iter().any(|key| *key[0] == *row[&ID]),
-            RowScope::Whole | RowScope::Heaps(_) | RowScope::Matching(_) => true,
+            RowScope::Whole | RowScope::Parts(_) | RowScope::Matching(_) => true,
         });
         let tuples = rows.map(|row| {
             Tuple::from_fields(columns.iter().map(|column| {

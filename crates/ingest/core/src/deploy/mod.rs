@@ -34,12 +34,12 @@ use crate::api::request::Responder;
 use crate::config::deployed::Configs;
 use crate::config::files::Offer;
 use crate::recorder::Recorder;
-use crate::rows::census::{Census, Count};
+use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::rules::{ReaderIndex, Rules};
 use crate::shared_status::SharedStatus;
 use crate::state::State;
 use crate::stop::{self, Stop};
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 use crate::validate::admission::{self, IfMissing, admit, compile};
 use crate::writer::Writer;
 use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
@@ -146,9 +146,9 @@ impl Deploys {
         &self.rules
     }
 
-    /// The census that [`Self::tend`] has asked for.
-    pub fn take_census(&mut self) -> Option<Census> {
-        self.takeovers.take_census()
+    /// The diff that [`Self::tend`] has asked for.
+    pub fn take_diff(&mut self) -> Option<DefinitionDiff> {
+        self.takeovers.take_diff()
     }
 
     /// Says which rebuild one of the `failures` stops, and gives that failure.
@@ -269,7 +269,7 @@ impl Deploys {
     /// A deploy shows as finished once its rows can reach tablets.
     fn finish_switch(&mut self, writer: &mut Writer) {
         let is_due =
-            |id| writer.state().tables.get(id).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
+            |id| writer.state().tables.get(id).is_some_and(|it| it.urgency() == Some(CopyReason::Repair));
         let Some((version, tables)) = &self.switch else { return };
         if !tables.iter().any(is_due) {
             self.announce(writer, *version);
@@ -382,8 +382,12 @@ impl Deploys {
     fn start_copies(&mut self, writer: &mut Writer, plan: &Plan, version: u64, new: &[usize]) {
         let (readers, state) = (ReaderIndex::new(plan), writer.state_mut());
         let is_read =
-            |table: &Tracked| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
-        state.tables.require(Urgency::Extend, &format!("sync config {version} is being deployed"), is_read);
+            |table: &SyncedTable| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
+        state.tables.require(
+            CopyReason::Extend,
+            &format!("sync config {version} is being deployed"),
+            is_read,
+        );
         tracing::info!(version, new_definitions = new.len(), "deploying a sync config");
         self.recompile(writer);
         self.show(writer.state(), None);

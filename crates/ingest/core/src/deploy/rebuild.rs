@@ -14,7 +14,7 @@ use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::state::State;
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
 
 const DAMAGED: &str = "verify found that the buckets differ";
@@ -56,8 +56,8 @@ pub fn in_pending_config(
 
 fn require_tables(writer: &mut Writer, rules: &Rules, definitions: &BTreeSet<DefinitionId>, reason: &str) {
     let is_read =
-        |table: &Tracked| rules.readers(table.names()).any(|reader| definitions.contains(&reader.id));
-    writer.state_mut().tables.require(Urgency::Extend, reason, is_read);
+        |table: &SyncedTable| rules.readers(table.names()).any(|reader| definitions.contains(&reader.id));
+    writer.state_mut().tables.require(CopyReason::Extend, reason, is_read);
 }
 
 /// Switches to the buckets that are complete. Returns the catalog to activate, if any are.
@@ -87,7 +87,7 @@ pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Ca
 }
 
 /// A partition that has left no longer has the names under which it was read.
-fn delays(rules: &Rules, table: &Tracked, definition: DefinitionId) -> bool {
+fn delays(rules: &Rules, table: &SyncedTable, definition: DefinitionId) -> bool {
     table.description.is_none() || rules.readers(table.names()).any(|reader| reader.id == definition)
 }
 

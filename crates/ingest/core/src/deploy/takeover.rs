@@ -2,7 +2,7 @@
 //!
 //! 1. The *heir* starts with buckets of its own, like any new definition. Only the tables whose queries were *edited*
 //!    are copied into them, and its other tables are *postponed*.
-//! 2. A [`Census`] counts the rows that it shares with its *predecessor*. If too few, its other tables are copied after
+//! 2. A [`DefinitionDiff`] counts the rows that it shares with its *predecessor*. If too few, its other tables are copied after
 //!    all, and it is deployed under its own name.
 //! 3. Otherwise the switch gives it the predecessor's name and, in the same entry, has the tables repaired in which the
 //!    two differ. Their readers are held meanwhile, so they go from the old config to the new at one checkpoint.
@@ -18,10 +18,10 @@ use bucketsync_rules::TablePattern;
 use itertools::Itertools;
 
 use crate::config::deployed::{Configs, Takeover};
-use crate::rows::census::{Census, Count, MAX_EDITED_ROWS, Question, Watch};
+use crate::rows::definition_diff::{Count, DefinitionDiff, MAX_EDITED_ROWS, Question, Watch};
 use crate::rows::rules::Rules;
 use crate::state::State;
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
 
 #[derive(Default)]
@@ -30,8 +30,8 @@ pub struct Takeovers {
     rules: Arc<Rules>,
     candidates: Vec<Candidate>,
     stage: Stage,
-    /// The census that the driver has yet to be asked for.
-    unsent: Option<Census>,
+    /// The diff that the driver has yet to be asked for.
+    unsent: Option<DefinitionDiff>,
     postponed: BTreeSet<TableId>,
 }
 
@@ -40,7 +40,7 @@ enum Stage {
     #[default]
     Copying,
     Counting,
-    /// The candidates that are left have passed the census.
+    /// The candidates that are left have passed the diff.
     Decided,
 }
 
@@ -54,7 +54,7 @@ struct Candidate {
 }
 
 impl Candidate {
-    fn edits(&self, table: &Tracked) -> bool {
+    fn edits(&self, table: &SyncedTable) -> bool {
         table.names().any(|name| self.edited.iter().any(|it| it.matches(&name.schema, &name.name)))
     }
 
@@ -73,7 +73,8 @@ impl Candidate {
 
     fn question(&self, state: &State) -> Question {
         let Takeover { heir, predecessor } = self.takeover;
-        let is_read = |it: &Tracked| it.readers.iter().flatten().any(|id| [heir, predecessor].contains(id));
+        let is_read =
+            |it: &SyncedTable| it.readers.iter().flatten().any(|id| [heir, predecessor].contains(id));
         let tables = state.tables.with_parked().filter(|(_, table)| is_read(table));
         let (edited, unedited) =
             tables.map(|(id, table)| (id, self.edits(table))).partition::<Vec<_>, _>(|it| it.1);
@@ -120,7 +121,7 @@ impl Takeovers {
         if !self.candidates.is_empty() && self.stage == Stage::Copying && writer.drain() {
             let questions =
                 self.candidates.iter().map(|candidate| candidate.question(writer.state())).collect();
-            self.unsent = Some(Census { rules: self.rules.clone(), questions });
+            self.unsent = Some(DefinitionDiff { rules: self.rules.clone(), questions });
             writer.takeover_watch = Watch::new(self.candidates.iter().map(|it| it.takeover));
             self.stage = Stage::Counting;
         }
@@ -128,17 +129,17 @@ impl Takeovers {
     }
 
     /// Whether a copy would only fill heirs with rows that their predecessors have.
-    fn may_postpone(&self, table: &Tracked) -> bool {
+    fn may_postpone(&self, table: &SyncedTable) -> bool {
         let inherits = |id| self.candidates.iter().any(|it| it.takeover.heir == id && !it.edits(table));
         let mut unserved = self.rules.readers(table.names()).filter(|reader| !reader.is_active).peekable();
         !self.candidates.is_empty()
-            && table.need_urgency() == Some(Urgency::Extend)
+            && table.need_urgency() == Some(CopyReason::Extend)
             && table.incomplete.is_none()
             && unserved.peek().is_some()
             && unserved.all(|reader| inherits(reader.id))
     }
 
-    pub fn take_census(&mut self) -> Option<Census> {
+    pub fn take_diff(&mut self) -> Option<DefinitionDiff> {
         self.unsent.take()
     }
 
@@ -156,7 +157,7 @@ impl Takeovers {
         }
     }
 
-    /// A census that was under way has ended with it.
+    /// A diff that was under way has ended with it.
     pub fn end_session(&mut self) {
         self.unsent = None;
         if self.stage == Stage::Counting {
@@ -178,7 +179,7 @@ impl Takeovers {
                 .filter(|it| it.differing.contains(&id) && it.edits(table))
                 .collect_vec()
             {
-                table.require(Urgency::Repair, "a deploy has changed a query on it");
+                table.require(CopyReason::Repair, "a deploy has changed a query on it");
                 table.readers.iter_mut().for_each(|it| _ = it.insert(candidate.takeover.predecessor));
                 repaired.push(id);
             }

@@ -9,7 +9,7 @@ use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
 use crate::rows::rules::{Rules, reads};
 use crate::schema::source_tables::source_tables;
 use crate::state::State;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 use crate::writer::Writer;
 
 /// Ends the reason of every hold that this module raises, which is also how it knows them again.
@@ -73,7 +73,7 @@ pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
         for (id, table) in
             writer.state_mut().tables.iter_mut().filter(|(_, it)| reads(definition, it.names()))
         {
-            table.require(Urgency::Repair, "the new sync config may write its rows otherwise");
+            table.require(CopyReason::Repair, "the new sync config may write its rows otherwise");
             repaired.push(id);
         }
     }

@@ -97,19 +97,19 @@ impl Driver {
             publication: publication.oid,
             acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
             has_our_slot: slot.is_some_and(|slot| !slot.lost),
-            watermarks: record::watermarks(&record)?,
+            reservations: record::reservations(&record)?,
             era_mark: era_mark.map(Era),
         };
         self.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
         let origin = self.pipeline.judge_source(&facts).inspect_err(|_| connection.pass_over())?;
         self.claim(connection, &record).await?;
 
-        let mut succession = self.pipeline.plan_succession(&facts, origin)?;
+        let mut recovery = self.pipeline.plan_recovery(&facts, origin)?;
         self.commit().await?;
-        let (found, incarnation) = (facts.watermarks.as_ref(), self.incarnation);
-        succession.watermarks =
-            record::write_watermarks(connection, incarnation, found, succession.watermarks).await?;
-        self.pipeline.succeed(succession);
+        let (found, incarnation) = (facts.reservations.as_ref(), self.incarnation);
+        recovery.reservations =
+            record::write_reservations(connection, incarnation, found, recovery.reservations).await?;
+        self.pipeline.succeed(recovery);
 
         let ceiling = record::write_ceiling(&connection.record().await?)?;
         if let Some(wanted) = self.pipeline.take_up_write_ceiling(ceiling)? {
@@ -150,7 +150,8 @@ impl Driver {
     /// The source lacks something that the log has read from it.
     async fn note_rollback(&mut self, connection: &dyn Connection, why: &str) -> Result<Stop> {
         if let Some((logged, marks)) = self.pipeline.plan_doubt() {
-            let marks = record::write_watermarks(connection, self.incarnation, Some(&logged), marks).await?;
+            let marks =
+                record::write_reservations(connection, self.incarnation, Some(&logged), marks).await?;
             self.pipeline.note_doubt(marks);
         }
         Ok(Stop::Gap(format!("the source does not continue what we have read: {why}")))

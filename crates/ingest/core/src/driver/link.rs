@@ -16,12 +16,12 @@ use super::host::{Host, blocking, blocking_chunks};
 use super::reconciliation::Task;
 use super::{Driver, feed, joined, monitor, record};
 use crate::index::record::RowRecord;
+use crate::index_gc::Scan;
 use crate::pipeline::{Action, Event, MARKER_PREFIX};
 use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::rows::prepare::{Layouts, Preparer};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
-use crate::tidy::Scan;
 
 const KEYS_PER_SCAN: usize = 2048;
 const SPARE_LIFETIME: Duration = Duration::from_secs(5);
@@ -191,10 +191,10 @@ impl SourceLink {
                     Ok(Event::MarkerSent)
                 });
             }
-            Action::WriteWatermarks(write) => self.call(async move {
-                record::write_watermarks(&*connection, incarnation, Some(&write.expected), write.marks)
+            Action::WriteReservations(write) => self.call(async move {
+                record::write_reservations(&*connection, incarnation, Some(&write.expected), write.marks)
                     .await
-                    .map(Event::WatermarksWritten)
+                    .map(Event::ReservationsWritten)
             }),
             Action::RaiseWriteCeiling(ceiling) => self.call(async move {
                 record::raise_write_ceiling(&*connection, incarnation, ceiling)
@@ -221,9 +221,9 @@ impl SourceLink {
                 };
                 self.reconciliations.spawn(task.run(connection, self.spare.take().map(|(copier, _)| copier)));
             }
-            Action::TakeCensus(census) => {
+            Action::DiffDefinitions(diff) => {
                 let index = self.preparer.index.clone();
-                self.call(blocking(&*self.host, move || census.take(&index)).map_ok(Event::Counted));
+                self.call(blocking(&*self.host, move || diff.take(&index)).map_ok(Event::Counted));
             }
             Action::Scan(scan) => self.scan = scan.map(|scan| self.scan_index(scan)),
         }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use bucketsync_postgres_api::{Connection, Error, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Watermarks;
+use crate::identity::Reservations;
 use crate::recorder::{OWNER_FIELD, SchemaRecord};
 use crate::schema::masks::MaskedColumn;
 use crate::stop::{Result, Stop};
 
-const WATERMARKS_FIELD: &str = "watermarks";
+const RESERVATIONS_FIELD: &str = "watermarks";
 const SCHEMA_FIELD: &str = "schema";
 /// Only earlier releases write it.
 const MASKS_FIELD: &str = "masks";
@@ -31,18 +31,18 @@ pub fn is_owner(record: &Record, incarnation: u64) -> Result<bool> {
     }
 }
 
-pub fn watermarks(record: &Record) -> Result<Option<Watermarks>> {
-    Ok(record.get(WATERMARKS_FIELD)?.map(Watermarks::from_record))
+pub fn reservations(record: &Record) -> Result<Option<Reservations>> {
+    Ok(record.get(RESERVATIONS_FIELD)?.map(Reservations::from_record))
 }
 
 pub fn write_ceiling(record: &Record) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
 }
 
-/// A record travels with a dump, so its masks are of the database that its watermarks name.
+/// A record travels with a dump, so its masks are of the database that its reservations name.
 pub fn schema(record: &Record) -> Result<(SchemaRecord, Vec<MaskedColumn>)> {
     let mut masks: Vec<MaskedColumn> = record.get(MASKS_FIELD)?.unwrap_or_default();
-    if let Some(found) = watermarks(record)? {
+    if let Some(found) = reservations(record)? {
         masks.iter_mut().for_each(|mask| mask.locate(found.origin.database));
     }
     Ok((record.get(SCHEMA_FIELD)?.unwrap_or_default(), masks))
@@ -52,27 +52,27 @@ pub async fn write_schema(connection: &dyn Connection, incarnation: u64, schema:
     update(connection, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
 }
 
-/// Fails if the watermarks are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
+/// Fails if the reservations are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
 pub async fn check(connection: &dyn Connection, incarnation: u64) -> Result {
-    match watermarks(&connection.record().await?)? {
+    match reservations(&connection.record().await?)? {
         Some(found) if found.incarnation == incarnation => Ok(()),
         _ => Err(changed()),
     }
 }
 
 /// Returns them as they were written.
-pub async fn write_watermarks(
+pub async fn write_reservations(
     connection: &dyn Connection,
     incarnation: u64,
-    expected: Option<&Watermarks>,
-    mut marks: Watermarks,
-) -> Result<Watermarks> {
+    expected: Option<&Reservations>,
+    mut marks: Reservations,
+) -> Result<Reservations> {
     marks.serial += 1;
-    let replace = |record: &Record| match watermarks(record)?.as_ref() == expected {
+    let replace = |record: &Record| match reservations(record)?.as_ref() == expected {
         true => Ok(marks.to_record()),
         false => Err(changed()),
     };
-    update(connection, incarnation, WATERMARKS_FIELD, replace).await.map(Watermarks::from_record)
+    update(connection, incarnation, RESERVATIONS_FIELD, replace).await.map(Reservations::from_record)
 }
 
 /// Returns the new ceiling, which is at least `wanted`.
@@ -85,12 +85,12 @@ pub async fn raise_write_ceiling(connection: &dyn Connection, incarnation: u64, 
 pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Result {
     loop {
         let record = connection.record().await?;
-        let Some(found) = watermarks(&record)? else { return Ok(connection.drop_record().await?) };
+        let Some(found) = reservations(&record)? else { return Ok(connection.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
         schema(&record).and(write_ceiling(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
-            Some(renewed) => (WATERMARKS_FIELD, serde_json::json!(renewed.to_record())),
+            Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
             None => return Ok(()),
         };

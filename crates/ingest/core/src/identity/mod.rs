@@ -1,15 +1,15 @@
 //! Whose source this is, and what the log may have forgotten about it.
 //!
-//! Disks can be emptied or restored, and so can Postgres. So the leader keeps [`Watermarks`] in both, and compares the
+//! Disks can be emptied or restored, and so can Postgres. So the leader keeps [`Reservations`] in both, and compares the
 //! two at each connect, before it touches a slot:
 //!
 //! | Question | Decided in | If in doubt |
 //! | --- | --- | --- |
 //! | Is this the database that the log came from? | `source` | Wait for an operator to adopt it |
-//! | Which op ids has no tablet seen? | `watermarks` | Believe only tablets that have a bookmark |
+//! | Which op ids has no tablet seen? | `reservations` | Believe only tablets that have a bookmark |
 //! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
 //! | Which buckets did those change? | `replay` | All of them |
-//! | Has a later config been deployed? | `watermarks` | Serve nobody until one is deployed again |
+//! | Has a later config been deployed? | `reservations` | Serve nobody until one is deployed again |
 //!
 //! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the
 //! source is decided before ingest starts, in the `owner` field of the same record.
@@ -17,8 +17,8 @@
 mod limits;
 mod loss;
 mod replay;
+mod reservations;
 mod source;
-mod watermarks;
 
 use bucketsync_postgres_api::{ObjectId, Publication, WalId};
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
 pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
+pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
 pub use self::source::{Database, Found, Known, Origin, judge};
-pub use self::watermarks::{ConfigMark, Succession, Successor, Watermarks};
 use crate::stop::{Result, Stop};
 
 /// This module's part of the replicated state.
@@ -61,8 +61,9 @@ pub struct SlotOrigin {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Recorded {
-    /// The watermarks that were last written to the source. Its copy is never older, unless it was rolled back.
-    pub watermarks: Option<Watermarks>,
+    /// The reservations that were last written to the source. Its copy is never older, unless it was rolled back.
+    #[serde(rename = "watermarks")] // Its stored name.
+    pub reservations: Option<Reservations>,
     /// The latest mark that the log accounts for. It is logged before it is written to the source, so a later mark
     /// there shows that the log has lost a deploy.
     pub known_config: Option<ConfigMark>,
@@ -112,21 +113,21 @@ impl Identity {
 impl Recorded {
     /// # Panics
     /// Before the first connect, which writes them.
-    pub fn logged_watermarks(&self) -> &Watermarks {
-        self.watermarks.as_ref().expect("they are written at each connect")
+    pub fn logged_reservations(&self) -> &Reservations {
+        self.reservations.as_ref().expect("they are written at each connect")
     }
 
     /// The source has these now.
-    pub fn log_watermarks(&mut self, marks: Watermarks) {
-        if marks.old_node_sightings > self.watermarks.as_ref().map_or(0, |it| it.old_node_sightings) {
+    pub fn log_reservations(&mut self, marks: Reservations) {
+        if marks.old_node_sightings > self.reservations.as_ref().map_or(0, |it| it.old_node_sightings) {
             self.loss.forget_tagging();
         }
-        self.watermarks = Some(marks);
+        self.reservations = Some(marks);
     }
 
     /// Whether a checkpoint may have this id.
     pub fn has_reserved(&self, id: bucketsync_model::OpId) -> bool {
-        self.watermarks.as_ref().is_some_and(|marks| id < marks.id_ceiling)
+        self.reservations.as_ref().is_some_and(|marks| id < marks.id_ceiling)
     }
 
     pub fn awaits_config(&self) -> bool {
@@ -140,7 +141,7 @@ impl Recorded {
         if let Some(required) = &mut self.required_config {
             required.hash = hash;
         }
-        if self.watermarks.as_ref().is_none_or(|marks| marks.incarnation != incarnation) {
+        if self.reservations.as_ref().is_none_or(|marks| marks.incarnation != incarnation) {
             self.early_deploy = Some(EarlyDeploy { incarnation, hash });
         }
     }

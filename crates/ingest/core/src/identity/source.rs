@@ -29,7 +29,7 @@ impl From<Server> for Database {
     }
 }
 
-/// What a history's watermarks say of its source.
+/// What a history's reservations say of its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub database: Database,

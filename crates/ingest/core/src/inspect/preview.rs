@@ -127,14 +127,14 @@ impl Inspector {
 
 /// Those of both configs, as the deploy would set them.
 fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>, Refusal> {
-    let Some(watermarks) = &state.identity.recorded.watermarks else { return Ok(Vec::new()) };
+    let Some(reservations) = &state.identity.recorded.reservations else { return Ok(Vec::new()) };
     let served = (&state.tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
     let definitions = comparison.plans.iter().flat_map(|(_, plan, _)| plan.definitions());
     let limits = state.schema.masks.clone().limits(
         definitions,
         served,
         &comparison.publication,
-        watermarks.origin.database,
+        reservations.origin.database,
     );
     Ok(limits.into_iter().map(|(_, limit)| limit).dedup().collect())
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_model::Fingerprint;
 use bucketsync_rules::{Definition, DefinitionKind, Plan};
 
-use crate::rows::census::MAX_EDITED_ROWS;
+use crate::rows::definition_diff::MAX_EDITED_ROWS;
 
 #[derive(Default)]
 pub struct Regrouping {

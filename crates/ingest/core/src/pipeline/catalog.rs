@@ -292,7 +292,7 @@ impl CatalogWatch {
         let review = Review {
             rules: &self.rules,
             publication: &publication,
-            database: writer.state().identity.recorded.logged_watermarks().origin.database,
+            database: writer.state().identity.recorded.logged_reservations().origin.database,
             earlier: self.publication.as_deref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,
@@ -313,7 +313,7 @@ impl CatalogWatch {
 
 /// No commit that the log has any part of starts after this.
 fn logged_through(writer: &Writer) -> Position {
-    writer.progress.last_commit.map_or(writer.progress.position, |commit| commit.lsn)
+    writer.progress.last_commit.map_or(writer.progress.position, |commit| commit.position)
 }
 
 /// Has the description cover them for the tables that may name one. Returns whether there is such a table.

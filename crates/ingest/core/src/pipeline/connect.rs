@@ -6,7 +6,7 @@ use bucketsync_postgres_api::{ObjectId, Position, Publication, Server, TableName
 
 use super::Pipeline;
 use crate::clock::Now;
-use crate::identity::{Origin, SlotOrigin, Succession, Watermarks};
+use crate::identity::{Origin, RecoveryPlan, Reservations, SlotOrigin};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
 use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current};
@@ -62,20 +62,20 @@ impl Pipeline {
         self.recorder.stop_serving(&mut self.writer);
     }
 
-    /// The log must commit what this writes, and then the source the succession's watermarks, before [`Self::succeed`].
-    pub fn plan_succession(&mut self, facts: &SourceFacts, origin: Origin) -> Result<Succession> {
-        self.recorder.plan_succession(&mut self.writer, facts, origin)
+    /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
+    pub fn plan_recovery(&mut self, facts: &SourceFacts, origin: Origin) -> Result<RecoveryPlan> {
+        self.recorder.plan_recovery(&mut self.writer, facts, origin)
     }
 
     /// Moves past all that the log may have lost.
-    pub fn succeed(&mut self, succession: Succession) {
-        let (state, now) = (self.writer.state_mut(), succession.watermarks.origin);
+    pub fn succeed(&mut self, recovery: RecoveryPlan) {
+        let (state, now) = (self.writer.state_mut(), recovery.reservations.origin);
         if let Some(then) =
-            state.identity.recorded.watermarks.as_ref().filter(|it| it.origin.epoch != now.epoch)
+            state.identity.recorded.reservations.as_ref().filter(|it| it.origin.epoch != now.epoch)
         {
             state.schema.note_break(&mut state.tables, then.origin.database, now.database);
         }
-        if let Some(reason) = self.recorder.succeed(&mut self.writer, succession) {
+        if let Some(reason) = self.recorder.succeed(&mut self.writer, recovery) {
             self.abandon_slot(reason);
         }
     }
@@ -113,7 +113,7 @@ impl Pipeline {
     /// If this server is of a later version than the last, the OID that each followed table had there.
     pub fn tables_before_upgrade(&self, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
         let state = self.writer.state();
-        let last = state.identity.recorded.watermarks.as_ref()?.origin.database;
+        let last = state.identity.recorded.reservations.as_ref()?.origin.database;
         let tables = state.tables.values().flat_map(|it| &it.description).map(|it| (it.name.clone(), it.oid));
         (server.major_version > last.major_version).then(|| tables.collect())
     }
@@ -145,13 +145,13 @@ impl Pipeline {
         self.recorder.note_continuity(&mut self.writer);
     }
 
-    /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that the source has, and
+    /// The source has been rolled back. If its ceiling may have been too, returns the reservations that the source has, and
     /// those that it must have before [`Self::note_doubt`].
-    pub fn plan_doubt(&self) -> Option<(Watermarks, Watermarks)> {
+    pub fn plan_doubt(&self) -> Option<(Reservations, Reservations)> {
         self.recorder.plan_doubt(&self.writer)
     }
 
-    pub fn note_doubt(&mut self, marks: Watermarks) {
+    pub fn note_doubt(&mut self, marks: Reservations) {
         self.recorder.note_doubt(&mut self.writer, marks);
     }
 }

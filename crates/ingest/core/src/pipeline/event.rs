@@ -10,15 +10,15 @@ use bucketsync_row_index::Key;
 use crate::Request;
 use crate::api::log::Sealed;
 use crate::api::request::Responder;
-use crate::identity::Watermarks;
+use crate::identity::Reservations;
 use crate::index::overlay::EntryNumber;
+use crate::index_gc::Scan;
 use crate::reconcile::{ReconciliationId, Start, Step};
+use crate::recorder::ReservationWrite;
 use crate::recorder::SchemaRecord;
-use crate::recorder::WatermarkWrite;
-use crate::rows::census::{Census, Count};
+use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::prepare::{Changes, Layouts};
 use crate::rows::rules::{ReaderIndex, Rules};
-use crate::tidy::Scan;
 
 pub enum Event {
     /// The time of [`Pipeline::alarm`](super::Pipeline::alarm) has come.
@@ -35,12 +35,12 @@ pub enum Event {
     Reconciliation(ReconciliationId, Step),
     /// Keys that a [`Scan`] has found, or `None` at its end. They too come only if the pipeline wants rows.
     Scanned(Option<Vec<Key>>),
-    /// Answers [`Action::TakeCensus`].
+    /// Answers [`Action::DiffDefinitions`].
     Counted(Count),
     /// Answers [`Action::ReadCatalog`].
     Catalog(CatalogVersion, Option<Box<Publication>>),
     MarkerSent,
-    WatermarksWritten(Watermarks),
+    ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
     SchemaWritten,
     /// Answers [`Action::FindChangedTables`].
@@ -70,7 +70,7 @@ pub enum Action {
         wanted: WantedTables,
     },
     SendMarker(Vec<u8>),
-    WriteWatermarks(Box<WatermarkWrite>),
+    WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
     /// Replace the schema's past in the source's record.
@@ -78,7 +78,7 @@ pub enum Action {
     StartReconciliation(Start),
     /// End any scan of the row index that is under way, and start this one.
     Scan(Option<Scan>),
-    TakeCensus(Census),
+    DiffDefinitions(DefinitionDiff),
     /// Find which tables the rest of a transaction changed, since the source cannot finish sending it.
     FindChangedTables {
         commit: Position,

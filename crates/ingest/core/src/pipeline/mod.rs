@@ -3,7 +3,7 @@
 //! The [`Pipeline`] takes an [`Event`] and the time, and leaves [`Action`]s for the driver. It reads no clock, starts no
 //! task and draws only on the randomness that it was given, so the same events always make the same entries. Its one
 //! other input is the row index, which holds what it wrote itself. Whether it may publish, and if not why, is the writer's
-//! [`Clearance`](crate::state::Clearance).
+//! [`PublishGate`](crate::state::PublishGate).
 //!
 //! The parts do not share their state. Each is lent the [`Writer`], and the pipeline carries between them what one needs
 //! of another.
@@ -11,14 +11,14 @@
 //! | Part | Owns |
 //! | --- | --- |
 //! | [`Deploys`] | The compiled rules, which config is pending, and when it may become active |
-//! | [`Recorder`] | The source's copy of our watermarks, and the eras and ids reserved in it |
+//! | [`Recorder`] | The source's copy of our reservations, and the eras and ids reserved in it |
 //! | [`WriteCheckpoints`] | Clients' write checkpoints, their quotas and their numbers |
 //! | [`Markers`] | The requests that wait for the stream to catch up |
 //! | [`Copies`] | Comparing tables with snapshots |
 //! | [`Waits`] | How long tablets have waited, and what `status` says of it |
 //! | [`CatalogWatch`] | What is known of the catalog, and so how far the stream may go |
 //! | [`StreamReader`] | The place in the stream, and what its relations stand for |
-//! | [`Tidy`] | Clearing retired definitions out of the row index |
+//! | [`IndexGc`] | Clearing retired definitions out of the row index |
 //!
 //! The last three live as long as a *session*, which is one connection to the source. It may end between any two
 //! changes, and the writer's progress says where the next one resumes.
@@ -54,12 +54,12 @@ use crate::api::request::Responder;
 use crate::clock::Now;
 use crate::deploy::Deploys;
 use crate::index::overlay::EntryNumber;
+use crate::index_gc::IndexGc;
 use crate::reconcile::Copies;
 use crate::recorder::{Recorder, SchemaRecorder};
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
-use crate::tidy::Tidy;
 use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
 use crate::{Options, Phase, RowIndex};
@@ -95,7 +95,7 @@ struct StreamParts {
     began_after: EntryNumber,
     catalog: CatalogWatch,
     stream: StreamReader,
-    tidy: Tidy,
+    index_gc: IndexGc,
 }
 
 impl Pipeline {
@@ -235,9 +235,9 @@ impl Pipeline {
             }
             (Event::Connected, session) => {
                 let catalog = CatalogWatch::new(self.catalog_interval, writer.now.instant);
-                let (stream, tidy) = (StreamReader::new(self.index.clone()), Tidy::default());
+                let (stream, index_gc) = (StreamReader::new(self.index.clone()), IndexGc::default());
                 (*session, self.outage) = (
-                    Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, tidy }),
+                    Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, index_gc }),
                     None,
                 );
             }
@@ -249,7 +249,9 @@ impl Pipeline {
             (Event::Reconciliation(reconciliation, step), _) => {
                 copies.take_step(writer, reconciliation, step)?
             }
-            (Event::Scanned(keys), Some(session)) => session.tidy.accept(writer, deploys.rules(), keys)?,
+            (Event::Scanned(keys), Some(session)) => {
+                session.index_gc.accept(writer, deploys.rules(), keys)?
+            }
             (Event::Catalog(version, described), Some(session)) => {
                 let earlier = session.catalog.publication().cloned();
                 let is_announced = |oid| session.stream.has_declared(oid);
@@ -268,7 +270,7 @@ impl Pipeline {
             }
             (Event::Counted(count), _) => deploys.accept_count(count),
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
-            (Event::WatermarksWritten(marks), _) => recorder.note_written(writer, marks),
+            (Event::ReservationsWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
             (Event::SchemaWritten, _) => self.schema.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
@@ -290,11 +292,12 @@ impl Pipeline {
             copies.tend(writer)?;
             if writer.is_reviewed {
                 deploys.tend(writer, recorder, &copies.failures().collect_vec())?;
-                actions.extend(deploys.take_census().map(Action::TakeCensus));
-                actions.extend(recorder.take_write().map(Action::WriteWatermarks));
+                actions.extend(deploys.take_diff().map(Action::DiffDefinitions));
+                actions.extend(recorder.take_write().map(Action::WriteReservations));
                 session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
-                actions
-                    .extend(session.tidy.tend(writer, deploys.rules()).map(|scan| Action::Scan(Some(scan))));
+                actions.extend(
+                    session.index_gc.tend(writer, deploys.rules()).map(|scan| Action::Scan(Some(scan))),
+                );
             }
             if writer.is_reviewed {
                 let pass_marker = |writer: &mut _, content: &_| {
@@ -363,13 +366,13 @@ impl StreamParts {
             actions.push(Action::UseRules(rules.clone()));
             copies.use_rules(rules.clone(), now);
             self.catalog.use_rules(rules.clone());
-            actions.extend(self.tidy.abandon().then_some(Action::Scan(None)));
+            actions.extend(self.index_gc.abandon().then_some(Action::Scan(None)));
         }
     }
 }
 
 fn tend_eras(recorder: &mut Recorder, writer: &mut Writer, actions: &mut Vec<Action>) -> Result {
     recorder.tend_eras(writer)?;
-    actions.extend(recorder.take_write().map(Action::WriteWatermarks));
+    actions.extend(recorder.take_write().map(Action::WriteReservations));
     Ok(())
 }

@@ -13,7 +13,7 @@ use crate::rows::prepare::{Layouts, RowMessage};
 use crate::rows::rules::Rules;
 use crate::schema::{partition_names, shape};
 use crate::stop::Result;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 use crate::writer::Writer;
 
 #[derive(Clone)]
@@ -223,7 +223,7 @@ impl Relations {
         let table = state.tables.edit(id);
         table.readers = Some(readers.iter().map(|reader| reader.id).collect());
         if readers.iter().any(|reader| reader.is_active) {
-            table.require(Urgency::Repair, "it was written, and has left since");
+            table.require(CopyReason::Repair, "it was written, and has left since");
         }
         Ok(Some(id))
     }

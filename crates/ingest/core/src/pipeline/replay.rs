@@ -12,7 +12,7 @@ use crate::recorder::assume_loss;
 use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
-use crate::table::Tracked;
+use crate::table::SyncedTable;
 use crate::writer::Writer;
 
 /// Whether the stream's changes may have been published already, in entries that the log has lost.
@@ -48,14 +48,14 @@ pub fn supersede(
 }
 
 /// The table that a reading of the stream has named.
-pub fn stored_table(writer: &Writer, id: TableId) -> &Tracked {
+pub fn stored_table(writer: &Writer, id: TableId) -> &SyncedTable {
     let mut tables = writer.state().tables.with_parked();
     tables.find(|(each, _)| *each == id).expect("readings are made again when a table goes").1
 }
 
 /// All that the row may be filed under, if that can be told. One too many costs only a PUT.
 fn identities<'a>(
-    table: &Tracked,
+    table: &SyncedTable,
     relation: &Relation,
     values: &[Option<&'a str>],
 ) -> Option<Vec<Vec<Option<&'a str>>>> {

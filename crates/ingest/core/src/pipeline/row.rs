@@ -14,7 +14,7 @@ use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 use crate::writer::Writer;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key with no \
@@ -186,7 +186,7 @@ fn changes_nothing(
     fields: &Fields,
 ) -> Result<bool> {
     let table = writer.state().tables.get(&layout.table);
-    let is_trusted = table.is_some_and(|table| table.need_urgency() <= Some(Urgency::Extend));
+    let is_trusted = table.is_some_and(|table| table.need_urgency() <= Some(CopyReason::Extend));
     Ok(is_trusted
         && !copies.is_copying(layout.table)
         && !copies.is_incomplete(key)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_postgres_api::{CommitId, Error, Message, ObjectId, Position, Publication};
+use bucketsync_postgres_api::{Error, Message, ObjectId, Position, Publication};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
@@ -21,9 +21,9 @@ use crate::recorder::assume_loss;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{Changes, Layouts, PreparedChange, RowMessage};
 use crate::rows::rules::Rules;
-use crate::state::Clearance;
+use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
-use crate::table::Tracked;
+use crate::table::SyncedTable;
 use crate::writer::Writer;
 
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
@@ -94,7 +94,7 @@ impl StreamReader {
 
     /// What the next checkpoint waits for, unless that is something other than the stream.
     pub fn delay(&self, writer: &Writer, copies: &Copies) -> Option<Delay> {
-        let is_publishing = matches!(writer.clearance(), Clearance::Publish | Clearance::AwaitCommit);
+        let is_publishing = matches!(writer.publish_gate(), PublishGate::Publish | PublishGate::AwaitCommit);
         is_publishing.then(|| match writer.progress.transaction {
             _ if writer.log_wait() >= SLOW_LOG => Delay::Log,
             Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
@@ -125,7 +125,7 @@ impl StreamReader {
             let Changes { messages, outputs, layouts } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
-            if next == 0 && is_long && writer.clearance() == Clearance::Publish {
+            if next == 0 && is_long && writer.publish_gate() == PublishGate::Publish {
                 writer.seal();
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
@@ -209,7 +209,7 @@ impl StreamReader {
                 if progress.transaction.get_or_insert(fresh).commit_lsn != commit_lsn {
                     return Err(transaction_lost());
                 }
-                (progress.last_commit, self.xid, self.changes_seen) = (CommitId::of(message), xid, Some(0));
+                (progress.last_commit, self.xid, self.changes_seen) = (message.commit_id(), xid, Some(0));
                 self.tables_seen = 0;
                 self.relations.begin(xid);
                 copies.begin_transaction(xid);
@@ -353,7 +353,7 @@ impl StreamReader {
         let (Some(reason), Some(transaction)) = (&self.unprintable, writer.progress.transaction) else {
             unreachable!("only a transaction that cannot be printed is skipped")
         };
-        let is_changed = |table: &Tracked| {
+        let is_changed = |table: &SyncedTable| {
             changed
                 .as_ref()
                 .zip(table.description.as_ref())

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
 use crate::shared_status::{PATIENCE, SharedStatus};
-use crate::state::{Clearance, Hold};
+use crate::state::{Hold, PublishGate};
 use crate::writer::Writer;
 use crate::{Phase, ProblemKind};
 
@@ -53,7 +53,7 @@ impl Waits {
         stalled_rebuild: Option<(String, &str)>,
         invisible: Option<u32>,
     ) {
-        let clearance = writer.clearance();
+        let publish_gate = writer.publish_gate();
         let failure =
             |id: TableId| failures.iter().copied().find(|(table, _)| *table == id).map(|(_, why)| why);
         let with_failure = |why: &str, failure: Option<&str>| match failure {
@@ -66,7 +66,7 @@ impl Waits {
             _ => (hold, definitions, None),
         });
         let holds = holds.collect_vec();
-        let stall = describe_stall(clearance);
+        let stall = describe_stall(publish_gate);
 
         let held =
             holds.iter().flat_map(|(_, definitions, _)| *definitions).map(|&id| Subject::Definition(id));
@@ -90,12 +90,12 @@ impl Waits {
         ];
 
         let hold = failed.or(holds.first()).map(|(hold, _, failure)| with_failure(hold.why(), *failure));
-        let (stopped_because, held_because) = match (clearance, invisible) {
-            (Clearance::AwaitVisibility(xid), _) | (_, Some(xid)) => (Some(describe_invisible(xid)), hold),
-            (Clearance::AwaitRepair, _) => (hold, None),
+        let (stopped_because, held_because) = match (publish_gate, invisible) {
+            (PublishGate::AwaitVisibility(xid), _) | (_, Some(xid)) => (Some(describe_invisible(xid)), hold),
+            (PublishGate::AwaitRepair, _) => (hold, None),
             _ => (None, hold),
         };
-        let is_copying = clearance == Clearance::AwaitRepair || writer.state().configs.active.is_none();
+        let is_copying = publish_gate == PublishGate::AwaitRepair || writer.state().configs.active.is_none();
         status.update(|status| {
             status.phase = if is_copying { Phase::Copying } else { Phase::Streaming };
             (status.stopped_because, status.held_because) = (stopped_because, held_because);
@@ -119,16 +119,18 @@ impl Waits {
 }
 
 /// Says why nothing is published, if the cause is not shown at once and a healthy stream does not have it.
-fn describe_stall(clearance: Clearance) -> Option<&'static str> {
-    match clearance {
-        Clearance::AwaitRebuild => Some("every bucket is built again under a new name"),
-        Clearance::AwaitConfig => Some("the sync config that these nodes had lost is deployed"),
-        Clearance::AwaitCatalog => Some("Postgres's catalog is read; look for a lock on it in pg_locks"),
-        Clearance::AwaitIds => Some("op ids are reserved in Postgres; look for a lock or a missing standby"),
-        Clearance::Publish
-        | Clearance::AwaitCommit
-        | Clearance::AwaitRepair
-        | Clearance::AwaitVisibility(_) => None,
+fn describe_stall(publish_gate: PublishGate) -> Option<&'static str> {
+    match publish_gate {
+        PublishGate::AwaitRebuild => Some("every bucket is built again under a new name"),
+        PublishGate::AwaitConfig => Some("the sync config that these nodes had lost is deployed"),
+        PublishGate::AwaitCatalog => Some("Postgres's catalog is read; look for a lock on it in pg_locks"),
+        PublishGate::AwaitIds => {
+            Some("op ids are reserved in Postgres; look for a lock or a missing standby")
+        }
+        PublishGate::Publish
+        | PublishGate::AwaitCommit
+        | PublishGate::AwaitRepair
+        | PublishGate::AwaitVisibility(_) => None,
     }
 }
 

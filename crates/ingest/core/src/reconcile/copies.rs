@@ -19,7 +19,7 @@ use super::verify::Verification;
 use crate::api::request::Responder;
 use crate::rows::rules::Rules;
 use crate::stop::Stop;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 use crate::{CopyStatus, Refusal};
 
 /// Repairs stop waiting behind a table that takes longer.
@@ -75,7 +75,7 @@ pub(super) struct Backoff {
     /// Whether one of them lost its snapshot to a session that waited for it.
     pub was_outlived: bool,
     /// A need that is more urgent than this does not wait.
-    pub urgency: Option<Urgency>,
+    pub urgency: Option<CopyReason>,
 }
 
 pub(super) struct Wait {
@@ -245,7 +245,7 @@ impl Copies {
         &mut self,
         now: Instant,
         id: TableId,
-        urgency: Option<Urgency>,
+        urgency: Option<CopyReason>,
         stop: &Stop,
     ) -> bool {
         let (failures, was_outlived) =

@@ -10,7 +10,7 @@ use bucketsync_postgres_api::{Field, Tuple};
 use bucketsync_row_index::{Key, TableId};
 use foldhash::HashMap;
 
-use crate::table::Urgency;
+use crate::table::CopyReason;
 
 pub struct IncompleteRow {
     /// Its key columns, as text.
@@ -18,7 +18,7 @@ pub struct IncompleteRow {
     /// The columns that its last change left out.
     pub left_out: Vec<String>,
     /// At `Repair` its record is left as it was, and the table's readers are held.
-    pub urgency: Urgency,
+    pub urgency: CopyReason,
     pub since: SinceSnapshot,
 }
 
@@ -97,11 +97,11 @@ impl Incomplete {
     }
 
     /// The urgency of the table's most urgent incomplete row.
-    pub fn urgency(&self, table: TableId) -> Option<Urgency> {
+    pub fn urgency(&self, table: TableId) -> Option<CopyReason> {
         self.0.get(&table)?.values().map(|row| row.urgency).max()
     }
 
-    pub fn raise(&mut self, table: TableId, urgency: Urgency) {
+    pub fn raise(&mut self, table: TableId, urgency: CopyReason) {
         self.rows_mut(table).for_each(|row| row.urgency = row.urgency.max(urgency));
     }
 

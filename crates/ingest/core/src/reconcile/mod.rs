@@ -10,7 +10,7 @@
 //! The one thing that the stream may lack is a large value that an update left out. Such a row is *incomplete* until
 //! a small reconciliation of its own has fetched it by key.
 //!
-//! Reconciliations live only in memory. What lasts is each table's [`Need`](crate::table::Need), which is cleared when the
+//! Reconciliations live only in memory. What lasts is each table's [`PendingCopy`](crate::table::PendingCopy), which is cleared when the
 //! table is done. A reconciliation that is cut short is simply run again, and finds fewer differences.
 //!
 //! | File | Job |

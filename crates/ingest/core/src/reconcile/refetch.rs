@@ -18,7 +18,7 @@ use crate::index::record::{Kept, RowRecord};
 use crate::rows::layout::{Fields, Layout};
 use crate::rows::outputs::Outputs;
 use crate::stop::Result;
-use crate::table::{Need, Urgency};
+use crate::table::{CopyReason, PendingCopy};
 use crate::writer::Writer;
 
 /// How many incomplete rows one table may have, at about 200 bytes each. Past it, the whole table is copied.
@@ -62,9 +62,9 @@ impl Copies {
                 Some(Kept::Oversized) => Field::Unchanged,
                 None => {
                     urgency = urgency.max(Some(if column.is_read_by_active {
-                        Urgency::Repair
+                        CopyReason::Repair
                     } else {
-                        Urgency::Extend
+                        CopyReason::Extend
                     }));
                     fields.missing.push(hole);
                     Field::Null
@@ -79,7 +79,7 @@ impl Copies {
             && copied.read_before.is_none()
             && !reconciliation.touched.contains(earlier)?
         {
-            urgency = urgency.max(table.need_urgency().filter(|&urgency| urgency > Urgency::Extend));
+            urgency = urgency.max(table.need_urgency().filter(|&urgency| urgency > CopyReason::Extend));
         }
         // Kept values may be older than changes that we missed. Beside new ones, they could pass a filter that the row
         // never did, and tablets are sent even the ops that a repair supersedes.
@@ -107,8 +107,13 @@ impl Copies {
         Ok(!is_in_doubt)
     }
 
-    pub(super) fn record_incomplete(&mut self, writer: &mut Writer, id: TableId, urgency: Option<Urgency>) {
-        let need = urgency.map(|urgency| Need { urgency, reason: REASON.into(), heaps: None });
+    pub(super) fn record_incomplete(
+        &mut self,
+        writer: &mut Writer,
+        id: TableId,
+        urgency: Option<CopyReason>,
+    ) {
+        let need = urgency.map(|urgency| PendingCopy { urgency, reason: REASON.into(), heaps: None });
         if writer.state().tables.get(&id).is_some_and(|table| table.incomplete != need) {
             writer.state_mut().tables.edit(id).incomplete = need;
         }
@@ -118,7 +123,7 @@ impl Copies {
     pub fn give_up_on_rows(&mut self, writer: &mut Writer, id: TableId) {
         self.incomplete.forget(id);
         let table = writer.state().tables.get(&id);
-        if let Some(Need { urgency, reason, .. }) = table.and_then(|table| table.incomplete.clone()) {
+        if let Some(PendingCopy { urgency, reason, .. }) = table.and_then(|table| table.incomplete.clone()) {
             require(writer, id, urgency, &reason);
             self.record_incomplete(writer, id, None);
             self.abandon_reconciliation_with(writer, id);
@@ -204,7 +209,7 @@ impl Copies {
             return Ok(());
         }
         let urgency = self.incomplete.urgency(table);
-        self.outrun_fetches = if urgency == Some(Urgency::Repair) { self.outrun_fetches + 1 } else { 0 };
+        self.outrun_fetches = if urgency == Some(CopyReason::Repair) { self.outrun_fetches + 1 } else { 0 };
         self.withdraw(id, table);
         self.record_incomplete(writer, table, urgency);
         if self.copy_of(table).is_some() || writer.state().tables[&table].need.is_none() {
@@ -254,7 +259,7 @@ impl Copies {
         let bytes = writer.get(key)?;
         let (stored, row) = (RowRecord::decode(&bytes)?, evaluated.row(&outputs, 1));
         if writer.write(&self.rules, &layout.name.name, key, &stored, row)? {
-            self.record_incomplete(writer, layout.table, Some(Urgency::Repair));
+            self.record_incomplete(writer, layout.table, Some(CopyReason::Repair));
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ use super::step::{Readable, ReconciliationId, Start, Step};
 use super::touched::{Notes, Touched};
 use crate::rows::layout::Layout;
 use crate::stop::{Result, Stop};
-use crate::table::{Changeover, Need, Tracked, Urgency};
+use crate::table::{Changeover, CopyReason, PendingCopy, SyncedTable};
 use crate::writer::Writer;
 
 /// How many copies run at once, besides the one that fetches incomplete rows. Each takes at least two connections.
@@ -35,7 +35,7 @@ impl Copies {
             require(
                 writer,
                 id,
-                Urgency::Check,
+                CopyReason::Check,
                 "a new sync config may have room for rows that were left out",
             );
             self.abandon_reconciliation_with(writer, id);
@@ -69,7 +69,7 @@ impl Copies {
 
     fn note_waits(&mut self, writer: &Writer) {
         let waiting = writer.tables_in_need().filter_map(|(id, it)| Some((id, it, it.changeover.as_ref()?)));
-        let wait = |(id, table, changeover): (TableId, &Tracked, &Changeover)| {
+        let wait = |(id, table, changeover): (TableId, &SyncedTable, &Changeover)| {
             let since = self.waits.get(&id).map_or(writer.now.instant, |wait| wait.since);
             let why = (writer.now.instant >= since + LONG_WAIT).then(|| {
                 if !changeover.detaching.is_empty() {
@@ -109,7 +109,7 @@ impl Copies {
             }
         } else if !reconciliation.is_refetch() && reconciliation.advanced_at + SLOW_TABLE <= now {
             let is_repair =
-                |id: &TableId| tables.get(id).is_some_and(|it| it.need_urgency() == Some(Urgency::Repair));
+                |id: &TableId| tables.get(id).is_some_and(|it| it.need_urgency() == Some(CopyReason::Repair));
             let is_reading = matches!(reconciliation.stage, Stage::Reading);
             let leaving =
                 reconciliation.unread().skip(1).filter(|id| is_reading && has_room && is_repair(id));
@@ -123,7 +123,7 @@ impl Copies {
         self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch()).count()
     }
 
-    pub(super) fn may_try(&self, writer: &Writer, id: TableId, table: &Tracked) -> bool {
+    pub(super) fn may_try(&self, writer: &Writer, id: TableId, table: &SyncedTable) -> bool {
         let backoff = self.backoffs.get(&id);
         backoff.is_none_or(|backoff| {
             backoff.not_before <= writer.now.instant || table.urgency() > backoff.urgency
@@ -133,9 +133,9 @@ impl Copies {
     /// The most urgent of the tables whose copy could start now.
     fn tables_to_copy(&self, writer: &Writer, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
         let least = match self.copy_reconciliations() {
-            0 => Urgency::Extend,
+            0 => CopyReason::Extend,
             MAX_RECONCILIATIONS.. => return Vec::new(),
-            _ => Urgency::Repair,
+            _ => CopyReason::Repair,
         };
         let tables = writer.tables_as_urgent_as(least).filter(|&(id, table)| {
             let is_due = table.need_urgency() >= Some(least) && table.changeover.is_none();
@@ -190,7 +190,7 @@ impl Copies {
                     .need
                     .as_ref()
                     .filter(|_| !description.is_key_presumed)
-                    .map_or(RowScope::Whole, Need::extent),
+                    .map_or(RowScope::Whole, PendingCopy::extent),
                 description: Arc::new(description),
             });
             ReconciliationTable {
@@ -280,7 +280,7 @@ impl Copies {
             self.end_reconciliation(id);
         } else {
             for &table in tables {
-                let urgency = writer.state().tables.get(&table).and_then(Tracked::urgency);
+                let urgency = writer.state().tables.get(&table).and_then(SyncedTable::urgency);
                 is_lasting |= self.back_off(writer.now.instant, table, urgency, stop);
                 self.withdraw(id, table);
             }
@@ -325,7 +325,7 @@ impl Copies {
         }
         // If every write does this, copies that follow each other would only load the source.
         if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.xid)) {
-            let urgency = writer.state().tables.get(&id).and_then(Tracked::urgency);
+            let urgency = writer.state().tables.get(&id).and_then(SyncedTable::urgency);
             self.back_off(writer.now.instant, id, urgency, &Error::Transient(reason.into()).into());
         }
         self.outdate_snapshot_of(writer, id);
@@ -343,7 +343,7 @@ impl Copies {
             self.withdraw(id, table);
         }
         // Its incomplete rows may have other keys by now, and the copy that is due covers them.
-        if writer.state().tables.get(&table).is_none_or(Tracked::needs_whole_copy) {
+        if writer.state().tables.get(&table).is_none_or(SyncedTable::needs_whole_copy) {
             self.give_up_on_rows(writer, table);
         }
     }
@@ -358,8 +358,8 @@ pub fn watch_transient_objects(writer: &mut Writer, id: TableId) {
     }
 }
 
-pub(super) fn require(writer: &mut Writer, id: TableId, urgency: Urgency, reason: &str) {
-    let is_news = |table: &Tracked| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
+pub(super) fn require(writer: &mut Writer, id: TableId, urgency: CopyReason, reason: &str) {
+    let is_news = |table: &SyncedTable| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
     if writer.state().tables.get(&id).is_some_and(is_news) {
         writer.state_mut().tables.edit(id).require(urgency, reason);
     }

@@ -15,9 +15,9 @@ use super::verify::SnapshotRow;
 use crate::index::record::RowRecord;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedRow, Rows};
-use crate::state::Clearance;
+use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
@@ -178,7 +178,7 @@ impl Copies {
         };
         if writer.tables_in_need().next().is_some() {
             self.end_reconciliation(id);
-        } else if writer.clearance() != Clearance::Publish {
+        } else if writer.publish_gate() != PublishGate::Publish {
             self.fail_reconciliation(
                 writer,
                 id,
@@ -354,7 +354,7 @@ impl Copies {
 
     /// A table's differences must appear together, so the first holds its readers until the last.
     fn hold_readers_of(&mut self, writer: &mut Writer, id: TableId) {
-        if writer.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(Urgency::Repair)) {
+        if writer.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(CopyReason::Repair)) {
             writer.state_mut().tables.edit(id).escalate();
         }
     }
@@ -395,7 +395,7 @@ impl Copies {
     /// A repair's ops stay hidden until the source can show that they were written. Call it after the last.
     pub(super) fn awaits_trace(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> bool {
         let is_repair =
-            writer.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(Urgency::Repair));
+            writer.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(CopyReason::Repair));
         let done = self.reconciliations.get_mut(&id).and_then(|it| it.tables.get_mut(&table));
         is_repair && !self.trace.covers(writer, &mut done.expect("the table has been read").written_through)
     }
@@ -414,14 +414,14 @@ impl Copies {
             return writer.state_mut().tables.forget(table);
         };
         // Its need may have grown beyond the partitions that were read.
-        let is_of_use = |it: &Tracked| extent == RowScope::Whole || !it.needs_whole_copy();
+        let is_of_use = |it: &SyncedTable| extent == RowScope::Whole || !it.needs_whole_copy();
         if !writer.state().tables.get(&table).is_some_and(is_of_use) {
             return;
         }
         let tracked = writer.state_mut().tables.edit(table);
         let urgency = tracked.need_urgency();
         tracked.copied(&match extent {
-            RowScope::Heaps(heaps) => heaps.into_iter().collect(),
+            RowScope::Parts(heaps) => heaps.into_iter().collect(),
             _ => description.heaps.iter().map(|heap| heap.oid).collect(),
         });
         // The rows that the copy left to the stream are part of it.
@@ -443,7 +443,7 @@ impl Copies {
         };
         if let Some((again, tables)) = verification.finish(writer.state().problems()) {
             for table in tables {
-                require(writer, table, Urgency::Check, "verify found differences");
+                require(writer, table, CopyReason::Check, "verify found differences");
             }
             self.verifications.push_front(again);
         }

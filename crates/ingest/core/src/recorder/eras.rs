@@ -8,8 +8,8 @@ use std::time::Duration;
 use bucketsync_model::{Era, OpId};
 
 use crate::api::request::Responder;
-use crate::identity::{SPARE_IDS, Watermarks, afford};
-use crate::state::Clearance;
+use crate::identity::{Reservations, SPARE_IDS, afford};
+use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
 use crate::writer::Writer;
 use crate::{Refusal, Reply};
@@ -62,12 +62,12 @@ impl Eras {
         }
     }
 
-    /// Returns the watermarks that the source must have next, if any.
-    pub fn tend(&mut self, writer: &mut Writer) -> Result<Option<Watermarks>> {
+    /// Returns the reservations that the source must have next, if any.
+    pub fn tend(&mut self, writer: &mut Writer) -> Result<Option<Reservations>> {
         let (now, state, last_id) = (writer.now.unix_ms(), writer.state(), writer.progress.last_id);
         if !self.requests.is_empty()
             && let Some(table) =
-                state.tables.under_repair().filter(|_| writer.clearance() == Clearance::AwaitRepair)
+                state.tables.under_repair().filter(|_| writer.publish_gate() == PublishGate::AwaitRepair)
         {
             for responder in self.requests.drain(..) {
                 let why = format!("nothing can be published until {} has been copied", table.name);
@@ -83,12 +83,12 @@ impl Eras {
         if is_full || (is_old || follows_loss || paid_ms.is_some()) && last_id.era() < Era::LAST {
             let (start, logged) = (
                 Era(last_id.era().0 + 1).start(),
-                writer.state().identity.recorded.logged_watermarks().clone(),
+                writer.state().identity.recorded.logged_reservations().clone(),
             );
             ensure_ids_are_left(start)?;
             self.opening = Some(EraOpening { start, opened_ms: now, paid_ms });
             let id_ceiling = logged.id_ceiling.max(start.plus(self.reservation).next_block());
-            return Ok(Some(Watermarks { id_ceiling, era_opened_ms: now, ..logged }));
+            return Ok(Some(Reservations { id_ceiling, era_opened_ms: now, ..logged }));
         }
         self.answer(writer);
         Ok(self.reserve_ids(writer))
@@ -117,12 +117,12 @@ impl Eras {
     }
 
     /// Raises the ceiling once half of the last reservation is used. A checkpoint that is above it waits for this.
-    fn reserve_ids(&mut self, writer: &Writer) -> Option<Watermarks> {
+    fn reserve_ids(&mut self, writer: &Writer) -> Option<Reservations> {
         let last_size = self.reservation.max(self.first_reservation / 2);
-        let (next, logged) = (writer.next_id(), writer.state().identity.recorded.logged_watermarks());
+        let (next, logged) = (writer.next_id(), writer.state().identity.recorded.logged_reservations());
         (next.plus(last_size / 2) >= logged.id_ceiling).then(|| {
             self.reservation = MAX_RESERVATION.min(2 * last_size);
-            Watermarks { id_ceiling: next.plus(self.reservation).next_block(), ..logged.clone() }
+            Reservations { id_ceiling: next.plus(self.reservation).next_block(), ..logged.clone() }
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the source's copy of the watermarks ahead of the log's, and carries out what follows from the two.
+//! Keeps the source's copy of the reservations ahead of the log's, and carries out what follows from the two.
 
 mod branches;
 mod eras;
@@ -12,7 +12,7 @@ use self::eras::{Eras, ensure_ids_are_left};
 pub use self::schema::{SchemaRecord, SchemaRecorder};
 use crate::api::request::Responder;
 use crate::identity::{
-    self, ConfigMark, Database, Found, Known, Origin, Settings, Succession, Successor, Watermarks,
+    self, ConfigMark, Database, Found, Known, Origin, RecoveryPlan, Reservations, Settings, Successor,
 };
 use crate::index::overlay::EntryNumber;
 use crate::stop::{Result, Stop};
@@ -35,15 +35,15 @@ pub struct SourceFacts {
     pub has_our_slot: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
-    /// The watermarks in the source's record, which may be of another history than ours.
-    pub watermarks: Option<Watermarks>,
+    /// The reservations in the source's record, which may be of another history than ours.
+    pub reservations: Option<Reservations>,
     pub era_mark: Option<Era>,
 }
 
-/// Asks the driver to replace the source's copy of the watermarks, if that is as `expected`.
-pub struct WatermarkWrite {
-    pub expected: Watermarks,
-    pub marks: Watermarks,
+/// Asks the driver to replace the source's copy of the reservations, if that is as `expected`.
+pub struct ReservationWrite {
+    pub expected: Reservations,
+    pub marks: Reservations,
 }
 
 /// What one term knows about the record, beyond the replicated state.
@@ -63,11 +63,11 @@ pub struct Recorder {
     is_new_term: bool,
     /// The version of the newest config, and whether it was active, when the record last described it.
     recorded_config: Option<(u64, bool)>,
-    /// Watermarks with a new config's mark, and the entry that must be committed before they are written.
-    next_config: Option<(Watermarks, EntryNumber)>,
-    /// Whether a write of the watermarks is under way. Each is based on the last, so there is one at a time.
+    /// Reservations with a new config's mark, and the entry that must be committed before they are written.
+    next_config: Option<(Reservations, EntryNumber)>,
+    /// Whether a write of the reservations is under way. Each is based on the last, so there is one at a time.
     is_writing: bool,
-    unsent: Option<Box<WatermarkWrite>>,
+    unsent: Option<Box<ReservationWrite>>,
     eras: Eras,
     branches: Branches,
 }
@@ -108,7 +108,7 @@ impl Recorder {
         let state = writer.state_mut();
         state.identity.confirmed_incarnation = Some(self.incarnation);
         let lost_before = state.identity.recorded.loss.decide();
-        let needs_bookmarks = state.identity.recorded.logged_watermarks().doubts > 0;
+        let needs_bookmarks = state.identity.recorded.logged_reservations().doubts > 0;
         for replay in state.identity.recorded.lost_stretches.take_proven() {
             tracing::info!(
                 "the lost changes have been read again, so tablets keep the buckets that had none"
@@ -152,11 +152,11 @@ impl Recorder {
     /// Where the server stands in our history, unless it needs an operator's word.
     pub fn judge_source(&mut self, writer: &mut Writer, facts: &SourceFacts) -> Result<Origin> {
         let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
-            (facts, facts.watermarks.as_ref());
+            (facts, facts.reservations.as_ref());
         let (state, database) = (writer.state(), Database::from(server));
         let earlier_address = std::mem::replace(&mut self.address, facts.address.clone());
         self.has_rival_refusals = self.refused.is_some() && earlier_address != self.address;
-        let (logged, address) = (state.identity.recorded.watermarks.as_ref(), self.address.clone());
+        let (logged, address) = (state.identity.recorded.reservations.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.identity.history);
         // Release 0.1 stored only this much.
         let inferred = state.identity.slot.map(|slot| Origin {
@@ -210,15 +210,15 @@ impl Recorder {
         Ok(Origin { database, publication, epoch })
     }
 
-    /// The log must commit what this writes, and then the source the succession's watermarks, before [`Self::succeed`].
-    pub fn plan_succession(
+    /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
+    pub fn plan_recovery(
         &mut self,
         writer: &mut Writer,
         facts: &SourceFacts,
         origin: Origin,
-    ) -> Result<Succession> {
+    ) -> Result<RecoveryPlan> {
         let state = writer.state();
-        let logged = state.identity.recorded.watermarks.as_ref();
+        let logged = state.identity.recorded.reservations.as_ref();
         let leader = Successor {
             history: state.identity.history,
             incarnation: self.incarnation,
@@ -249,18 +249,18 @@ impl Recorder {
             now_ms: writer.now.unix_ms(),
             era_length: self.eras.length(),
         };
-        let succession = leader.succeed(facts.watermarks.as_ref());
-        ensure_ids_are_left(succession.next_id)?;
-        // It goes by what is found first, since the succession's watermarks will be of this history.
-        if let Some(found) = &facts.watermarks
-            && succession.is_founding
-            && found.history != succession.watermarks.history
+        let recovery = leader.succeed(facts.reservations.as_ref());
+        ensure_ids_are_left(recovery.next_id)?;
+        // It goes by what is found first, since the plan's reservations will be of this history.
+        if let Some(found) = &facts.reservations
+            && recovery.is_founding
+            && found.history != recovery.reservations.history
             && found.config != ConfigMark::default()
         {
             writer.state_mut().configs.note_predecessor(found.config.is_active.then_some(found.config.hash));
         }
-        account_for(writer, succession.watermarks.config, succession.required_config);
-        Ok(succession)
+        account_for(writer, recovery.reservations.config, recovery.required_config);
+        Ok(recovery)
     }
 
     /// Moves past all that the log may have lost. Returns why the slot cannot be used, if it cannot, which must go into the
@@ -269,9 +269,9 @@ impl Recorder {
     pub fn succeed(
         &mut self,
         writer: &mut Writer,
-        Succession { watermarks, next_id, eras_paid_ms, doubted_after, is_founding, .. }: Succession,
+        RecoveryPlan { reservations, next_id, eras_paid_ms, doubted_after, is_founding, .. }: RecoveryPlan,
     ) -> Option<&'static str> {
-        let (origin, logged) = (watermarks.origin, writer.state().identity.recorded.watermarks.as_ref());
+        let (origin, logged) = (reservations.origin, writer.state().identity.recorded.reservations.as_ref());
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         let lost = logged.map(|logged| logged.incarnation).zip(writer.progress.trail);
@@ -290,9 +290,9 @@ impl Recorder {
             }
         }
         let state = writer.state_mut();
-        state.configs.files.note_earlier(&watermarks.files);
-        state.identity.era_opened_ms = watermarks.era_opened_ms;
-        state.identity.recorded.log_watermarks(watermarks);
+        state.configs.files.note_earlier(&reservations.files);
+        state.identity.era_opened_ms = reservations.era_opened_ms;
+        state.identity.recorded.log_reservations(reservations);
         let earlier = std::mem::replace(&mut state.identity.recorded.settings, self.settings.clone());
         let has_new_prefix =
             earlier.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);
@@ -330,7 +330,7 @@ impl Recorder {
     }
 
     fn remember_address(&self, writer: &mut Writer) {
-        let started_us = writer.state().identity.recorded.logged_watermarks().server_started_us;
+        let started_us = writer.state().identity.recorded.logged_reservations().server_started_us;
         if writer.state().identity.recorded.addressed_start_us != started_us {
             let recorded = &mut writer.state_mut().identity.recorded;
             (recorded.addresses, recorded.addressed_start_us) = (Vec::new(), started_us);
@@ -344,17 +344,17 @@ impl Recorder {
         }
     }
 
-    /// The source has been rolled back. If its ceiling may have been too, returns the watermarks that it has and those
+    /// The source has been rolled back. If its ceiling may have been too, returns the reservations that it has and those
     /// that it must have before [`Self::note_doubt`].
-    pub fn plan_doubt(&self, writer: &Writer) -> Option<(Watermarks, Watermarks)> {
-        let logged = writer.state().identity.recorded.logged_watermarks();
-        let doubted = Watermarks { doubts: logged.doubts + 1, ..logged.clone() };
+    pub fn plan_doubt(&self, writer: &Writer) -> Option<(Reservations, Reservations)> {
+        let logged = writer.state().identity.recorded.logged_reservations();
+        let doubted = Reservations { doubts: logged.doubts + 1, ..logged.clone() };
         writer.state().identity.recorded.is_unproven.then(|| (logged.clone(), doubted))
     }
 
-    pub fn note_doubt(&mut self, writer: &mut Writer, marks: Watermarks) {
+    pub fn note_doubt(&mut self, writer: &mut Writer, marks: Reservations) {
         let recorded = &mut writer.state_mut().identity.recorded;
-        (recorded.watermarks, recorded.is_unproven) = (Some(marks), false);
+        (recorded.reservations, recorded.is_unproven) = (Some(marks), false);
         self.branches.doubt(writer, OpId::ZERO);
     }
 
@@ -409,12 +409,12 @@ impl Recorder {
         if self.is_writing {
             return Ok(false);
         }
-        let mut marks = writer.state().identity.recorded.logged_watermarks().clone();
+        let mut marks = writer.state().identity.recorded.logged_reservations().clone();
         marks.note_configs(&writer.state().configs);
         marks.config.is_active |= now.1;
-        if marks != *writer.state().identity.recorded.logged_watermarks() {
+        if marks != *writer.state().identity.recorded.logged_reservations() {
             let is_same =
-                |(next, _): &(Watermarks, _)| (next.config, &next.files) == (marks.config, &marks.files);
+                |(next, _): &(Reservations, _)| (next.config, &next.files) == (marks.config, &marks.files);
             let entry =
                 self.next_config.take().filter(is_same).map(|(_, entry)| entry).unwrap_or_else(|| {
                     account_for(writer, marks.config, writer.state().identity.recorded.required_config);
@@ -434,24 +434,24 @@ impl Recorder {
         Ok(true)
     }
 
-    /// Changes the watermarks in the source. The log's follow in [`Self::note_written`].
-    fn write(&mut self, writer: &Writer, marks: Watermarks) {
-        let before = writer.state().identity.recorded.logged_watermarks().clone();
+    /// Changes the reservations in the source. The log's follow in [`Self::note_written`].
+    fn write(&mut self, writer: &Writer, marks: Reservations) {
+        let before = writer.state().identity.recorded.logged_reservations().clone();
         assert!(
             marks.id_ceiling >= before.id_ceiling && marks.config >= before.config,
             "watermarks went back, from {before:?} to {marks:?}"
         );
-        self.unsent = Some(WatermarkWrite { expected: before, marks }.into());
+        self.unsent = Some(ReservationWrite { expected: before, marks }.into());
         self.is_writing = true;
     }
 
     /// The write that [`Self::tend_eras`] or [`Self::record_configs`] has asked for.
-    pub fn take_write(&mut self) -> Option<Box<WatermarkWrite>> {
+    pub fn take_write(&mut self) -> Option<Box<ReservationWrite>> {
         self.unsent.take()
     }
 
-    pub fn note_written(&mut self, writer: &mut Writer, marks: Watermarks) {
-        writer.state_mut().identity.recorded.log_watermarks(marks);
+    pub fn note_written(&mut self, writer: &mut Writer, marks: Reservations) {
+        writer.state_mut().identity.recorded.log_reservations(marks);
         self.is_writing = false;
         self.eras.note_written(writer);
     }

@@ -15,7 +15,7 @@ use crate::index::record::{DefinitionId, Kept};
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::{Output, Outputs};
 use crate::rows::rules::{Binding, Rules, decode_row};
-use crate::table::{NewLabels, Tracked};
+use crate::table::{NewLabels, SyncedTable};
 use crate::writer::NewRow;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
@@ -30,7 +30,7 @@ const MAX_NAME_BYTES: usize = 4 << 20;
 const OP_OVERHEAD_BYTES: usize = 64;
 
 /// Postgres moves values out of line, largest first, once a row passes 2 kB. We guess from the text, with a
-/// margin; [`Tracked::keeps_every_value`] covers a wrong guess.
+/// margin; [`SyncedTable::keeps_every_value`] covers a wrong guess.
 const LARGE_ROW_BYTES: usize = 1500;
 const LARGE_VALUE_BYTES: usize = 64;
 /// A row that keeps as much, or cannot keep all, has its inputs hashed: 8 bytes for each column that is read.
@@ -154,7 +154,7 @@ impl Room {
 
 impl Layout {
     /// For tuples that have the columns of `description`.
-    pub fn new(table: TableId, tracked: &Tracked, description: &Table, rules: &Rules, seed: u64) -> Self {
+    pub fn new(table: TableId, tracked: &SyncedTable, description: &Table, rules: &Rules, seed: u64) -> Self {
         let evolution = &tracked.evolution;
         let bindings = rules.bind(description, evolution, |_| true);
         let lapsed = Some(Arc::from(rules.lapsed_readers(description, &bindings)))

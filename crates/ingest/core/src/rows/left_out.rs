@@ -9,7 +9,7 @@ use bucketsync_row_index::{Key, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
-use crate::table::Tracked;
+use crate::table::SyncedTable;
 use crate::{Problem, ProblemKind};
 
 const ROWS_NAMED: usize = 10;
@@ -74,7 +74,10 @@ impl LeftOut {
     }
 
     /// A table that is no longer tracked has no rows to miss.
-    pub fn problems<'a>(&'a self, tables: &'a BTreeMap<TableId, Tracked>) -> impl Iterator<Item = Problem> {
+    pub fn problems<'a>(
+        &'a self,
+        tables: &'a BTreeMap<TableId, SyncedTable>,
+    ) -> impl Iterator<Item = Problem> {
         let tracked = self.0.iter().filter_map(|(id, rows)| Some((&tables.get(id)?.name, rows)));
         tracked.flat_map(|(table, rows)| {
             let count = rows.count.saturating_sub(rows.named.len() as u64);

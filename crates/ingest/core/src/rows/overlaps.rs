@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::index::record::{DefinitionId, Live};
 use crate::rows::outputs::Output;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 
 /// A definition, and one of its queries.
 type QueryId = (DefinitionId, usize);
@@ -119,7 +119,7 @@ impl Overlaps {
     }
 
     /// How urgently a table has to be copied, if its rows have been kept in the `earlier` orders and not in all of these.
-    pub fn urgency_after(&self, earlier: &Self, names: &[&TableName]) -> Option<Urgency> {
+    pub fn urgency_after(&self, earlier: &Self, names: &[&TableName]) -> Option<CopyReason> {
         let is_kept = |rivals: &[_]| {
             rivals.is_empty()
                 || earlier.orders.iter().any(|order| {
@@ -128,7 +128,7 @@ impl Overlaps {
                 })
         };
         let first = self.orders.iter().find(|order| !is_kept(&order.rivals(names)))?;
-        Some(if first.is_active { Urgency::Repair } else { Urgency::Extend })
+        Some(if first.is_active { CopyReason::Repair } else { CopyReason::Extend })
     }
 
     /// Sorts one row's copies into the order in which to put them, and marks those that are overtaken.

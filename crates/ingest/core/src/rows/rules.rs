@@ -13,7 +13,7 @@ use crate::config::deployed::Configs;
 use crate::index::record::DefinitionId;
 use crate::rows::joins::Joins;
 use crate::rows::overlaps::{Order, Overlaps};
-use crate::table::{Evolution, Tracked, Urgency};
+use crate::table::{CopyReason, Evolution, SyncedTable};
 
 /// Write checkpoints are stored as the outputs of a definition that is always there.
 pub const WRITE_CHECKPOINTS: DefinitionId = 0;
@@ -241,18 +241,18 @@ impl Rules {
     }
 
     /// Whether the pending config cannot become active until this table has been copied.
-    pub fn delays_deploy(&self, table: &Tracked) -> bool {
+    pub fn delays_deploy(&self, table: &SyncedTable) -> bool {
         let is_read = || self.pending.iter().any(|layer| !layer.readers.of(table.names()).is_empty());
         // A partition that has left no longer has the names under which it was read.
         table.urgency().is_some() && (table.description.is_none() || is_read())
     }
 
     /// How urgent it is if what we hold of this table is wrong.
-    pub fn urgency_of_fault(&self, table: &Tracked) -> Urgency {
+    pub fn urgency_of_fault(&self, table: &SyncedTable) -> CopyReason {
         if self.readers(table.names()).any(|reader| reader.is_active) {
-            Urgency::Repair
+            CopyReason::Repair
         } else {
-            Urgency::Check
+            CopyReason::Check
         }
     }
 

@@ -13,7 +13,7 @@ use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::source_tables::source_tables;
 use crate::schema::tables::Tables;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 
 #[derive(Default)]
 pub(super) struct Verdict {
@@ -36,7 +36,7 @@ pub(super) fn review(tables: &mut Tables, rules: &Rules, publication: &Publicati
         for target in
             (&table.evolution.faulty_readers - &faulty).into_iter().filter_map(|id| rules.target(id))
         {
-            let urgency = if target.is_active { Urgency::Repair } else { Urgency::Extend };
+            let urgency = if target.is_active { CopyReason::Repair } else { CopyReason::Extend };
             table.require(urgency, "a query did not fit its columns for a while");
         }
         table.evolution.faulty_readers = faulty;

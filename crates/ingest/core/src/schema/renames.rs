@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::table::{Rename, Tracked, Urgency};
+use crate::table::{CopyReason, Rename, SyncedTable};
 
 /// Every rename that is known, under the name of its table's root.
 pub fn by_table(tables: &Tables, abandoned: &[(TableName, Vec<Rename>)]) -> Vec<(TableName, Vec<Rename>)> {
@@ -47,14 +47,14 @@ pub(super) fn review(
             table.require(rules.urgency_of_fault(table), "a query knows one of its columns by a former name");
             affected.push(id);
         } else if !changed.contains(&id) && table.evolution.renames != own {
-            table.require(Urgency::Extend, "its large values are kept under a former name");
+            table.require(CopyReason::Extend, "its large values are kept under a former name");
             affected.push(id);
         }
     }
     affected
 }
 
-fn forget_unused(table: &mut Tracked, rules: &Rules) {
+fn forget_unused(table: &mut SyncedTable, rules: &Rules) {
     let Some(description) = table.description.as_ref().filter(|_| !table.evolution.renames.is_empty()) else {
         return;
     };
@@ -88,7 +88,11 @@ pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, S
 }
 
 /// One message for each column that tablets get otherwise than the active config says.
-pub(super) fn problems(tables: &Tables, rules: &Rules, is_lacking: impl Fn(&Tracked) -> bool) -> Vec<String> {
+pub(super) fn problems(
+    tables: &Tables,
+    rules: &Rules,
+    is_lacking: impl Fn(&SyncedTable) -> bool,
+) -> Vec<String> {
     let mut messages = Vec::new();
     for table in tables.values().filter(|it| !it.evolution.renames.is_empty() || is_lacking(it)) {
         let Some(description) = &table.description else { continue };

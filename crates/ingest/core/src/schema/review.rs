@@ -21,7 +21,7 @@ use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
 use crate::stop::Result;
-use crate::table::{Changeover, Evolution, NewLabels, OlderWriters, Tracked, Urgency};
+use crate::table::{Changeover, CopyReason, Evolution, NewLabels, OlderWriters, SyncedTable};
 
 const MISSING_TABLES_NAMED: usize = 100;
 
@@ -159,7 +159,7 @@ impl Review<'_> {
         }
         // Earlier releases held a definition for any missing column, and did not keep its rows up.
         for (id, table) in tables.iter_mut().filter(|(_, it)| lacking.get(&it.name) == Some(&true)) {
-            table.require(Urgency::Repair, "its readers were held while it lacked a column");
+            table.require(CopyReason::Repair, "its readers were held while it lacked a column");
             affected.push(id);
         }
         outcome.changed.extend(&affected);
@@ -177,7 +177,7 @@ impl Review<'_> {
     }
 
     /// A writer that is still open will commit above this description, and may have used a label's old name.
-    fn advance(&self, tracked: &mut Tracked) {
+    fn advance(&self, tracked: &mut SyncedTable) {
         let as_of = self.publication.as_of;
         let labels = tracked.evolution.new_labels.clone().filter(|_| tracked.changeover.is_some());
         tracked.evolution.advance(self.position, as_of);
@@ -191,7 +191,7 @@ impl Review<'_> {
     }
 
     /// Returns the partitions whose changes the stream may leave out until it has started again.
-    fn note_changeover(&self, tracked: &mut Tracked, now: &Table) -> Vec<ObjectId> {
+    fn note_changeover(&self, tracked: &mut SyncedTable, now: &Table) -> Vec<ObjectId> {
         let then = tracked.description.as_ref().filter(|then| then.oid == now.oid);
         let rerouted = self.rerouted_heaps(then, now);
         let changeover = match then {
@@ -294,7 +294,7 @@ impl Review<'_> {
         outcome: &mut Outcome,
     ) {
         let is_active = |id: &&DefinitionId| self.rules.target(**id).is_some_and(|target| target.is_active);
-        let is_parked = |table: &Tracked| {
+        let is_parked = |table: &SyncedTable| {
             let mut readers = table.readers.iter().flatten().filter(is_active).peekable();
             !wanted.contains_key(&table.name)
                 && readers.peek().is_some()
@@ -311,7 +311,7 @@ impl Review<'_> {
     }
 
     /// Returns whether a copy that is under way must start again.
-    fn redescribe(&self, state: &mut SchemaState, tracked: &mut Tracked, now: Option<&Table>) -> bool {
+    fn redescribe(&self, state: &mut SchemaState, tracked: &mut SyncedTable, now: Option<&Table>) -> bool {
         let urgency = self.rules.urgency_of_fault(tracked);
         let then = std::mem::replace(&mut tracked.description, now.cloned());
         let judged = match (then, now) {
@@ -332,10 +332,10 @@ impl Review<'_> {
                     state.hold_until(self.publication.as_of, readers);
                 }
                 if extends_pending {
-                    tracked.require(Urgency::Extend, "a column was added");
+                    tracked.require(CopyReason::Extend, "a column was added");
                 }
                 if let Some(reason) = check {
-                    tracked.require(Urgency::Check, reason);
+                    tracked.require(CopyReason::Check, reason);
                 }
                 if !attached.is_empty() {
                     tracked.require_heaps(urgency, "a partition was attached", attached);
@@ -349,7 +349,7 @@ impl Review<'_> {
         }
     }
 
-    fn note_readers(&self, tracked: &mut Tracked) {
+    fn note_readers(&self, tracked: &mut SyncedTable) {
         let mut readers: BTreeSet<_> = self.rules.readers(tracked.names()).map(|reader| reader.id).collect();
         if tracked.urgency().is_some() {
             match &tracked.readers {
@@ -361,10 +361,10 @@ impl Review<'_> {
     }
 
     /// A partition stays empty for as long as the stream does not announce it, unless the stream has had a gap.
-    fn note_empty_partitions(&self, tracked: &mut Tracked) {
+    fn note_empty_partitions(&self, tracked: &mut SyncedTable) {
         let was_empty = std::mem::take(&mut tracked.evolution.empty_partitions);
         let is_empty = |oid: &ObjectId| {
-            let is_still_empty = was_empty.contains(oid) && tracked.urgency() < Some(Urgency::Check);
+            let is_still_empty = was_empty.contains(oid) && tracked.urgency() < Some(CopyReason::Check);
             (is_still_empty || self.publication.empty_heaps.contains(oid)) && !(self.is_announced)(*oid)
         };
         let heaps = tracked.description.iter().flat_map(|table| &table.heaps);
@@ -377,7 +377,7 @@ fn departed_tables(
     tables: &Tables,
     wanted: &BTreeMap<&TableName, &Table>,
 ) -> impl Iterator<Item = (Table, Evolution)> {
-    tables.with_parked().filter_map(|(_, Tracked { description, evolution, .. })| {
+    tables.with_parked().filter_map(|(_, SyncedTable { description, evolution, .. })| {
         let then = description.as_ref()?;
         let is_same = |now: &&Table| now.oid == then.oid && !evolution.may_be_renumbered(then, now);
         (!wanted.get(&then.name).is_some_and(is_same)).then(|| (then.clone(), evolution.clone()))

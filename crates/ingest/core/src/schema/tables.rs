@@ -12,17 +12,17 @@ use serde::{Deserialize, Serialize};
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 
 /// The replicated state of all source tables. It derefs to those that are followed. A table's id is never used again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
     /// Stored one by one, since there may be thousands. The first release stored them here.
     #[serde(rename = "tables", default, skip_serializing)]
-    followed: BTreeMap<TableId, Tracked>,
+    followed: BTreeMap<TableId, SyncedTable>,
     /// Tables that have left the publication, and whose rows are kept while all their readers are held.
     #[serde(default)]
-    parked: BTreeMap<TableId, Tracked>,
+    parked: BTreeMap<TableId, SyncedTable>,
     last_table: TableId,
     /// Tables whose records may still name definitions that are gone.
     untidy: BTreeSet<TableId>,
@@ -48,7 +48,7 @@ fn columns_with_stand_ins(table: &Table) -> Vec<usize> {
 }
 
 impl Deref for Tables {
-    type Target = BTreeMap<TableId, Tracked>;
+    type Target = BTreeMap<TableId, SyncedTable>;
 
     fn deref(&self) -> &Self::Target {
         &self.followed
@@ -62,7 +62,11 @@ impl Tables {
     }
 
     /// Adds the tables that were stored one by one.
-    pub fn restore(&mut self, followed: BTreeMap<TableId, Tracked>, parked: BTreeMap<TableId, Tracked>) {
+    pub fn restore(
+        &mut self,
+        followed: BTreeMap<TableId, SyncedTable>,
+        parked: BTreeMap<TableId, SyncedTable>,
+    ) {
         self.followed.extend(followed);
         self.parked.extend(parked);
     }
@@ -74,24 +78,24 @@ impl Tables {
 
     /// # Panics
     /// If the table is not followed.
-    pub fn edit(&mut self, id: TableId) -> &mut Tracked {
+    pub fn edit(&mut self, id: TableId) -> &mut SyncedTable {
         self.followed.get_mut(&id).expect("only a table that is followed is edited")
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Tracked)> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (TableId, &mut SyncedTable)> {
         self.followed.iter_mut().map(|(&id, table)| (id, table))
     }
 
-    pub fn parked(&self) -> impl Iterator<Item = &Tracked> {
+    pub fn parked(&self) -> impl Iterator<Item = &SyncedTable> {
         self.parked.values()
     }
 
     /// The followed tables, and then the parked ones.
-    pub fn with_parked(&self) -> impl Iterator<Item = (TableId, &Tracked)> {
+    pub fn with_parked(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> {
         self.followed.iter().chain(&self.parked).map(|(&id, table)| (id, table))
     }
 
-    pub fn with_parked_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Tracked)> {
+    pub fn with_parked_mut(&mut self) -> impl Iterator<Item = (TableId, &mut SyncedTable)> {
         self.followed.iter_mut().chain(&mut self.parked).map(|(&id, table)| (id, table))
     }
 
@@ -108,11 +112,11 @@ impl Tables {
     /// then held until the stream has passed the time in which it had rows.
     pub fn track(&mut self, name: TableName, description: Option<Table>, rules: &Rules) -> Result<TableId> {
         let id = self.last_table.next().ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
-        let mut table = Tracked::new(name, description);
+        let mut table = SyncedTable::new(name, description);
         table.readers = Some(rules.readers(table.names()).map(|reader| reader.id).collect());
         match rules.urgency_of_fault(&table) {
-            Urgency::Repair => table.require(Urgency::Repair, "it is new to the publication"),
-            _ => table.require(Urgency::Extend, "a new sync config reads it"),
+            CopyReason::Repair => table.require(CopyReason::Repair, "it is new to the publication"),
+            _ => table.require(CopyReason::Extend, "a new sync config reads it"),
         }
         self.last_table = id;
         assert!(self.followed.insert(id, table).is_none(), "table number {id:?} was used twice");
@@ -132,7 +136,7 @@ impl Tables {
     }
 
     /// Has each of the `chosen` tables copied whole.
-    pub fn require(&mut self, urgency: Urgency, reason: &str, chosen: impl Fn(&Tracked) -> bool) {
+    pub fn require(&mut self, urgency: CopyReason, reason: &str, chosen: impl Fn(&SyncedTable) -> bool) {
         self.followed
             .values_mut()
             .filter(|table| chosen(table))
@@ -140,15 +144,15 @@ impl Tables {
     }
 
     /// Sets the `chosen` tables aside with their rows as they are, and returns their ids.
-    pub fn park(&mut self, chosen: impl Fn(&Tracked) -> bool) -> Vec<TableId> {
+    pub fn park(&mut self, chosen: impl Fn(&SyncedTable) -> bool) -> Vec<TableId> {
         move_tables(&mut self.followed, &mut self.parked, chosen)
     }
 
     /// Follows the `chosen` ones of the parked tables again, and returns their ids. Each has missed changes, and is repaired.
-    pub fn unpark(&mut self, chosen: impl Fn(&Tracked) -> bool) -> Vec<TableId> {
+    pub fn unpark(&mut self, chosen: impl Fn(&SyncedTable) -> bool) -> Vec<TableId> {
         let ids = move_tables(&mut self.parked, &mut self.followed, chosen);
         ids.iter().for_each(|&id| {
-            self.edit(id).require(Urgency::Repair, "it was out of the publication for a while")
+            self.edit(id).require(CopyReason::Repair, "it was out of the publication for a while")
         });
         ids
     }
@@ -162,7 +166,7 @@ impl Tables {
         self.followed.retain(|&id, table| {
             // One that may be wrong can have rows in buckets that its present names do not explain.
             let is_read =
-                rules.readers(table.names()).next().is_some() || table.urgency() >= Some(Urgency::Check);
+                rules.readers(table.names()).next().is_some() || table.urgency() >= Some(CopyReason::Check);
             if !is_read || earlier.readers(table.names()).any(|reader| rules.target(reader.id).is_none()) {
                 self.untidy.insert(id);
             }
@@ -184,7 +188,7 @@ impl Tables {
     /// different forms, one that a definition reads under several names, and one with a condition on a fraction or a time.
     pub fn check_earlier_filing(&mut self, rules: &Rules) {
         self.is_filed_anew = true;
-        self.require(Urgency::Check, "an earlier release may have filed its rows otherwise", |table| {
+        self.require(CopyReason::Check, "an earlier release may have filed its rows otherwise", |table| {
             let names = Vec::from_iter(table.names());
             let is_named = |it: &&TablePattern| names.iter().any(|name| it.matches(&name.schema, &name.name));
             let tests_a_stand_in = |description: &Table| {
@@ -207,7 +211,7 @@ impl Tables {
     /// Has each table checked in which NaN or a far time may have been filed as an infinity, or not at all.
     pub fn check_stand_ins(&mut self, rules: &Rules) {
         self.has_exact_keys = true;
-        self.require(Urgency::Check, "an earlier release may have filed its rows otherwise", |table| {
+        self.require(CopyReason::Check, "an earlier release may have filed its rows otherwise", |table| {
             table.description.as_ref().is_some_and(|description| {
                 let columns = columns_with_stand_ins(description);
                 rules
@@ -256,15 +260,15 @@ impl Tables {
     }
 
     /// The first table whose readers are held until it has been copied.
-    pub fn under_repair(&self) -> Option<&Tracked> {
-        self.followed.values().find(|table| table.urgency() == Some(Urgency::Repair))
+    pub fn under_repair(&self) -> Option<&SyncedTable> {
+        self.followed.values().find(|table| table.urgency() == Some(CopyReason::Repair))
     }
 }
 
 fn move_tables(
-    from: &mut BTreeMap<TableId, Tracked>,
-    to: &mut BTreeMap<TableId, Tracked>,
-    chosen: impl Fn(&Tracked) -> bool,
+    from: &mut BTreeMap<TableId, SyncedTable>,
+    to: &mut BTreeMap<TableId, SyncedTable>,
+    chosen: impl Fn(&SyncedTable) -> bool,
 ) -> Vec<TableId> {
     let moved: BTreeMap<_, _> = from.extract_if(.., |_, table| chosen(table)).collect();
     let ids = moved.keys().copied().collect();

@@ -11,7 +11,7 @@ use bucketsync_row_index::TableId;
 use super::State;
 use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
-use crate::table::Urgency;
+use crate::table::CopyReason;
 use crate::{Problem, ProblemKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +81,7 @@ impl State {
             hold(Hold::Unresolved { why: why.to_owned() }, &mut [&id].into_iter());
         }
         for (&id, table) in self.tables.iter() {
-            let Some(need) = table.most_urgent().filter(|need| need.urgency == Urgency::Repair) else {
+            let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
                 continue;
             };
             let why = format!("{} is being copied, because {}", table.name, need.reason);

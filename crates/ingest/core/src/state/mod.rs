@@ -6,13 +6,13 @@
 //! | File | Says |
 //! | --- | --- |
 //! | `hold` | Which definitions are held, and why |
-//! | `clearance` | Whether a checkpoint may be published |
+//! | `publish_gate` | Whether a checkpoint may be published |
 //! | `leftovers` | Whether an erasure has to wait |
 //! | `storage`, `table_storage` | How the state is kept |
 
-mod clearance;
 mod hold;
 mod leftovers;
+mod publish_gate;
 mod storage;
 mod table_storage;
 
@@ -21,8 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_model::Holds;
 use serde::{Deserialize, Serialize};
 
-pub use self::clearance::Clearance;
 pub use self::hold::{Held, Hold};
+pub use self::publish_gate::PublishGate;
 pub use self::storage::{StateWriter, is_torn_down};
 pub use self::table_storage::ExtraEntries;
 use crate::Problem;

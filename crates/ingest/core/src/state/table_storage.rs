@@ -12,7 +12,7 @@ use bucketsync_row_index::{Changes, Key, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::index::json::{decode, encode};
-use crate::table::Tracked;
+use crate::table::SyncedTable;
 use crate::{IndexError, RowIndex};
 
 /// A table's id, which has 24 bits and is never 0, with these flags above it.
@@ -40,7 +40,7 @@ pub struct ExtraEntries {
 
 #[derive(Default)]
 pub struct StoredTables {
-    tables: BTreeMap<Slot, Tracked>,
+    tables: BTreeMap<Slot, SyncedTable>,
     /// What the last leader left staged, by the slot that it is for.
     staged: Vec<(Slot, Value)>,
     phase: Option<Phase>,
@@ -70,7 +70,7 @@ impl StoredTables {
     }
 
     /// The followed tables, and the parked ones.
-    pub fn into_tables(mut self) -> [BTreeMap<TableId, Tracked>; 2] {
+    pub fn into_tables(mut self) -> [BTreeMap<TableId, SyncedTable>; 2] {
         let parked = self.tables.split_off(&PARKED);
         [self.tables, parked]
             .map(|it| it.into_iter().map(|(slot, it)| (TableId(slot & !PARKED), it)).collect())
@@ -84,7 +84,7 @@ impl StoredTables {
     /// Stores exactly these tables, each with whether it is parked. They go into `changes` unless they pass `most_bytes`.
     pub fn write<'a>(
         &mut self,
-        tables: impl Iterator<Item = (TableId, &'a Tracked, bool)>,
+        tables: impl Iterator<Item = (TableId, &'a SyncedTable, bool)>,
         changes: &mut Changes,
         most_bytes: usize,
     ) -> ExtraEntries {
@@ -166,10 +166,10 @@ mod tests {
     const MOST_BYTES: usize = 2000;
 
     /// Forty tables, of which every third is parked. Versions share some slots and differ in others.
-    fn version(number: u32) -> Vec<(TableId, Tracked, bool)> {
+    fn version(number: u32) -> Vec<(TableId, SyncedTable, bool)> {
         let table = |id| {
             let name = TableName { schema: format!("version{number}"), name: format!("table{id}") };
-            (TableId(id), Tracked::new(name, None), id % 3 == number % 3)
+            (TableId(id), SyncedTable::new(name, None), id % 3 == number % 3)
         };
         (number * 5..number * 5 + 40).map(table).collect()
     }

@@ -14,14 +14,14 @@ use crate::index::record::DefinitionId;
 
 /// A source table that a config reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tracked {
+pub struct SyncedTable {
     pub name: TableName,
     /// The table as last seen in the catalog. It is `None` if the table has left, and its rows have yet to be removed.
     pub description: Option<Table>,
-    pub need: Option<Need>,
+    pub need: Option<PendingCopy>,
     /// Set while some of its rows lack a value. Only the leader that met them knows which, so another copies it whole.
     #[serde(default)]
-    pub incomplete: Option<Need>,
+    pub incomplete: Option<PendingCopy>,
     /// Set once Postgres has left out a value that we had thought too small to keep.
     pub keeps_every_value: bool,
     /// The definitions that read it or, while it has a need, may still hold rows of it. `None`, in a state that an
@@ -49,8 +49,8 @@ pub enum PresumedKey {
 
 /// Why a table has to be compared with a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Need {
-    pub urgency: Urgency,
+pub struct PendingCopy {
+    pub urgency: CopyReason,
     pub reason: String,
     /// If set, it is enough to add the rows of these partitions.
     #[serde(default)]
@@ -58,7 +58,7 @@ pub struct Need {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Urgency {
+pub enum CopyReason {
     /// What we hold is right, but a deploy has added definitions.
     Extend,
     /// What we hold may be wrong. The first difference in a bucket that is being served makes it `Repair`.
@@ -67,13 +67,13 @@ pub enum Urgency {
     Repair,
 }
 
-impl Need {
+impl PendingCopy {
     pub fn extent(&self) -> RowScope {
-        self.heaps.as_ref().map_or(RowScope::Whole, |heaps| RowScope::Heaps(heaps.iter().copied().collect()))
+        self.heaps.as_ref().map_or(RowScope::Whole, |heaps| RowScope::Parts(heaps.iter().copied().collect()))
     }
 }
 
-impl Tracked {
+impl SyncedTable {
     pub fn new(name: TableName, description: Option<Table>) -> Self {
         Self {
             name,
@@ -89,16 +89,16 @@ impl Tracked {
     }
 
     /// The more urgent of its need and its incomplete rows.
-    pub fn most_urgent(&self) -> Option<&Need> {
+    pub fn most_urgent(&self) -> Option<&PendingCopy> {
         self.incomplete.iter().chain(&self.need).max_by_key(|need| need.urgency)
     }
 
-    pub fn urgency(&self) -> Option<Urgency> {
+    pub fn urgency(&self) -> Option<CopyReason> {
         self.most_urgent().map(|need| need.urgency)
     }
 
     /// How urgently the table needs a copy, not counting its incomplete rows.
-    pub fn need_urgency(&self) -> Option<Urgency> {
+    pub fn need_urgency(&self) -> Option<CopyReason> {
         self.need.as_ref().map(|need| need.urgency)
     }
 
@@ -122,21 +122,21 @@ impl Tracked {
         let Some(need) = self.need.take() else { return };
         let all = || self.description.iter().flat_map(|table| &table.heaps).map(|heap| heap.oid).collect();
         let left = &need.heaps.clone().unwrap_or_else(all) - read;
-        self.need = (!left.is_empty()).then_some(Need { heaps: Some(left), ..need });
+        self.need = (!left.is_empty()).then_some(PendingCopy { heaps: Some(left), ..need });
     }
 
     /// Records a need for a whole copy. It is no less urgent than any that it replaces.
-    pub fn require(&mut self, urgency: Urgency, reason: &str) {
+    pub fn require(&mut self, urgency: CopyReason, reason: &str) {
         if self.need_urgency() < Some(urgency) {
             tracing::info!(table = %self.name, ?urgency, reason, "a table has to be copied");
-            self.need = Some(Need { urgency, reason: reason.to_owned(), heaps: None });
+            self.need = Some(PendingCopy { urgency, reason: reason.to_owned(), heaps: None });
         } else if let Some(need) = &mut self.need {
             need.heaps = None;
         }
     }
 
     /// Records that the rows of these partitions have to be added.
-    pub fn require_heaps(&mut self, urgency: Urgency, reason: &str, added: Vec<ObjectId>) {
+    pub fn require_heaps(&mut self, urgency: CopyReason, reason: &str, added: Vec<ObjectId>) {
         let earlier = self.need.as_ref().map_or(Some(BTreeSet::new()), |need| need.heaps.clone());
         self.require(urgency, reason);
         if let Some(need) = &mut self.need {
@@ -147,8 +147,8 @@ impl Tracked {
     /// The copy has changed a bucket that is being served, which was therefore wrong.
     pub fn escalate(&mut self) {
         let heaps = self.need.take().and_then(|need| need.heaps);
-        self.need = Some(Need {
-            urgency: Urgency::Repair,
+        self.need = Some(PendingCopy {
+            urgency: CopyReason::Repair,
             reason: "its rows differ from the source's".into(),
             heaps,
         });

@@ -1,7 +1,7 @@
 //! Numbers ops, and cuts them into log entries.
 //!
 //! An entry holds ops together with the index changes, progress and state that go with them, so the log may end
-//! at any entry and a new leader can carry on. An entry publishes only with [`Clearance::Publish`], and it then says
+//! at any entry and a new leader can carry on. An entry publishes only with [`PublishGate::Publish`], and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
 
 mod backlog;
@@ -29,12 +29,12 @@ use crate::identity::{SPARE_IDS, TrailMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
 use crate::index::progress::Progress;
-use crate::rows::census::Watch;
+use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
-use crate::state::{Clearance, ExtraEntries, Held, State, StateWriter};
+use crate::state::{ExtraEntries, Held, PublishGate, State, StateWriter};
 use crate::stop::Result;
-use crate::table::{Tracked, Urgency};
+use crate::table::{CopyReason, SyncedTable};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
@@ -86,8 +86,8 @@ pub struct Writer {
 /// Worked out once for each change of the state.
 struct Summary {
     held: Held,
-    holds: Result<Holds, Clearance>,
-    tables_in_need: Vec<(TableId, Urgency)>,
+    holds: Result<Holds, PublishGate>,
+    tables_in_need: Vec<(TableId, CopyReason)>,
     incomplete_tables: Vec<TableId>,
 }
 
@@ -147,14 +147,14 @@ impl Writer {
     }
 
     /// Whether the open entry may publish, and if not why.
-    pub fn clearance(&self) -> Clearance {
+    pub fn publish_gate(&self) -> PublishGate {
         match self.summary().holds {
-            Err(clearance) => clearance,
-            Ok(_) if !self.is_reviewed => Clearance::AwaitCatalog,
-            Ok(_) if self.progress.transaction.is_some() => Clearance::AwaitCommit,
-            Ok(_) if self.backlog.delays_checkpoint(self.progress.clock) => Clearance::AwaitCommit,
-            Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => Clearance::AwaitIds,
-            Ok(_) => Clearance::Publish,
+            Err(publish_gate) => publish_gate,
+            Ok(_) if !self.is_reviewed => PublishGate::AwaitCatalog,
+            Ok(_) if self.progress.transaction.is_some() => PublishGate::AwaitCommit,
+            Ok(_) if self.backlog.delays_checkpoint(self.progress.clock) => PublishGate::AwaitCommit,
+            Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
+            Ok(_) => PublishGate::Publish,
         }
     }
 
@@ -163,11 +163,14 @@ impl Writer {
     }
 
     /// Those that have to be copied, or have incomplete rows.
-    pub fn tables_in_need(&self) -> impl Iterator<Item = (TableId, &Tracked)> + Clone {
-        self.tables_as_urgent_as(Urgency::Extend)
+    pub fn tables_in_need(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
+        self.tables_as_urgent_as(CopyReason::Extend)
     }
 
-    pub fn tables_as_urgent_as(&self, least: Urgency) -> impl Iterator<Item = (TableId, &Tracked)> + Clone {
+    pub fn tables_as_urgent_as(
+        &self,
+        least: CopyReason,
+    ) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
         let tables = self.summary().tables_in_need.iter().filter(move |(_, urgency)| *urgency >= least);
         tables.map(|(id, _)| (*id, &self.state.tables[id]))
     }
@@ -337,7 +340,7 @@ impl Writer {
     fn due(&self) -> Option<Instant> {
         let wants_checkpoint =
             self.progress.unpublished || !self.awaiting_checkpoint.is_empty() || self.new_holds().is_some();
-        let is_pressing = wants_checkpoint && self.clearance() == Clearance::Publish;
+        let is_pressing = wants_checkpoint && self.publish_gate() == PublishGate::Publish;
         if is_pressing || !self.awaiting_commit.is_empty() || self.state_changed {
             let intervals = if self.batch.size() >= BUSY_ENTRY_BYTES { BUSY_INTERVALS } else { 1 };
             return Some(self.sealed_at + self.checkpoint_interval * intervals);
@@ -371,7 +374,7 @@ impl Writer {
     }
 
     fn send(&mut self) {
-        let is_cleared = self.clearance() == Clearance::Publish;
+        let is_cleared = self.publish_gate() == PublishGate::Publish;
         if let Some(holds) = self.new_holds().filter(|_| is_cleared).cloned() {
             self.state_mut().holds = holds.clone();
             self.event(Event::Hold(holds));

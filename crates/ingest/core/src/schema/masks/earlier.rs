@@ -17,7 +17,7 @@ use crate::identity::Database;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MaskedColumn {
-    /// The [root](crate::table::Tracked::root) of the tables that had the column.
+    /// The [root](crate::table::SyncedTable::root) of the tables that had the column.
     root: TableName,
     masked_as: String,
     /// Its last known name.

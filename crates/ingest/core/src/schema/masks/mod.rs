@@ -28,7 +28,7 @@ use self::pin::{DatabaseId, identify};
 use crate::identity::Database;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::table::{Evolution, Tracked, Urgency};
+use crate::table::{CopyReason, Evolution, SyncedTable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -78,7 +78,7 @@ impl Masks {
             let mut pin = Pin::new(id, read.iter().flat_map(|(it, _)| names(it)).collect(), hidden);
             let numbered = read.iter().filter(|(_, it)| it.lineage.is_none()).map(|it| it.0).collect_vec();
             pin.review(&numbered, identify(database), |_| true);
-            for (_, Tracked { description, evolution, .. }) in tables.with_parked_mut() {
+            for (_, SyncedTable { description, evolution, .. }) in tables.with_parked_mut() {
                 let read = description.iter().filter(|it| reads(mask, it));
                 evolution.star_limits.extend(read.map(|it| pin.limit(it)));
             }
@@ -111,7 +111,7 @@ impl Masks {
             let both = before.zip(rules.bind_each(table, &tracked.evolution));
             let changed = both.filter(|(then, now)| then.1.hidden_columns() != now.1.hidden_columns());
             if let Some(is_served) = changed.map(|((target, _), _)| target.is_active).max() {
-                let urgency = if is_served { Urgency::Repair } else { Urgency::Extend };
+                let urgency = if is_served { CopyReason::Repair } else { CopyReason::Extend };
                 tracked.require(urgency, "`*` gives other columns beside a mask");
                 affected.push(id);
             }
@@ -215,7 +215,7 @@ fn names(table: &Table) -> impl Iterator<Item = String> {
     table.columns.iter().map(|it| it.name.clone())
 }
 
-fn described(table: &Tracked) -> Option<(&Table, &Evolution)> {
+fn described(table: &SyncedTable) -> Option<(&Table, &Evolution)> {
     Some((table.description.as_ref()?, &table.evolution))
 }
 

@@ -26,8 +26,8 @@ pub struct SourceColumn {
     pub is_nullable: bool,
 }
 
-/// Postgres's types, as far as they compare differently.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A source's types, as far as they compare differently.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum ColumnType {
     Boolean,
     Integer,

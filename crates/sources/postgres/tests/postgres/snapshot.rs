@@ -109,7 +109,7 @@ async fn partitions_are_read_through_a_grant_on_their_root() {
         db.options.user = "sync".into();
         let (table, snapshot) = (db.table(if via_root { "p" } else { "p2" }).await, db.snapshot(1).await);
         assert_eq!(copy(&snapshot, &table).await, ["1", "11"][usize::from(!via_root)..]);
-        let second = RowScope::Heaps(vec![db.sql("SELECT 'p2'::regclass::oid").parse().unwrap()]);
+        let second = RowScope::Parts(vec![db.sql("SELECT 'p2'::regclass::oid").parse().unwrap()]);
         assert_eq!(
             snapshot.read(&table, &second).await.unwrap().iter().map(show).collect::<Vec<_>>(),
             ["11"]

@@ -1,6 +1,6 @@
-//! A row as Postgres sent it, by copy or by stream.
+//! A row, by copy or by stream, as the text of each field.
 //!
-//! A [`Tuple`] is a slice of the receive buffer. Its fields are found and checked only when they are read, so that
+//! The two layouts are those of Postgres's protocol, so that a [`Tuple`] can be a slice of the receive buffer. Its fields are found and checked only when they are read, so that
 //! work falls to whichever thread evaluates the row and not to the one that reads the socket.
 
 use bytes::{Buf, BufMut, Bytes};
@@ -11,11 +11,11 @@ use crate::{Error, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Field<'a> {
     Null,
-    /// A large value that an update did not touch, and that Postgres therefore left out. Never in a copy.
+    /// A large value that an update did not touch, and that the source therefore left out. Never in a copy.
     Unchanged,
-    /// The text that Postgres prints for the value. [`Type::decode`](crate::Type::decode) gives it meaning.
+    /// A [`RowDecoder`](crate::RowDecoder) gives it meaning.
     Text(&'a str),
-    /// A value that is not valid UTF-8, or that Postgres cannot print.
+    /// A value that is not valid UTF-8, or that the source cannot print.
     Unprintable,
 }
 
@@ -54,6 +54,17 @@ impl Tuple {
             }
         }
         bytes[..2].copy_from_slice(&count.to_be_bytes());
+        Self::streamed(bytes.into())
+    }
+
+    /// A row of a table [of documents](crate::Table::has_documents), whose two columns are the key and the document.
+    pub fn with_document(key: &str, document: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(key.len() + document.len() + 8);
+        bytes.put_slice(b"\0\x02t");
+        bytes.put_u32(key.len() as u32);
+        bytes.put_slice(key.as_bytes());
+        bytes.put_u8(b'n');
+        bytes.put_slice(document);
         Self::streamed(bytes.into())
     }
 
@@ -109,6 +120,13 @@ pub struct Fields<'a> {
     text: &'a str,
     left: u16,
     layout: Layout,
+}
+
+impl<'a> Fields<'a> {
+    /// What follows the last field, once that has been read.
+    pub fn document(&self) -> &'a [u8] {
+        self.rest
+    }
 }
 
 impl<'a> Iterator for Fields<'a> {

@@ -1,7 +1,7 @@
 //! Compares the rows that the two definitions of a [`Takeover`] have in the row index.
 //!
 //! The stream goes on meanwhile, so the counts are rough. They only choose between two ways that are both right. Which
-//! tables differ at all is exact: the [`Census`] sees each record that was written before it began, and the [`Watch`]
+//! tables differ at all is exact: the [`DefinitionDiff`] sees each record that was written before it began, and the [`Watch`]
 //! each that is written since.
 
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ pub fn keeps_enough(kept: u64, lost: u64) -> bool {
     kept > 0 && kept * MAX_LOST_PER_KEPT >= lost
 }
 
-pub struct Census {
+pub struct DefinitionDiff {
     pub rules: Arc<Rules>,
     pub questions: Vec<Question>,
 }
@@ -71,7 +71,7 @@ impl Watch {
     }
 }
 
-impl Census {
+impl DefinitionDiff {
     /// Reads the row index and answers the questions. It blocks, so it must not run on the ordered stage.
     pub fn take(self, index: &RowIndex) -> Result<Count> {
         let mut approved = Vec::new();

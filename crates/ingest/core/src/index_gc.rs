@@ -60,11 +60,11 @@ impl Scan {
 }
 
 #[derive(Default)]
-pub struct Tidy {
+pub struct IndexGc {
     scanning: Option<TableId>,
 }
 
-impl Tidy {
+impl IndexGc {
     /// Returns the next scan to start, once the last has ended and the row index has all that was written.
     pub fn tend(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Option<Scan> {
         if writer.is_reviewed && writer.state().tables.may_have_stray_values() {

@@ -12,7 +12,7 @@ use super::hold::{Held, Hold};
 
 /// May the open entry publish, and if not why?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Clearance {
+pub enum PublishGate {
     /// What has been written, held definitions apart, is a prefix of the source's commits.
     Publish,
     /// The log has a transaction that the source has not made visible, so its DDL is still unknown.
@@ -33,18 +33,18 @@ pub enum Clearance {
 
 impl State {
     /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
-    pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, Clearance> {
+    pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
         if let Some(&xid) = self.schema.unseen().first() {
-            return Err(Clearance::AwaitVisibility(xid));
+            return Err(PublishGate::AwaitVisibility(xid));
         }
         let repairs = held.iter().filter(|(hold, _)| matches!(hold, Hold::Repair { .. }));
         let repaired: BTreeSet<_> = repairs.flat_map(|(_, definitions)| definitions).collect();
         if !repaired.is_empty() && repaired.len() == self.configs.active_definitions().len() {
-            return Err(Clearance::AwaitRepair);
+            return Err(PublishGate::AwaitRepair);
         } else if self.configs.is_abandoned() {
-            return Err(Clearance::AwaitRebuild);
+            return Err(PublishGate::AwaitRebuild);
         } else if self.identity.recorded.awaits_config() {
-            return Err(Clearance::AwaitConfig);
+            return Err(PublishGate::AwaitConfig);
         }
         Ok(Holds(held.values().flatten().map(|id| self.configs.definitions[id].clone()).collect()))
     }

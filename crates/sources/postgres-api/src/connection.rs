@@ -1,16 +1,14 @@
 //! Reaching the source, and all that is asked of it outside the stream and copies.
 
-use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use crate::{
-    CatalogScope, CatalogVersion, Copier, Error, ObjectId, Position, Publication, Result, Subscription,
-    TableName, Wanted,
+    CatalogScope, CatalogVersion, Claim, Copier, Finding, ObjectId, Position, Publication, Record, Result,
+    Subscription, Wanted,
 };
 
 /// One database, with the publication that is read from it.
@@ -56,7 +54,7 @@ pub trait Connection: Send + Sync + 'static {
     /// The holder must make a call twice a second.
     async fn claim(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<Claim>;
 
-    /// This call and the next fail as [busy](Error::Busy) while the record is locked, and hold up no other call.
+    /// This call and the next fail as [busy](crate::Error::Busy) while the record is locked, and hold up no other call.
     async fn record(&self) -> Result<Record>;
 
     /// Durably sets one field, or removes it for a null, unless the record has changed since `read`. Returns whether it did.
@@ -109,39 +107,6 @@ pub trait Connection: Send + Sync + 'static {
     async fn copier(&self) -> Result<Box<dyn Copier>>;
 }
 
-/// One revision of a small JSON object in the source, which outlives the nodes' disks. Revision 0 is the absence of one.
-#[derive(Clone, Debug, Default)]
-pub struct Record {
-    pub revision: u64,
-    pub fields: Map<String, Value>,
-}
-
-const UNREADABLE: &str = "bucketsync's record in this database cannot be read";
-
-impl Record {
-    pub fn get<T: DeserializeOwned>(&self, field: &str) -> Result<Option<T>> {
-        self.fields.get(field).map(|value| T::deserialize(value).map_err(Self::unreadable)).transpose()
-    }
-
-    pub fn unreadable(why: impl fmt::Display) -> Error {
-        Error::Lasting(format!("{UNREADABLE} ({why}); `bucketsync teardown --config` removes it"))
-    }
-
-    pub fn is_unreadable(error: &Error) -> bool {
-        matches!(error, Error::Lasting(why) if why.starts_with(UNREADABLE))
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Claim {
-    /// Until this connection closes, or a successor ends it.
-    Held,
-    /// A later connection of this incarnation has it, or an earlier one has not let go.
-    Busy,
-    /// A live connection of another incarnation has it. This describes it.
-    Taken(String),
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotStatus {
     /// Postgres has invalidated it, or it belongs to another database.
@@ -154,25 +119,4 @@ pub struct SlotStatus {
     /// How much more WAL may be written before it is lost, if there is a limit.
     pub safe_wal_bytes: Option<i64>,
     pub holder_pid: Option<i32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Finding {
-    pub severity: Severity,
-    pub table: Option<TableName>,
-    pub problem: String,
-    pub fix: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub enum Severity {
-    Warning,
-    /// Syncing would fail, or would silently miss changes.
-    Error,
-}
-
-impl fmt::Display for Finding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}. Fix: {}", self.problem, self.fix)
-    }
 }

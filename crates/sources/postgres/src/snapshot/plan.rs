@@ -157,7 +157,7 @@ async fn routes<'a>(
     reader: &mut Reader,
 ) -> Result<Vec<ScanTarget<'a>>> {
     let is_read =
-        |heap: &&Heap| heap.logged && !matches!(extent, RowScope::Heaps(oids) if !oids.contains(&heap.oid));
+        |heap: &&Heap| heap.logged && !matches!(extent, RowScope::Parts(oids) if !oids.contains(&heap.oid));
     let heaps = table.heaps.iter().filter(is_read).collect_vec();
     let above = || std::iter::once(&table.name).chain(&table.partition_of);
     let names = heaps.iter().map(|heap| &heap.name).chain(above()).unique().collect_vec();

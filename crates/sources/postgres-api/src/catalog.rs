@@ -5,15 +5,11 @@
 //! Descriptions include the versions of the catalog's rows, so a change that is undone between two of them is seen.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NamedObjects, Position, Type, Visibility};
-
-/// The source's number for a table, a type or a label. One that is dropped and created again gets another.
-pub type ObjectId = u32;
+use crate::{NamedObjects, ObjectId, Position, ReplicaIdentity, TableName, Type, Visibility};
 
 /// Whether a table of this name is of interest.
 pub type Wanted<'a> = &'a (dyn Fn(&TableName) -> bool + Sync);
@@ -46,25 +42,6 @@ pub struct CatalogVersion {
     pub replicated: Position,
     /// How long the server worked on it.
     pub cost: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TableName {
-    pub schema: String,
-    pub name: String,
-}
-
-impl TableName {
-    /// The name as SQL.
-    pub fn quoted(&self) -> String {
-        [&self.schema, &self.name].map(|part| format!("\"{}\"", part.replace('"', "\"\""))).join(".")
-    }
-}
-
-impl fmt::Display for TableName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.schema, self.name)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -310,29 +287,6 @@ pub enum Collation {
 pub enum Unstreamed {
     Generated,
     NotInColumnList,
-}
-
-/// How an update or delete says which row it means. Numbers are ascending indexes into [`Table::columns`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplicaIdentity {
-    /// The primary key or the identity index. An old tuple holds only these columns.
-    Key(Vec<usize>),
-    /// Every update and delete has the whole old row. `key` is the primary key, if it is never duplicated (it is not
-    /// deferrable). Without one, identical rows may exist.
-    Full { key: Option<Vec<usize>> },
-    /// Nothing that can be relied on. Postgres itself rejects updates and deletes, except in a partition that has an
-    /// identity of its own.
-    None,
-}
-
-impl ReplicaIdentity {
-    /// The columns that are unique at every moment, if any.
-    pub fn key(&self) -> Option<&[usize]> {
-        match self {
-            Self::Key(key) | Self::Full { key: Some(key) } => Some(key),
-            Self::Full { key: None } | Self::None => None,
-        }
-    }
 }
 
 /// A relation that holds rows.

@@ -3,24 +3,13 @@
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 
-use crate::{ObjectId, Position, Result, Table, Tuple, Visibility};
+use crate::{Position, Result, RowScope, Table, Tuple, Visibility, WhenAwaited};
 
 /// The connections of a copy, between snapshots.
 #[async_trait]
 pub trait Copier: Send {
     /// Takes one round trip, and waits for no transaction. The tables that will be read must have been described before.
     async fn snapshot(self: Box<Self>, when_awaited: WhenAwaited) -> Result<Box<dyn Snapshot>>;
-}
-
-/// What becomes of a snapshot when another session waits for it to end, as `CREATE INDEX CONCURRENTLY` does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WhenAwaited {
-    /// Reads fail with [`Error::Busy`](crate::Error).
-    GiveUp,
-    /// Reads go on under a [later snapshot](Snapshot::renewed_end).
-    Renew,
-    /// That session waits. The snapshot is given up only if another is waiting for that one's locks.
-    Keep,
 }
 
 /// It does not protect against DDL. A read gives only rows of the described heaps, and none once they have been
@@ -67,16 +56,4 @@ pub struct Selection<'a> {
     /// A flag for each column. If the role may read only some columns, those that are not needed come as NULL.
     pub needed: &'a [bool],
     pub extent: &'a RowScope,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RowScope {
-    Whole,
-    /// The rows in these of [`Table::heaps`].
-    Heaps(Vec<ObjectId>),
-    /// The rows whose [key](crate::ReplicaIdentity::key) columns have this text.
-    Keys(Vec<Vec<String>>),
-    /// At least the rows that match one of these lists of a column and its text. Only integers and text are sure to be
-    /// compared, so the caller must test each row itself.
-    Matching(Vec<Vec<(usize, String)>>),
 }

@@ -19,27 +19,26 @@
 
 mod catalog;
 mod connection;
-mod error;
 mod message;
 mod named_objects;
-mod position;
 mod snapshot;
 mod subscription;
-mod tuple;
 mod value;
 mod visibility;
 
-pub use catalog::{
-    CatalogScope, CatalogVersion, Collation, Column, Exclusion, Heap, ObjectId, Publication, ReplicaIdentity,
-    RowVersion, StaleRoutes, Table, TableName, Unpublished, Unstreamed, Wanted,
+pub use bucketsync_source_api::{
+    Acknowledger, CommitId, ControlRecord as Record, Error, Field, Fields, Finding, ObjectId, OldTuple,
+    Position, ReaderLock as Claim, Result, RowIdentity as ReplicaIdentity, RowScope, Severity, TableName,
+    Tuple, WhenAwaited,
 };
-pub use connection::{Claim, Connection, Finding, Record, Severity, SlotStatus, Source};
-pub use error::{Error, Result};
-pub use message::{BARRIER_PREFIX, CommitId, Message, OldTuple, Relation, RelationColumn};
+pub use catalog::{
+    CatalogScope, CatalogVersion, Collation, Column, Exclusion, Heap, Publication, RowVersion, StaleRoutes,
+    Table, Unpublished, Unstreamed, Wanted,
+};
+pub use connection::{Connection, SlotStatus, Source};
+pub use message::{BARRIER_PREFIX, Message, Relation, RelationColumn};
 pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
-pub use position::Position;
-pub use snapshot::{Copier, RowScope, Selection, Snapshot, WhenAwaited};
-pub use subscription::{Acknowledger, Continuity, Resumed, Server, Stream, Subscription, WalId};
-pub use tuple::{Field, Fields, Tuple};
+pub use snapshot::{Copier, Selection, Snapshot};
+pub use subscription::{Continuity, Resumed, Server, Stream, Subscription, WalId};
 pub use value::{Precision, Type, ValueOptions};
 pub use visibility::Visibility;

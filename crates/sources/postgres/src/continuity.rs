@@ -26,8 +26,8 @@ impl Replication {
         options: StreamOptions,
     ) -> Result<Resumed> {
         let confirmed = self.confirmed_position(slot, position).await?;
-        let expected = last.filter(|last| last.lsn >= confirmed);
-        let start = last.map_or(position, |last| last.lsn.max(confirmed).min(position));
+        let expected = last.filter(|last| last.position >= confirmed);
+        let start = last.map_or(position, |last| last.position.max(confirmed).min(position));
         let mut stream = self.stream(slot, publication, start, options).await?;
         let mut replay = Replay { position, expected, reached: start, is_skipping: false };
         let mut unread = Vec::new();
@@ -64,14 +64,15 @@ impl Replay {
         if self.is_over() {
             return Ok(true);
         }
-        let lacks = |it: CommitId| format!("it lacks transaction {}, which committed at {}", it.xid, it.lsn);
-        if let Some(begun) = CommitId::of(message) {
+        let lacks =
+            |it: CommitId| format!("it lacks transaction {}, which committed at {}", it.id, it.position);
+        if let Some(begun) = message.commit_id() {
             match self.expected.take() {
                 Some(expected) if expected != begun => return Err(lacks(expected)),
-                None if begun.lsn < self.position => {
-                    return Err(format!("it has a commit at {}, where we had read none", begun.lsn));
+                None if begun.position < self.position => {
+                    return Err(format!("it has a commit at {}, where we had read none", begun.position));
                 }
-                _ => (self.reached, self.is_skipping) = (begun.lsn, begun.lsn < self.position),
+                _ => (self.reached, self.is_skipping) = (begun.position, begun.position < self.position),
             }
         }
         Ok(match *message {
@@ -82,7 +83,7 @@ impl Replay {
                 false
             }
             Message::Idle { position } => match self.expected {
-                Some(expected) if expected.lsn < position => return Err(lacks(expected)),
+                Some(expected) if expected.position < position => return Err(lacks(expected)),
                 _ => {
                     self.reached = position;
                     position > self.position
@@ -116,8 +117,8 @@ mod tests {
 
     /// What is passed on to a reader at position 200, whose last transaction was `last`.
     fn replay(last: &Message, messages: &[Message]) -> Result<Vec<Message>, String> {
-        let (position, expected) = (Lsn(200), CommitId::of(last));
-        let reached = expected.unwrap().lsn.min(position);
+        let (position, expected) = (Lsn(200), last.commit_id());
+        let reached = expected.unwrap().position.min(position);
         let mut replay = Replay { position, expected, reached, is_skipping: false };
         let mut passed = Vec::new();
         for message in messages {

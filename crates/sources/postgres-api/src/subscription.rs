@@ -1,12 +1,9 @@
 //! Getting from a stored position to a stream that is proven to continue it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitId, Message, ObjectId, Position, Result};
+use crate::{Acknowledger, CommitId, Message, ObjectId, Position, Result};
 
 /// A connection that is not streaming yet. Continuity is judged on the connection that then streams, so a failover
 /// cannot slip in between. It is of no further use after an error.
@@ -41,20 +38,6 @@ pub trait Stream: Send {
     async fn next(&mut self) -> Result<Vec<Message>>;
 
     fn acknowledger(&self) -> Acknowledger;
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct Acknowledger(Arc<AtomicU64>);
-
-impl Acknowledger {
-    /// Lets the source forget everything before `position`: the end of a commit, or an idle position. Never blocks.
-    pub fn acknowledge(&self, position: Position) {
-        self.0.fetch_max(position.0, Ordering::Relaxed);
-    }
-
-    pub fn acknowledged(&self) -> Position {
-        Position(self.0.load(Ordering::Relaxed))
-    }
 }
 
 /// Which server, and which branch of its history, positions belong to. Store it with the position.

@@ -10,13 +10,13 @@ pub enum Error {
     /// The same call may succeed later with no one's help.
     #[error("{0}")]
     Transient(String),
-    /// The slot cannot deliver every change after our position. Copy again from a new one.
+    /// The source cannot deliver every change after our position. Copy again from a new one.
     #[error("{0}")]
     Gap(String),
-    /// If that happens again at the same place, only a new slot gets past it.
+    /// If that happens again at the same place, only a new position gets past it.
     #[error("the stream cannot be decoded: {0}")]
     Undecodable(String),
-    /// Someone has to change the settings, the grants or the publication.
+    /// Someone has to change the source's settings or grants.
     #[error("{0}")]
     Lasting(String),
     /// A key that was asked for is not a value of its column's type.

@@ -77,7 +77,7 @@ async fn open_transactions_give_the_same_messages_as_committed_ones() {
     drop(spooled);
     let plain = db.drain(&mut stream(&db, start, None).await).await;
     assert!(changes(&plain).len() > 6000 && changes(&messages) == changes(&plain));
-    let commits = |messages: &[Message]| Vec::from_iter(messages.iter().filter_map(CommitId::of));
+    let commits = |messages: &[Message]| Vec::from_iter(messages.iter().filter_map(Message::commit_id));
     assert_eq!(commits(&messages), commits(&plain).split_last().unwrap().1, "the last is the drain's");
 }
 

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::{ObjectId, Position, TableName, Tuple};
+use crate::{CommitId, ObjectId, OldTuple, Position, TableName, Tuple};
 
 /// Of the marker in a barrier: a commit that a cluster makes only to learn what the synchronous standbys have.
 pub const BARRIER_PREFIX: &str = "bucketsync_barrier";
@@ -65,6 +64,16 @@ pub enum Message {
 }
 
 impl Message {
+    /// Of the transaction that this message begins, if it begins one.
+    pub fn commit_id(&self) -> Option<CommitId> {
+        match *self {
+            Self::Begin { commit_lsn: position, committed_at: time, xid: id } => {
+                Some(CommitId { position, id, time })
+            }
+            _ => None,
+        }
+    }
+
     /// Whether these start with the whole of a barrier, which changes nothing.
     pub fn starts_with_barrier<'a>(mut messages: impl Iterator<Item = &'a Self>) -> bool {
         matches!(messages.next(), Some(Self::Begin { .. }))
@@ -75,22 +84,6 @@ impl Message {
     /// Whether the stream is between transactions after it.
     pub fn ends_transaction(&self) -> bool {
         matches!(self, Self::Commit { .. } | Self::Idle { .. })
-    }
-}
-
-/// The row before an update or delete. Both kinds have a field for every column.
-#[derive(Clone, Debug, PartialEq)]
-pub enum OldTuple {
-    /// Only the identity columns are real. The others are NULL placeholders.
-    Key(Tuple),
-    /// REPLICA IDENTITY FULL. For a partitioned table, trust it only if [`Table::identity`](crate::Table) is `Full`.
-    Full(Tuple),
-}
-
-impl OldTuple {
-    pub fn tuple(&self) -> &Tuple {
-        let (Self::Key(tuple) | Self::Full(tuple)) = self;
-        tuple
     }
 }
 
@@ -110,22 +103,4 @@ pub struct RelationColumn {
     pub type_oid: ObjectId,
     pub type_modifier: i32,
     pub in_identity: bool,
-}
-
-/// Tells a transaction from any other that a rolled-back server may commit in its place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitId {
-    pub lsn: Position,
-    pub xid: u32,
-    pub time: SystemTime,
-}
-
-impl CommitId {
-    /// Of the transaction that this message begins, if it begins one.
-    pub fn of(message: &Message) -> Option<Self> {
-        match *message {
-            Message::Begin { commit_lsn: lsn, committed_at: time, xid } => Some(Self { lsn, xid, time }),
-            _ => None,
-        }
-    }
 }

@@ -26,7 +26,7 @@ const ERAS_SKIPPED_IN_DOUBT: u64 = 16;
 const OVERRUN: u64 = 16 * OpId::BLOCK;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Watermarks {
+pub struct Reservations {
     /// Rises with each write.
     pub serial: u64,
     pub history: u64,
@@ -74,7 +74,7 @@ impl ConfigMark {
     }
 }
 
-impl Watermarks {
+impl Reservations {
     /// No log has an op at or above this id, even in entries that were never committed.
     fn first_free_id(&self) -> OpId {
         self.id_ceiling.plus(OVERRUN)
@@ -94,7 +94,7 @@ impl Watermarks {
         Self { renamings: found.renamings.saturating_sub(found.doubts), ..found }
     }
 
-    /// If ids have nearly run out: the watermarks with which a new cluster starts them again. They prove nothing to old disks.
+    /// If ids have nearly run out: the reservations with which a new cluster starts them again. They prove nothing to old disks.
     pub fn with_ids_renewed(&self) -> Option<Self> {
         let is_spent = u64::from(self.id_ceiling.era().0) + 2 * MAX_ERAS_SKIPPED > Era::LAST.0.into();
         is_spent.then(|| Self { id_ceiling: Era::FIRST.start(), server_started_us: 0, ..self.clone() })
@@ -114,7 +114,7 @@ pub struct Successor<'a> {
     pub incarnation: u64,
     pub origin: Origin,
     pub server_started_us: u64,
-    pub logged: Option<&'a Watermarks>,
+    pub logged: Option<&'a Reservations>,
     pub configs: &'a Configs,
     /// The config marks, as in [`Recorded`](super::Recorded).
     pub known_config: Option<ConfigMark>,
@@ -142,9 +142,9 @@ pub struct Successor<'a> {
 
 /// What a leader has to do before it publishes.
 #[derive(Debug)]
-pub struct Succession {
-    /// The new watermarks. They must be written to the source, and only then to the log.
-    pub watermarks: Watermarks,
+pub struct RecoveryPlan {
+    /// The new reservations. They must be written to the source, and only then to the log.
+    pub reservations: Reservations,
     /// Ids go on from here, if that is ahead.
     pub next_id: OpId,
     /// Eras that are skipped are paid for as requests are, so that no loop of restarts can use them up.
@@ -153,13 +153,13 @@ pub struct Succession {
     pub doubted_after: Option<OpId>,
     /// Whether the log had never read a source, so that no tablet has its bucket names.
     pub is_founding: bool,
-    /// A config that the log has lost. The log must say so before the watermarks are written.
+    /// A config that the log has lost. The log must say so before the reservations are written.
     pub required_config: Option<ConfigMark>,
 }
 
 impl Successor<'_> {
     /// `found` is the source's copy, of whichever history.
-    pub fn succeed(&self, found: Option<&Watermarks>) -> Succession {
+    pub fn succeed(&self, found: Option<&Reservations>) -> RecoveryPlan {
         let copies = || self.logged.into_iter().chain(found);
         let is_cold_start = self.logged.is_none_or(|logged| logged.incarnation != self.incarnation);
         let is_in_doubt =
@@ -178,9 +178,9 @@ impl Successor<'_> {
         let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
         let required_config =
             theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark));
-        let all_doubts = copies().map(Watermarks::all_doubts).max().unwrap_or(0) + u64::from(is_in_doubt);
+        let all_doubts = copies().map(Reservations::all_doubts).max().unwrap_or(0) + u64::from(is_in_doubt);
         let renamings = if self.is_founder { all_doubts } else { self.logged.map_or(0, |it| it.renamings) };
-        let watermarks = Watermarks {
+        let reservations = Reservations {
             serial: copies().map(|it| it.serial).max().unwrap_or(0),
             history: self.history,
             incarnation: self.incarnation,
@@ -199,15 +199,15 @@ impl Successor<'_> {
             files: copies().max_by_key(|it| it.serial).map(|it| it.files.clone()).unwrap_or_default(),
         };
         let is_log_sound = is_cold_start && !self.is_unproven && !self.may_lack_tags(found);
-        let doubted_after = (watermarks.doubts > self.logged.map_or(0, |logged| logged.doubts))
+        let doubted_after = (reservations.doubts > self.logged.map_or(0, |logged| logged.doubts))
             .then_some(if is_log_sound { self.last_id } else { OpId::ZERO });
         let is_founding = self.is_founder;
-        Succession { watermarks, next_id, eras_paid_ms, doubted_after, is_founding, required_config }
+        RecoveryPlan { reservations, next_id, eras_paid_ms, doubted_after, is_founding, required_config }
     }
 
     /// Whether the source's ceiling is known to be the last that was written. A server that has started again since may
     /// have been restored, and if the log was restored to the same moment, the two agree in every way.
-    fn proves_ids(&self, found: Option<&Watermarks>) -> bool {
+    fn proves_ids(&self, found: Option<&Reservations>) -> bool {
         let Some(found) = found else { return self.logged.is_none() && self.era_mark.is_some() };
         (found.origin.database, found.server_started_us) == (self.origin.database, self.server_started_us)
             && self.logged.is_none_or(|logged| found.serial >= logged.serial)
@@ -215,14 +215,14 @@ impl Successor<'_> {
 
     /// Whether the log has lost checkpoints, and nothing tells which tablets were cut off on their way to those. One write
     /// to the source may be missing from a log that has lost nothing.
-    fn hides_cut_downloads(&self, found: Option<&Watermarks>) -> bool {
+    fn hides_cut_downloads(&self, found: Option<&Reservations>) -> bool {
         let is_record_ahead =
             found.zip(self.logged).is_some_and(|(found, logged)| found.serial > logged.serial + 1);
         self.may_lack_tags(found) && (self.is_slot_ahead || is_record_ahead)
     }
 
-    fn may_lack_tags(&self, found: Option<&Watermarks>) -> bool {
-        let sightings = |marks: Option<&Watermarks>| marks.map_or(0, |it| it.old_node_sightings);
+    fn may_lack_tags(&self, found: Option<&Reservations>) -> bool {
+        let sightings = |marks: Option<&Reservations>| marks.map_or(0, |it| it.old_node_sightings);
         self.may_lack_tags || sightings(found) > sightings(self.logged)
     }
 
@@ -230,7 +230,7 @@ impl Successor<'_> {
     ///
     /// It is also no lower than a leader that had never stopped could have got by now, at a modest rate and with no
     /// era opened on request. That keeps checkpoints rising where both copies were rolled back, but proves nothing.
-    fn first_unused_id(&self, found: Option<&Watermarks>, further_eras: u64) -> (OpId, u64) {
+    fn first_unused_id(&self, found: Option<&Reservations>, further_eras: u64) -> (OpId, u64) {
         let copies = self.logged.into_iter().chain(found).map(|it| (it.first_free_id(), it.era_opened_ms));
         let marked = self.era_mark.map(|era| (Era(era.0.saturating_add(1)).start(), self.now_ms));
         let own = (!self.is_founder).then_some((self.last_id.next_block(), self.era_opened_ms));
@@ -257,7 +257,7 @@ impl Successor<'_> {
 
     /// The source's mark, in the log's numbers. Another history may have begun again at 1, so its versions say nothing of
     /// the order, and its deploy counts as the later one.
-    fn comparable_mark(&self, found: &Watermarks) -> ConfigMark {
+    fn comparable_mark(&self, found: &Reservations) -> ConfigMark {
         let (theirs, ours) = (found.config, self.own_mark());
         if self.is_founder || found.history == self.history || theirs == ConfigMark::default() {
             return theirs;
@@ -268,7 +268,7 @@ impl Successor<'_> {
     }
 
     /// The config that must be active before anything is published, given the source's mark.
-    fn required_config(&self, found: &Watermarks, theirs: ConfigMark) -> Option<ConfigMark> {
+    fn required_config(&self, found: &Reservations, theirs: ConfigMark) -> Option<ConfigMark> {
         let (ours, configs) = (self.own_mark(), self.configs);
         if (theirs.version, theirs.hash) == (ours.version, ours.hash) {
             // The log has that deploy, but may have lost the switch to it. Its newest config is that one or a later.

@@ -1,0 +1,90 @@
+//! Reaching a source, and getting from a stored position to a stream that is proven to continue it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::sync::watch;
+
+use crate::{
+    Catalog, ChangeStream, CommitId, ControlStore, Cursor, Finding, Plan, Position, Result, Snapshotter,
+    Table, Wanted,
+};
+
+/// One source, as its settings name it. All of a node's connections come from one value.
+#[async_trait]
+pub trait Connector: Send + Sync + 'static {
+    /// Where it is, with no secret.
+    fn address(&self) -> String;
+
+    /// The schema of a table that a query names without one.
+    fn default_schema(&self) -> String;
+
+    /// Checks the server, the login and the wanted tables, which are those of `plan`. It only reads. Ingest itself reports
+    /// the tables and columns that are missing or [unusable](crate::Unusable).
+    async fn check(&self, wanted: &Wanted, plan: Option<&Plan>) -> Result<Vec<Finding>>;
+
+    async fn connect(&self) -> Result<Arc<dyn Connection>>;
+}
+
+/// What can be asked of a source without following its changes. Calls may overlap.
+#[async_trait]
+pub trait Database: ControlStore {
+    /// As [`Connector::address`], but of the one host that has answered.
+    fn address(&self) -> String;
+
+    /// The wanted tables as they are now, which may be later than the stream but never earlier. The leader asks about once a
+    /// second, at each [`Event::SchemaChanged`](crate::Event), and after it has read a table.
+    async fn describe(&self, wanted: &Wanted) -> Result<Catalog>;
+
+    /// Fails unless it reaches the same database as this connection.
+    async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;
+}
+
+/// A leader's session calls `identify`, then `start` if it has no position, and then `resume`.
+#[async_trait]
+pub trait Connection: Database {
+    /// `known` is the [`Identity::database`] that the log came from, if it came from any.
+    async fn identify(&self, known: Option<&str>) -> Result<Identity>;
+
+    /// A place to resume from, such that every later snapshot contains all the transactions before it. Every table is then
+    /// copied. It may be lower than positions from before a gap.
+    async fn start(&self) -> Result<(Position, Cursor)>;
+
+    async fn resume(&self, from: Resume) -> Result<Resumed>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// It must be the `known` name if this is that database, even after a failover or a restore, and otherwise another.
+    /// A database with another name is not read until an operator adopts it.
+    pub database: String,
+    /// Changes whenever the server may have been restored, as at each start of its process. Give one only if the record and
+    /// the markers are durable. Without it a cold start cannot prove which op ids are unused, and believes only bookmarks.
+    pub run: Option<u64>,
+}
+
+pub struct Resume {
+    /// From the last [`Commit`](crate::Event::Commit) or [`Idle`](crate::Event::Idle) in the log, or else from `start`.
+    pub position: Position,
+    pub cursor: String,
+    /// A transaction that is partly in the log. It must come first, from its start, with this same `Begin`, and must not
+    /// commit before it has brought all that it did. Ingest applies it again.
+    pub unfinished: Option<CommitId>,
+    /// The tables as they were last described. They have no decoders.
+    pub tables: Vec<Table>,
+    /// The stream may leave out the changes of other tables. A table is added here before any snapshot is taken to copy it.
+    pub wanted: watch::Receiver<Arc<Wanted>>,
+    /// A folder for nameless files.
+    pub scratch: PathBuf,
+}
+
+/// After either failure, which says why, ingest calls [`Connection::start`] and repairs every table.
+pub enum Resumed {
+    /// It has every transaction after the cursor, and the source still has every one before.
+    Stream(Box<dyn ChangeStream>),
+    /// The source no longer has the changes after the cursor.
+    Gap(String),
+    /// The source lacks a transaction that was read from it, as after a restore.
+    RolledBack(String),
+}

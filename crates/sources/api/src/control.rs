@@ -1,0 +1,78 @@
+//! What a cluster keeps in its source, and asks of it besides rows.
+
+use std::fmt;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
+
+use crate::{Error, Result};
+
+/// Safety comes from Raft and from compare-and-set on the record. So the lock may be a lease, or absent.
+#[async_trait]
+pub trait ControlStore: Send + Sync + 'static {
+    /// False if the login may not write. The record is then never asked for, and the cluster relies on its own disks.
+    fn keeps_record(&self) -> bool {
+        true
+    }
+
+    /// Sees every update that has returned. This call and the next fail as [busy](Error::Busy) while the record is locked.
+    async fn record(&self) -> Result<ControlRecord>;
+
+    /// Durably sets one field, or removes it for a null, unless the record has changed since `read`. Returns whether it did.
+    async fn update_record(&self, read: &ControlRecord, field: &str, value: Value) -> Result<bool>;
+
+    async fn drop_record(&self) -> Result<()>;
+
+    /// Takes the right to read the source, until this connection closes or a successor ends it. It is taken from a
+    /// connection of this incarnation whose rank is no higher and from a silent one, and by the record's owner from any other.
+    async fn lock(&self, _incarnation: u64, _rank: u64, _is_owner: bool) -> Result<ReaderLock> {
+        Ok(ReaderLock::Held)
+    }
+
+    /// Describes the live holder of the lock, whichever cluster it belongs to. It may take seconds to be sure.
+    async fn lock_holder(&self) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// Has the stream bring an [`Event::Marker`](crate::Event) with this content, which is ASCII, after every transaction that
+    /// had committed before this call. It is called on a connection of its own, one call at a time and up to 200 a second.
+    async fn emit_marker(&self, content: &[u8]) -> Result<()>;
+
+    /// The server's clock, since 1970. It takes one round trip.
+    async fn clock(&self) -> Result<Duration>;
+}
+
+/// One revision of a small JSON object in the source, which outlives the nodes' disks. Revision 0 is the absence of one.
+#[derive(Clone, Debug, Default)]
+pub struct ControlRecord {
+    pub revision: u64,
+    pub fields: Map<String, Value>,
+}
+
+const UNREADABLE: &str = "bucketsync's record in this database cannot be read";
+
+impl ControlRecord {
+    pub fn get<T: DeserializeOwned>(&self, field: &str) -> Result<Option<T>> {
+        self.fields.get(field).map(|value| T::deserialize(value).map_err(Self::unreadable)).transpose()
+    }
+
+    pub fn unreadable(why: impl fmt::Display) -> Error {
+        Error::Lasting(format!("{UNREADABLE} ({why}); `bucketsync teardown --config` removes it"))
+    }
+
+    pub fn is_unreadable(error: &Error) -> bool {
+        matches!(error, Error::Lasting(why) if why.starts_with(UNREADABLE))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReaderLock {
+    /// Until this connection closes, or a successor ends it.
+    Held,
+    /// A later connection of this incarnation has it, or an earlier one has not let go.
+    Busy,
+    /// A live connection of another incarnation has it. This describes it.
+    Taken(String),
+}
