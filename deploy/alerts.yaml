@@ -116,6 +116,16 @@ groups:
         annotations:
           summary: "One tablet in a hundred takes over {{ $value | humanizeDuration }} to catch up."
 
+      # Every fleet has some expired tokens, and a revoked one is meant to be refused.
+      - alert: BucketsyncRefusing
+        expr: |
+          sum without (instance, pod) (rate(bucketsync_requests_refused_total{reason!~"token_expired|token_revoked|revoked|not_found"}[5m]))
+          > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} requests a second are refused as {{ $labels.reason }}, so some tablets do not sync."
+
       - alert: BucketsyncOverloaded
         expr: |
           label_replace(bucketsync_overloaded_cpu == 1, "resource", "cpu", "", "")

@@ -97,7 +97,7 @@ sections! {
         "d" | "p" | "q" | "dp" | "dq" | "qi" => "it is part of the private key, which should not be in this file",
     }
 
-    Api { tokens: OneOrMany, read_only_tokens: OneOrMany, parameters: ApiParameters }
+    Api { tokens: OneOrMany, support_tokens: OneOrMany, read_only_tokens: OneOrMany, parameters: ApiParameters }
 
     ApiParameters {
         max_concurrent_connections: Scalar,

@@ -34,7 +34,7 @@ impl Reader<'_> {
             metrics_port: self.number(&telemetry.prometheus_port, 0..=65_535).filter(|&port| port != 0),
             sync_config: self.sync_config(file.sync_config.or(file.sync_rules), sync_text),
             client_auth: self.client_auth(file.client_auth.unwrap_or_default()),
-            admin_tokens: self.admin_tokens(api.tokens, api.read_only_tokens),
+            admin_tokens: self.admin_tokens([api.tokens, api.support_tokens, api.read_only_tokens]),
             limits: self.limits(api.parameters.unwrap_or_default()),
             logging: self.logging(file.system.and_then(|system| system.logging).unwrap_or_default()),
             tls: file.tls.and_then(|section| self.tls(&section.keys, section.at)),
@@ -122,20 +122,22 @@ impl Reader<'_> {
         (self.errors.len() == errors).then(|| Secret(Value::Object(json).to_string()))
     }
 
-    fn admin_tokens(&mut self, full: Option<OneOrMany>, read_only: Option<OneOrMany>) -> AdminTokens {
-        let mut read = |list: Option<OneOrMany>, taken: &[Secret]| -> Vec<Secret> {
+    fn admin_tokens(&mut self, [full, support, read_only]: [Option<OneOrMany>; 3]) -> AdminTokens {
+        let mut read = |list: Option<OneOrMany>, stronger: &[(&str, &[Secret])], kind: &str| -> Vec<Secret> {
             let token = |text: &str| match Secret(text.trim().to_owned()) {
                 token if token.0.is_empty() => Err("an admin token cannot be empty".to_owned()),
-                token if taken.contains(&token) => {
-                    Err("this token is also in `tokens`, so it is not read-only".to_owned())
-                }
-                token => Ok(token),
+                token => match stronger.iter().find(|(_, taken)| taken.contains(&token)) {
+                    Some((list, _)) => Err(format!("this token is also in `{list}`, so it is not {kind}")),
+                    None => Ok(token),
+                },
             };
             let scalars = list.into_iter().flat_map(|OneOrMany(scalars)| scalars);
             scalars.filter_map(|scalar| self.with(&Some(scalar), token)).collect()
         };
-        let full = read(full, &[]);
-        AdminTokens { read_only: read(read_only, &full), full }
+        let full = read(full, &[], "");
+        let support = read(support, &[("tokens", &full)], "just for support");
+        let read_only = read(read_only, &[("tokens", &full), ("support_tokens", &support)], "read-only");
+        AdminTokens { full, support, read_only }
     }
 
     fn limits(&mut self, keys: file::ApiParameters) -> Limits {

@@ -45,10 +45,12 @@ pub struct Source {
     pub slot_name_prefix: String,
 }
 
-/// The tokens of the admin routes. Those routes are closed while both lists are empty.
+/// The tokens of the admin routes. Those routes are closed while all the lists are empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AdminTokens {
     pub full: Vec<Secret>,
+    /// Tokens that can change nothing, but can run `explain` and list devices.
+    pub support: Vec<Secret>,
     /// Tokens that can change nothing, and see no row.
     pub read_only: Vec<Secret>,
 }

@@ -104,7 +104,7 @@ fn an_unknown_key_gets_a_notice_and_changes_nothing() {
     let expected = [
         "f:5:1: `log_level` has no effect: set `system.logging.level`",
         "f:7:3: unknown key `token` has no effect; did you mean `tokens`?",
-        "f:8:3: unknown key `colour` has no effect; the keys here are tokens, read_only_tokens, parameters",
+        "f:8:3: unknown key `colour` has no effect; the keys here are tokens, support_tokens, read_only_tokens, parameters",
         "f:10:3: `allow_local_jwks` has no effect",
         "f:11:3: `issuer` has no effect",
         "f:12:3: unknown key `supabase_url` has no effect",

@@ -51,6 +51,9 @@ replicas:
   # With maxCount above count, a HorizontalPodAutoscaler keeps their number between the two.
   maxCount: 0
   targetCpuPercent: 60
+  # It also adds replicas while a new tablet would wait longer than this, on average. That applies if the cluster has
+  # the custom metrics API, which must then serve bucketsync_tablet_wait_seconds for pods. "" turns it off.
+  targetTabletWait: 500m
   resources:
     requests: { cpu: "2", memory: 4Gi }
   storage: { size: 50Gi, className: "" }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Reader, put_bytes, put_varint};
 use crate::{
-    ANCESTRY_BUCKET, Catalog, Change, Digest, Holds, Op, OpId, Replaced, Row, WRITE_CHECKPOINT_PREFIX,
-    WriteFloor,
+    ANCESTRY_BUCKET, Catalog, Change, Digest, Holds, Op, OpId, Replaced, Revocations, Row,
+    WRITE_CHECKPOINT_PREFIX, WriteFloor,
 };
 
 const FORMAT: u8 = 1;
@@ -40,6 +40,8 @@ pub enum Event {
     /// Declares that the checkpoint holds the writes behind every write checkpoint that was assigned, up to this
     /// number.
     RaiseWriteFloor(WriteFloor),
+    /// Merges these orders into the revocations at once, without a checkpoint.
+    Revoke(Revocations),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,5 @@
 //! Who may call an admin route. A read-only token may `GET`, so a route that changes anything, or that shows a user's
-//! rows, must take another method.
+//! rows or devices, must take another method. A support token may also use the [few](SUPPORT_PATHS) of those that change nothing.
 
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
@@ -9,6 +9,8 @@ use bucketsync_config::{AdminTokens, Secret};
 use subtle::{Choice, ConstantTimeEq};
 
 use super::handler::{Refused, Shared};
+
+const SUPPORT_PATHS: [&str; 3] = ["/admin/explain", "/admin/devices", "/admin/devices/revoked"];
 
 pub async fn require_token(State(node): Shared, request: Request, next: Next) -> Result<Response, Refused> {
     check(&node.reloader.admin_tokens(), &request)?;
@@ -22,10 +24,18 @@ fn check(tokens: &AdminTokens, request: &Request) -> Result<(), Refused> {
     let is_among = |tokens: &[Secret]| {
         bool::from(tokens.iter().fold(Choice::from(0), |any, token| any | token.0.as_bytes().ct_eq(given)))
     };
-    let (status, why) = match (is_among(&tokens.full), is_among(&tokens.read_only)) {
-        (true, _) => return Ok(()),
-        (_, true) if request.method().is_safe() => return Ok(()),
-        (_, true) => (StatusCode::FORBIDDEN, "this token is read-only; use one of `api.tokens`"),
+    let (is_safe, is_for_support) =
+        (request.method().is_safe(), SUPPORT_PATHS.contains(&request.uri().path()));
+    let (status, why) = match [&tokens.full, &tokens.support, &tokens.read_only].map(|list| is_among(list)) {
+        [true, ..] => return Ok(()),
+        [_, true, _] if is_safe || is_for_support => return Ok(()),
+        [_, true, _] => (StatusCode::FORBIDDEN, "this is a support token; use one of `api.tokens`"),
+        [.., true] if is_safe => return Ok(()),
+        [.., true] if is_for_support => (
+            StatusCode::FORBIDDEN,
+            "this token is read-only; use one of `api.support_tokens` or `api.tokens`",
+        ),
+        [.., true] => (StatusCode::FORBIDDEN, "this token is read-only; use one of `api.tokens`"),
         _ if *tokens == AdminTokens::default() => (
             StatusCode::FORBIDDEN,
             "the admin routes are closed, because `api.tokens` in service.yaml is empty",

@@ -30,6 +30,12 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             encode(find_strays(node, checkpoint, prefixes).await.map_err(unavailable))
         }
         Question::Archive(order) => encode(super::archive::obey(node, order).await),
+        Question::Sightings(sightings) => encode(node.devices.add(&sightings)),
+        Question::Devices { query, as_it_is } => encode(node.devices.find(query, as_it_is).await),
+        Question::EnforceRevocations => {
+            let applied = node.cluster.barrier().await.map_err(|error| unavailable(error.into()));
+            encode(applied.map(|_| node.server.enforce_revocations()))
+        }
         Question::SealForErasure => encode(erasure::seal(node).await.map_err(unavailable)),
         Question::EraseFiles(order) => encode(erasure::erase(node, *order).await.map_err(unavailable)),
         Question::ConfirmErasure(of) => encode(erasure::confirm(node, of).await.map_err(unavailable)),

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use bucketsync_server::{Histogram, Stats};
+use bucketsync_stream::StreamTraffic;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -19,12 +20,16 @@ use super::handler::Shared;
 struct Scrape {
     figures: Figures,
     server: Stats,
+    traffic: Vec<StreamTraffic>,
 }
 
 pub async fn get(State(node): Shared) -> impl IntoResponse {
     let mut registry = Registry::default();
-    registry
-        .register_collector(Box::new(Scrape { figures: Figures::of(&node), server: node.server.stats() }));
+    registry.register_collector(Box::new(Scrape {
+        figures: Figures::of(&node),
+        server: node.server.stats(),
+        traffic: node.hub.traffic(),
+    }));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
@@ -47,8 +52,21 @@ impl Collector for Scrape {
             }
         }
         let Stats { refused, ended, first_checkpoint, read_barrier, update_delay, .. } = &self.server;
-        by_reason(&mut out, "bucketsync_requests_refused", "Client requests that were refused.", refused)?;
-        by_reason(&mut out, "bucketsync_streams_ended", "Sync streams that ended.", ended)?;
+        let by_reason = |counts: &BTreeMap<&'static str, u64>| counts.clone().into_iter();
+        let help = "Client requests that were refused.";
+        counters(&mut out, ("bucketsync_requests_refused", help), "reason", by_reason(refused))?;
+        counters(
+            &mut out,
+            ("bucketsync_streams_ended", "Sync streams that ended."),
+            "reason",
+            by_reason(ended),
+        )?;
+        let by_stream =
+            |count: fn(&StreamTraffic) -> u64| self.traffic.iter().map(move |it| (&*it.stream, count(it)));
+        let help = "Rows and other ops that were sent, by the sync config's stream.";
+        counters(&mut out, ("bucketsync_stream_sent_ops", help), "stream", by_stream(|it| it.ops))?;
+        let help = "The size of those ops before compression.";
+        counters(&mut out, ("bucketsync_stream_sent_bytes", help), "stream", by_stream(|it| it.bytes))?;
         let help = "From a stream's request until its first complete checkpoint was sent.";
         histogram(&mut out, "bucketsync_catch_up_seconds", help, first_checkpoint)?;
         let help = "From a change's publication on this node until its live update was sent.";
@@ -62,15 +80,17 @@ impl Collector for Scrape {
     }
 }
 
-fn by_reason(
+fn counters<'a>(
     out: &mut DescriptorEncoder,
-    name: &str,
-    help: &str,
-    counts: &BTreeMap<&str, u64>,
+    (name, help): (&str, &str),
+    label: &str,
+    mut counts: impl Iterator<Item = (&'a str, u64)>,
 ) -> fmt::Result {
     let mut family = out.encode_descriptor(name, help, None, MetricType::Counter)?;
-    counts.iter().try_for_each(|(reason, count)| {
-        family.encode_family(&[("reason", *reason)])?.encode_counter::<NoLabelSet, _, u64>(count, None)
+    counts.try_for_each(|(value, count)| {
+        // The encoder writes a label's value as it is, and a stream's name may be any text.
+        let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        family.encode_family(&[(label, value)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)
     })
 }
 

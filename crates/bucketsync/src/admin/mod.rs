@@ -7,6 +7,7 @@ mod agreement;
 mod answers;
 pub mod archive;
 mod deploy;
+pub mod devices;
 pub mod erase;
 pub mod explain;
 mod figures;

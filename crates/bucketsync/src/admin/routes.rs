@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
-use super::{access, archive, deploy, erase, explain, metrics, status, verify};
+use super::{access, archive, deploy, devices, erase, explain, metrics, status, verify};
 use crate::node::{self, Node, Reloaded, blocking};
 
 /// The largest body of an admin request: room for a sync config of 4 MiB, escaped as JSON.
@@ -27,6 +27,9 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/metrics", get(metrics::get))
         .route("/admin/status", get(status::get))
         .route("/admin/explain", post(explain::post))
+        .route("/admin/devices", post(devices::list))
+        .route("/admin/devices/revoked", post(devices::in_force))
+        .route("/admin/devices/revoke", post(devices::revoke))
         .route("/admin/verify", post(verify::post))
         .route("/admin/deploy", post(deploy::post))
         .route("/admin/deploy/dry-run", post(deploy::dry_run))
@@ -51,6 +54,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/status.js", file("text/javascript", include_str!("page/status.js")))
         .route("/session.js", file("text/javascript", include_str!("page/session.js")))
         .route("/explain.js", file("text/javascript", include_str!("page/explain.js")))
+        .route("/devices.js", file("text/javascript", include_str!("page/devices.js")))
         .route("/view.js", file("text/javascript", include_str!("page/view.js")))
         .with_state(node)
 }

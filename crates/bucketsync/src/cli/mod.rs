@@ -5,6 +5,7 @@ mod archive;
 mod changes;
 mod client;
 mod deploy;
+mod devices;
 mod erase;
 mod explain;
 mod generate;
@@ -55,6 +56,9 @@ pub enum Command {
     Generate(generate::Generate),
     /// Show a user's buckets and connections, a row's buckets, or whether the user gets the row
     Explain(explain::Explain),
+    /// List the fleet's devices, or cut off a user or a device
+    #[command(subcommand)]
+    Devices(devices::Devices),
     /// Compare the buckets on every node with the source; fails if they differ
     Verify(verify::Verify),
     /// Compact a node now, or pause or resume its automatic compaction
@@ -95,6 +99,7 @@ impl Command {
             Self::Config(config) => block_on(config.run()),
             Self::Generate(generate) => block_on(generate.run()),
             Self::Explain(explain) => block_on(explain.run()),
+            Self::Devices(devices) => block_on(devices.run()),
             Self::Verify(verify) => block_on(verify.run()),
             Self::Compact(compact) => block_on(compact.run()),
             Self::Erase(erase) => block_on(erase.run()),

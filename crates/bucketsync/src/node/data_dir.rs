@@ -31,6 +31,8 @@ pub enum Part {
     Log,
     /// The databases that are being built for clients, or kept for the next.
     Snapshots,
+    /// The list of devices, if the node is or was a voter.
+    Devices,
     /// Locked while a node runs. It holds the layout's version.
     Lock,
     /// A hash of the sync config file that this node last offered to the cluster, and the version in the reply.
@@ -43,13 +45,14 @@ pub enum Part {
 
 impl Part {
     /// In the order in which they are erased.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Damaged,
         Self::Quarantine,
         Self::Store,
         Self::Index,
         Self::Log,
         Self::Snapshots,
+        Self::Devices,
         Self::Lock,
         Self::OfferedConfig,
         Self::Scrubbed,
@@ -64,6 +67,7 @@ impl Part {
             Self::Index => "index",
             Self::Log => "log",
             Self::Snapshots => "snapshots",
+            Self::Devices => "devices",
             Self::Lock => "lock",
             Self::OfferedConfig => "offered-config",
             Self::Scrubbed => "scrubbed",
@@ -132,6 +136,10 @@ impl DataDir {
 
     pub fn snapshots(&self) -> PathBuf {
         self.path_of(Part::Snapshots)
+    }
+
+    pub fn devices(&self) -> PathBuf {
+        self.path_of(Part::Devices)
     }
 
     pub fn index(&self) -> PathBuf {

@@ -72,6 +72,9 @@ pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids }: Order) -> Re
                 discarded.context("a peer that is catching up still needs its log")??;
             }
             Part::Snapshots => node.server.discard_snapshots().await,
+            Part::Devices => {
+                node.devices.erase(ids.clone()).await.context("cannot rewrite its list of devices")?
+            }
             Part::Damaged | Part::Quarantine => {
                 ensure!(
                     !node.has_damaged_files(),
@@ -144,6 +147,8 @@ fn may_outlast_erasure(part: Part, path: &str) -> bool {
         Part::Index => bucketsync_row_index::may_outlast_erasure(path),
         Part::Log => bucketsync_cluster::may_outlast_erasure(path),
         Part::Snapshots | Part::Quarantine => false,
+        // Each new list takes the name of the last.
+        Part::Devices => bucketsync_devices::is_own_file(path),
         Part::Lock | Part::OfferedConfig | Part::Scrubbed | Part::Purged | Part::Damaged => path.is_empty(),
     }
 }

@@ -53,6 +53,14 @@ impl Ingest {
         if let Some(config) = language::proposed_config(&request) {
             language::check(&self.cluster, &handle, config.to_owned()).boxed().await?;
         }
+        if matches!(request, Request::Revoke(_))
+            && let Some(name) = self.cluster.earlier_node().boxed().await
+        {
+            let why = format!(
+                "{name} runs an earlier release, which knows no revocations. Fix: upgrade every node first"
+            );
+            return Err(Refusal::Invalid(why));
+        }
         handle.request(request).await
     }
 

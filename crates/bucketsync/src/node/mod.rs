@@ -9,6 +9,7 @@ mod backend;
 mod biggest;
 mod chores;
 mod data_dir;
+pub mod devices;
 pub mod erasure;
 mod freshness;
 mod index_cache;
@@ -79,6 +80,7 @@ pub struct Node {
     pub freshness: Arc<Freshness>,
     pub history: samples::SampleHistory,
     pub biggest: biggest::Biggest,
+    pub devices: devices::Devices,
     /// Cancelling it makes the node hand over its work and exit.
     pub draining: CancellationToken,
     admin: &'static dyn Admin,

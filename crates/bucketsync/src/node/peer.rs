@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_devices::{Device, Query};
 use bucketsync_ingest::{Refusal, Request};
 use bucketsync_model::OpId;
 use bytes::Bytes;
@@ -59,6 +60,15 @@ pub enum Question {
     Trial(Trial),
     /// For the leader.
     Archive(ArchiveOrder),
+    /// For a voter's list of devices.
+    Sightings(Vec<Device>),
+    /// Answered with a page of that list.
+    Devices {
+        query: Query,
+        as_it_is: bool,
+    },
+    /// Answered once the node has applied the revocations, and ended the streams that they concern.
+    EnforceRevocations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,12 +29,15 @@ use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
-use super::{Admin, Ingest, Node, freshness, index_cache, leader, open_files, releases, repair, settings};
+use super::{
+    Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, releases, repair, settings,
+};
 use crate::logging;
 
 /// Room for a wave of tablets. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 const STEP_LIMIT: Duration = Duration::from_secs(5);
+const LAST_REPORT_LIMIT: Duration = Duration::from_secs(2);
 /// A handover takes milliseconds and spares the fleet an election, so even a drain with no time waits this long.
 const LEAST_HANDOVER_LIMIT: Duration = Duration::from_millis(500);
 
@@ -202,6 +205,7 @@ fn assemble(
         freshness,
         history: Default::default(),
         biggest: Default::default(),
+        devices: devices::Devices::new(&data_dir.devices())?,
         draining: CancellationToken::new(),
         admin,
         data_dir,
@@ -223,6 +227,7 @@ async fn run(
             leader::offer_config(node),
             backend::track_readiness(node).map(Ok),
             freshness::track(node).map(Ok),
+            devices::track(node).map(Ok),
             releases::track(node).map(Ok),
             node.admin.run(node, admin_listener).map(Ok),
             index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
@@ -243,6 +248,7 @@ async fn run(
         }
         failure = node.cluster.failed() => return Err(repair::cause_of(node, failure.into())),
     }
+    let _ = timeout(LAST_REPORT_LIMIT, devices::hand_in(node)).await;
     stop_ingest.cancel();
     let _ = timeout(STEP_LIMIT, leading).await;
     node.cluster.shutdown().await;

@@ -38,7 +38,11 @@ pub fn auth(config: &Config) -> AuthOptions {
 /// A warning for each secret that is short enough to be guessed.
 pub fn weak_secrets(config: &Config) -> Vec<String> {
     let tokens = &config.admin_tokens;
-    let lists = [("tokens", &tokens.full), ("read_only_tokens", &tokens.read_only)];
+    let lists = [
+        ("tokens", &tokens.full),
+        ("support_tokens", &tokens.support),
+        ("read_only_tokens", &tokens.read_only),
+    ];
     let short = lists.into_iter().flat_map(|(list, tokens)| {
         let short = tokens.iter().enumerate().filter(|(_, it)| it.0.chars().count() < LEAST_ADMIN_TOKEN_CHARS);
         short.map(move |(index, _)| {

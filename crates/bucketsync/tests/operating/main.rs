@@ -8,6 +8,7 @@ mod cold_starts;
 mod commands;
 mod damage;
 mod deploys;
+mod devices;
 mod erasure;
 mod explain;
 mod extreme_keys;

@@ -44,6 +44,7 @@ mod pipeline;
 mod placement;
 mod reconcile;
 mod recorder;
+mod revocations;
 mod rows;
 mod schema;
 mod shared_status;
@@ -60,7 +61,7 @@ pub use api::options::Options;
 pub use api::problem::{Problem, ProblemKind};
 pub use api::refusal::Refusal;
 pub use api::request::{
-    DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, VerifyReport,
+    DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, RevokeRequest, VerifyReport,
 };
 pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Status};
 pub use bucketsync_row_index::{IndexError, RowIndex};

@@ -62,6 +62,8 @@ impl Key {
     pub const STATE: Self = Self(1);
     /// The links whose readers have yet to be placed again.
     pub const CHANGED_LINKS: Self = Self(16);
+    /// The users and devices that are revoked.
+    pub const REVOCATIONS: Self = Self(17);
     /// Where ingest describes each source table.
     pub const TABLES: RangeInclusive<Self> = Self(TABLE)..=Self(TABLE | u32::MAX as u128);
     /// Where ingest keeps the sync configs that have been active, by version.

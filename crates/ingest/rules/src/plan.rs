@@ -109,6 +109,16 @@ impl Plan {
     pub fn definitions(&self) -> &[Definition] {
         &self.definitions
     }
+
+    /// For each definition, the names of the streams that give out its buckets.
+    pub fn granting_streams(&self) -> Vec<Vec<&str>> {
+        let mut names = vec![Vec::new(); self.definitions().len()];
+        for (name, stream) in &self.streams {
+            stream.grants.iter().for_each(|grant| names[grant.definition].push(name.as_str()));
+        }
+        names.iter_mut().for_each(Vec::dedup);
+        names
+    }
 }
 
 /// How Postgres values are to be mapped before rules see them.

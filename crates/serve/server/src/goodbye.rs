@@ -21,7 +21,7 @@ pub async fn say(
     }
     if let Some(mut body) = body {
         let patience = match end {
-            End::KeysChanged | End::Referred => Some(LAST_PATIENCE),
+            End::KeysChanged | End::RevocationChanged | End::Referred => Some(LAST_PATIENCE),
             End::Drained | End::NotReady if backend.has_ready_peer().await => Some(LAST_PATIENCE),
             // A node that is no peer of this one may be taking its place.
             End::Drained => Some(PATIENCE),
@@ -44,6 +44,9 @@ fn explain(end: End) -> Option<Refusal> {
         End::ProtocolError => Reason::BadRequest.because("A frame is malformed or out of place"),
         End::TokenExpired => Reason::TokenExpired.because("The token has expired"),
         End::KeysChanged => Reason::KeyUnknown.because("The keys have changed, so connect again"),
+        End::RevocationChanged => {
+            Reason::TokenRevoked.because("This device's access has changed, so connect again")
+        }
         End::Drained | End::NotReady => Reason::NotReady.because("This node stopped serving"),
         End::OverQuota => Reason::OverQuota.because("This node needs the memory of this user's streams"),
         End::OutOfFiles => Reason::Overloaded.because("This node is short of open files"),

@@ -40,6 +40,7 @@ mod refusal;
 mod registry;
 mod report;
 mod request;
+mod revocation;
 mod routes;
 mod server;
 mod snapshot;

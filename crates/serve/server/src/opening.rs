@@ -25,7 +25,9 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
 use crate::waiting::{self, Queued, SILENT_WAIT};
-use crate::{enrollment, line_size, lost_checkpoints, negotiate, read_barrier, referral, request};
+use crate::{
+    enrollment, line_size, lost_checkpoints, negotiate, read_barrier, referral, request, revocation,
+};
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -124,7 +126,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     request.takes_any_order = negotiate::takes_any_order(&request, &origin.user_agent);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
     let token_expires = identity.expires;
-    let mut registration = shared.registry.register(origin, &identity.user_id, &request.client_id);
+    let mut registration = shared.registry.register(origin, &identity, &request);
     if admission.is_revoked(shared) {
         registration.record.dismiss(End::KeysChanged);
     }
@@ -177,6 +179,7 @@ impl Applicant {
         shared.availability.may_serve()?;
         read_barrier::pass(shared, &self.request).await?;
         shared.metrics.read_barrier.record(began.elapsed());
+        revocation::check(shared.hub.store(), record)?;
         let lost_before = lost_checkpoints::pass(shared, &self.request).await?;
         enrollment::renew_if_back(shared, &self.identity.user_id, &self.request, lost_before).await?;
         if record.dismissal() == Some(End::NotReady) {
@@ -187,7 +190,10 @@ impl Applicant {
 
     /// On a catch-up thread, reads the tablet's lookups and heads, which may be on the disk, and takes the first step.
     pub fn queue(self, shared: &Shared, place: Share, record: Arc<StreamInfo>, body: Body) -> Queued<'_> {
-        let (hub, Self { identity, request, charge }) = (shared.hub.clone(), self);
+        let (hub, Self { identity, mut request, charge }) = (shared.hub.clone(), self);
+        if record.is_revoked() {
+            revocation::strip(&mut request);
+        }
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
         let stage = shared.overload.stage_of_opening(&request);

@@ -65,6 +65,10 @@ pub struct Connection {
     pub user_id: String,
     pub client_id: String,
     pub user_agent: String,
+    /// The start of what the app said of itself.
+    pub app_metadata: BTreeMap<String, String>,
+    /// Whether it was served as a revoked device, with no buckets.
+    pub is_revoked: bool,
     pub address: String,
     /// `http` or `websocket`.
     pub transport: &'static str,
@@ -73,6 +77,8 @@ pub struct Connection {
     pub bytes_sent: u64,
     /// The last one whose `checkpoint_complete` was written to the socket.
     pub last_checkpoint: Option<OpId>,
+    /// When that was.
+    pub completed_unix_ms: u64,
     /// The version of the sync config that it was completed under.
     pub config_version: u64,
     /// What rules could see of its request, as JSON. Absent if it had no session, or has ended and was large.

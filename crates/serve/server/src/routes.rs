@@ -48,7 +48,7 @@ pub enum Answer {
 
 pub enum Handoff {
     Stream { asked: Box<Asked>, version: Version },
-    Snapshot { snapshot: Snapshot, version: Version },
+    Snapshot { snapshot: Box<Snapshot>, version: Version },
     WebSocket { upgrade: Upgrade, origin: Origin },
 }
 
@@ -193,7 +193,7 @@ async fn snapshot(shared: &Shared, request: Request) -> Result<Handoff, Refusal>
     let wanted = json_body(shared, body, &identity).await?;
     let snapshot =
         snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers)).await?;
-    Ok(Handoff::Snapshot { snapshot, version: head.version })
+    Ok(Handoff::Snapshot { snapshot: snapshot.into(), version: head.version })
 }
 
 async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response, Refusal> {
@@ -207,7 +207,7 @@ async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response,
     let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let Query(Parameters { client_id }) =
         Query::try_from_uri(&head.uri).map_err(|error| Reason::BadRequest.because(error.body_text()))?;
-    let number = record_write_checkpoint(shared, identity.user_id, client_id, WriteRequest::Assign).await?;
+    let number = record_write_checkpoint(shared, identity, client_id, WriteRequest::Assign).await?;
     Ok(Json(json!({"data": {"write_checkpoint": number.to_string()}})).into_response())
 }
 
@@ -226,18 +226,19 @@ async fn checkpoint_request(shared: &Shared, request: Request) -> Result<Respons
         .filter(|&id| id >= 1)
         .ok_or_else(|| Reason::BadRequest.because("`checkpoint_request_id` must be from 1 to 2^63-1"))?;
     let number =
-        record_write_checkpoint(shared, identity.user_id, client_id, WriteRequest::Choose(requested as u64))
-            .await?;
+        record_write_checkpoint(shared, identity, client_id, WriteRequest::Choose(requested as u64)).await?;
     Ok(Json(json!({"data": {"checkpoint_request_id": number.to_string()}})).into_response())
 }
 
 async fn record_write_checkpoint(
     shared: &Shared,
-    user_id: String,
+    Principal { user_id, issued_unix_ms, .. }: Principal,
     client_id: String,
     request: WriteRequest,
 ) -> Result<u64, Refusal> {
     opening::check_client_id(&client_id)?;
+    // A revoked device gets its number. One that has written applies no checkpoint without it, and so would keep its rows.
+    crate::revocation::is_revoked(shared.hub.store(), (&user_id, &client_id), issued_unix_ms)?;
     let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
         Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")
     })?;

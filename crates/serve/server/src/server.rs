@@ -27,7 +27,7 @@ use crate::registry::{End, Registry};
 use crate::snapshot::Snapshots;
 use crate::{
     AuthOptions, Backend, Connection, Drain, InvalidOptions, Limits, Options, Stats, Timeouts, TlsOptions,
-    Unavailable, referral, routes, socket,
+    Unavailable, referral, revocation, routes, socket,
 };
 
 /// The longest time over which streams are asked to show a new token, once a key is no longer trusted.
@@ -136,6 +136,7 @@ impl Server {
                 shed(&shared.budget, &shared.registry),
                 shared.descriptors.watch(&shared.metrics, &shared.registry),
                 sweep_lines(&shared.hub),
+                revocation::enforce(shared.hub.store(), &shared.registry),
                 shared.credentials.keep_keys_fresh(&shared.timeouts)
             );
         });
@@ -220,6 +221,17 @@ impl Server {
     /// have the lowest hashes. Every node hashes alike, so their samples merge into one of the whole fleet.
     pub fn tablets(&self, count: usize) -> std::collections::BTreeMap<u64, Arc<str>> {
         self.0.registry.tablets(count)
+    }
+
+    /// Ends now, and not in a moment, the streams that the store's revocations concern.
+    pub fn enforce_revocations(&self) {
+        revocation::dismiss_changed(self.0.hub.store(), &self.0.registry);
+    }
+
+    /// The streams that have opened, had their first checkpoint or ended since they were last returned, and those that
+    /// have been open for `refresh` since. At most `count` open and `count` ended ones; the rest wait for the next call.
+    pub fn take_news(&self, count: usize, refresh: Duration) -> Vec<Connection> {
+        self.0.registry.take_news(count, refresh)
     }
 
     /// A user's open and recently ended streams on this node, newest first.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, WireId, WriteFloor};
+use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, Revocations, WireId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
 use crate::fallback::{Checkpoint, Fallbacks};
@@ -48,6 +48,8 @@ pub(crate) struct Timeline {
     pub lost_before: Option<OpId>,
     #[serde(default)]
     pub write_floor: WriteFloor,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocations: Option<Arc<Revocations>>,
     /// The last era in which store format 2 may have been in use. Its release sent the floor to clients with no record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub format_2_through: Option<Era>,
@@ -78,7 +80,15 @@ impl Timeline {
     /// Returns whether the checkpoint concerns every session: another catalog is active, or a hold has ended.
     pub fn advance(&mut self, index: u64, batch: &Batch) -> bool {
         self.applied = index;
-        self.unpublished_events.extend_from_slice(&batch.events);
+        for event in &batch.events {
+            match event {
+                Event::Revoke(orders) => {
+                    self.revocations =
+                        Some(self.revocations.take().unwrap_or_default().merged(orders).into());
+                }
+                event => self.unpublished_events.push(event.clone()),
+            }
+        }
         if batch.events.iter().any(|event| matches!(event, Event::ConfirmIncarnation { .. })) {
             self.confirmed_incarnation = None;
         }
@@ -119,6 +129,7 @@ impl Timeline {
                     }
                 }
                 Event::RaiseWriteFloor(floor) => self.write_floor = floor,
+                Event::Revoke(_) => {}
             }
         }
         concerns_all

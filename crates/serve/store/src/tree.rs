@@ -315,6 +315,11 @@ impl CheckpointGuard<'_> {
         self.0.timeline.catalog.as_ref()
     }
 
+    /// Those of the last entry applied, which may be past the checkpoint. `None` if there has never been one.
+    pub fn revocations(&self) -> Option<&Arc<bucketsync_model::Revocations>> {
+        self.0.timeline.revocations.as_ref()
+    }
+
     /// `None` if no definition is held.
     pub fn holds(&self) -> Option<&Arc<Holds>> {
         self.0.timeline.holds.as_ref()

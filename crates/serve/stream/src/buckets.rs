@@ -15,6 +15,7 @@ use crate::following::{Following, Watched};
 use crate::lookup::{PathChanges, Scope, count_paths};
 use crate::passages::Recipe;
 use crate::rules::Rules;
+use crate::traffic::Meter;
 use crate::{Error, Footprint};
 
 /// What an entry of a checkpoint takes beside its name and references.
@@ -28,6 +29,7 @@ pub(crate) struct Bucket {
     pub watched: Watched,
     pub position: TabletPosition,
     pub priority: u8,
+    pub meter: Meter,
     /// An index into [`Buckets::reasons`].
     reasons: u32,
     /// How many ways through the rules lead to it. None do once it is lost.
@@ -222,7 +224,8 @@ impl Buckets {
             let reasons = self.intern(grant.references, &mut lists);
             match find(&self.all, &name) {
                 Ok(at) => self.all[at].regrant(priority, reasons, paths),
-                Err(_) => new.push((BucketKey::new(name), (priority, reasons, paths))),
+                Err(_) => new
+                    .push((BucketKey::new(name), (priority, reasons, paths, rules.meter(grant.definition)))),
             }
         }
         new.sort_unstable_by(|(a, _), (b, _)| a.name().cmp(b.name()));
@@ -274,7 +277,8 @@ impl Buckets {
                 }
                 Ok(_) => return Ok(false),
                 Err(at) => {
-                    let (key, terms) = (BucketKey::new(name), (priority, reasons, paths));
+                    let (key, terms) =
+                        (BucketKey::new(name), (priority, reasons, paths, rules.meter(grant.definition)));
                     self.all.insert(at, self.new_bucket(key, terms, following, view)?)
                 }
             }
@@ -302,14 +306,14 @@ impl Buckets {
     fn new_bucket(
         &self,
         key: BucketKey,
-        (priority, reasons, paths): (u8, u32, u32),
+        (priority, reasons, paths, meter): (u8, u32, u32, Meter),
         following: &Following,
         view: &View,
     ) -> Result<Bucket, Error> {
         let claim = self.claims.get(key.name()).copied();
         let position = claim.map_or(TabletPosition::EMPTY, TabletPosition::claimed);
         let watched = following.watch_prefetched(key, view, &self.prefetched)?;
-        Ok(Bucket { watched, position, priority, reasons, paths, is_listed: false, is_changed: true })
+        Ok(Bucket { watched, position, priority, meter, reasons, paths, is_listed: false, is_changed: true })
     }
 
     /// The index of these references in `reasons`.

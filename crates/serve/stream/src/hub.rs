@@ -17,7 +17,7 @@ use crate::passages::Passages;
 use crate::provenance::{History, HistoryCache};
 use crate::rules::RuleCache;
 use crate::stats::Counters;
-use crate::{Contents, Error, Session, Stats};
+use crate::{Contents, Error, Session, Stats, StreamTraffic};
 
 /// A position in a request, with its bucket's prefix and without its parameters.
 const POSITION_BYTES: usize = 200;
@@ -70,15 +70,16 @@ pub struct Hub {
 
 impl Hub {
     pub fn new(store: Arc<Store>, limits: Limits) -> Arc<Self> {
+        let counters = Counters::default();
         Arc::new(Self {
             lookups: SharedLookups::new(store.clone(), limits.of_rules()),
             store,
             limits: limits.of_rules(),
             cache: LineCache::new(limits.cache_bytes - limits.cache_bytes / PASSAGES_SHARE),
             passages: Passages::new(limits.cache_bytes / PASSAGES_SHARE),
-            counters: Counters::default(),
+            rules: RuleCache::new(counters.traffic.clone()),
+            counters,
             departures: Departures::default(),
-            rules: RuleCache::default(),
             holds: RwLock::default(),
             alarms: Alarms::default(),
             histories: HistoryCache::default(),
@@ -127,6 +128,10 @@ impl Hub {
 
     pub fn stats(&self) -> Stats {
         self.counters.stats(self.cache.bytes() + self.passages.bytes())
+    }
+
+    pub fn traffic(&self) -> Vec<StreamTraffic> {
+        self.counters.traffic.report()
     }
 
     /// The memory that sessions hold between them, apart from the cache: heads of buckets, and shared lookups.

@@ -34,6 +34,7 @@ mod round;
 mod rules;
 mod session;
 mod stats;
+mod traffic;
 mod write_checkpoint;
 
 pub use allowance::Allowance;
@@ -45,3 +46,4 @@ pub use hub::{Hub, Limits};
 pub use provenance::History;
 pub use session::{Progress, Session};
 pub use stats::Stats;
+pub use traffic::StreamTraffic;

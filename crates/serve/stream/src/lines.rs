@@ -249,7 +249,7 @@ impl<'a> Sender<'a> {
                 EncodedLines::encode(line, format, Encoding::Identity, effort)
             })?;
             self.body.block(&block);
-            hub.passages.keep(draft, block, op_count, counters);
+            hub.passages.keep(draft, block, (op_count, Default::default()), counters);
             return Ok(());
         }
         if !(stands_alone || is_whole_journey) || !self.is_worth_keeping(bucket) {

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use crate::following::Following;
 use crate::stats::Counters;
+use crate::traffic::Tally;
 
 /// A recipe's passage is kept once this many tablets have made their own. Few that two want are wanted by a third.
 const SIGHTINGS_TO_KEEP: u32 = 2;
@@ -54,6 +55,8 @@ struct Passage {
     recipe: Box<[u64]>,
     lines: EncodedLines,
     op_count: usize,
+    /// Empty for a [`Kind::Line`], which is counted by its bucket.
+    tally: Tally,
     /// Whether it has been made or sent since the last [sweep](Passages::sweep).
     is_wanted: AtomicBool,
 }
@@ -69,7 +72,7 @@ impl Weighter<u64, Arc<Passage>> for Bytes {
 
 pub(crate) enum Found {
     /// The body has the passage, which holds this many ops.
-    Sent(usize),
+    Sent(usize, Tally),
     /// The tablet must make the lines, and should keep them if it is given a draft.
     Missing(Option<Draft>),
 }
@@ -119,7 +122,7 @@ impl Passages {
         passage.is_wanted.store(true, Relaxed);
         counters.ops_sent.fetch_add(passage.op_count as u64, Relaxed);
         counters.shared_lines.fetch_add(1, Relaxed);
-        Found::Sent(passage.op_count)
+        Found::Sent(passage.op_count, passage.tally.clone())
     }
 
     /// Keeps all that the body has been given since the mark.
@@ -127,11 +130,11 @@ impl Passages {
         &self,
         (draft, start): (Draft, Mark),
         body: &mut Body,
-        op_count: usize,
+        tally: Tally,
         counters: &Counters,
     ) {
         if let Some(lines) = body.since(start, MAX_BYTES) {
-            self.keep(draft, lines, op_count, counters);
+            self.keep(draft, lines, (tally.ops(), tally), counters);
         }
     }
 
@@ -139,12 +142,12 @@ impl Passages {
         &self,
         Draft { hash, recipe }: Draft,
         lines: EncodedLines,
-        op_count: usize,
+        (op_count, tally): (usize, Tally),
         counters: &Counters,
     ) {
         counters.shared_lines.fetch_add(1, Relaxed);
         counters.cache_misses.fetch_add(1, Relaxed);
-        self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, is_wanted: true.into() }));
+        self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, tally, is_wanted: true.into() }));
     }
 
     /// Each recipe has three slots, or two that came in turn could put each other out of one for ever.

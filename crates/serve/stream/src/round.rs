@@ -10,6 +10,7 @@ use crate::buckets::{Bucket, Buckets};
 use crate::download::Download;
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
 use crate::passages::{Found, Kind, Recipe};
+use crate::traffic::Tally;
 use crate::{Error, Hub};
 
 /// A client shows this priority while its own writes are pending, but only at a partial completion. So it gets one even
@@ -42,6 +43,10 @@ pub(crate) struct Round {
     /// Whether it has enough buckets for a run.
     is_large: bool,
     pub ops_sent: usize,
+    /// Of all its data lines.
+    pub tally: Tally,
+    /// Of those since the last run began.
+    run_tally: Tally,
     /// Whether a step has left its bucket unfinished. It has then moved the tablet's own bookmark, or begun a reset, which
     /// each tablet must count.
     pub has_split_bucket: bool,
@@ -64,6 +69,8 @@ impl Round {
             queue,
             download: None,
             ops_sent: 0,
+            tally: Tally::default(),
+            run_tally: Tally::default(),
             has_split_bucket: false,
         }
     }
@@ -112,6 +119,27 @@ impl Round {
     }
 
     fn send_line(&mut self, buckets: &mut Buckets, at: usize, sender: &mut Sender) -> Result<Sent, Error> {
+        let (bytes_before, mut line) = (sender.body.plain_total(), Tally::default());
+        let (sent, op_count) = self.write_line(buckets, at, sender)?;
+        line.add(buckets.all[at].meter, op_count as u64, sender.body.plain_total() - bytes_before);
+        self.count(&line, sender);
+        Ok(sent)
+    }
+
+    fn count(&mut self, lines: &Tally, sender: &Sender) {
+        self.ops_sent += lines.ops();
+        self.tally.extend(lines);
+        self.run_tally.extend(lines);
+        sender.following.hub.counters.traffic.count(lines);
+    }
+
+    /// Also returns its number of ops.
+    fn write_line(
+        &mut self,
+        buckets: &mut Buckets,
+        at: usize,
+        sender: &mut Sender,
+    ) -> Result<(Sent, usize), Error> {
         // Before, so that the cursor does not take missing ops for damage.
         sender.following.ensure_not_rewound()?;
         let bucket = &mut buckets.all[at];
@@ -119,17 +147,15 @@ impl Round {
         if self.is_large && self.download.is_none() && bucket.position.is_known() {
             match send_passage(Kind::Line, [&*bucket], sender) {
                 Found::Missing(draft) => sender.draft = draft,
-                Found::Sent(op_count) => {
+                Found::Sent(op_count, _) => {
                     bucket.position = TabletPosition::at(&bucket.watched.head);
-                    self.ops_sent += op_count;
-                    return Ok(Sent::Part);
+                    return Ok((Sent::Part, op_count));
                 }
             }
         }
         let download =
             self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
-        let (sent, op_count) = download.send_next(bucket, &buckets.prefetched, sender)?;
-        self.ops_sent += op_count;
+        let sent = download.send_next(bucket, &buckets.prefetched, sender)?;
         self.has_split_bucket |= bucket.is_behind();
         Ok(sent)
     }
@@ -153,16 +179,17 @@ impl Round {
         let draft = match send_passage(Kind::Run, behind, sender) {
             Found::Missing(None) => return Ok(None),
             Found::Missing(Some(draft)) => (draft, sender.body.mark()),
-            Found::Sent(op_count) => {
+            Found::Sent(_, tally) => {
                 for &at in &self.queue[self.next_run..] {
                     buckets.all[at].position = TabletPosition::at(&buckets.all[at].watched.head);
                 }
-                self.ops_sent += op_count;
+                self.count(&tally, sender);
                 return Ok(Some(Sent::Part));
             }
         };
         let place = sender.bookmark.place();
-        let (ops_before, most_bytes) = (self.ops_sent, sender.body.plain_total() + MAX_RUN_BYTES);
+        let most_bytes = sender.body.plain_total() + MAX_RUN_BYTES;
+        self.run_tally = Tally::default();
         while let Some(&at) = self.queue.last() {
             if buckets.all[at].is_behind() {
                 let sent = self.send_line(buckets, at, sender)?;
@@ -177,7 +204,7 @@ impl Round {
         }
         if sender.bookmark.place() == place {
             let Hub { passages, counters, .. } = &*sender.following.hub;
-            passages.keep_since(draft, sender.body, self.ops_sent - ops_before, counters);
+            passages.keep_since(draft, sender.body, self.run_tally.clone(), counters);
         }
         Ok(Some(Sent::Part))
     }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::Error;
 use crate::crowding::Crowding;
+use crate::traffic::{Meter, Traffic};
 
 /// A catalog, compiled.
 pub(crate) struct Rules {
@@ -17,17 +18,21 @@ pub(crate) struct Rules {
     pub crowding: Crowding,
     /// By definition index.
     prefixes: Vec<String>,
+    /// The same. A lookup has none.
+    meters: Vec<Option<Meter>>,
 }
 
 impl Rules {
-    fn compile(catalog: Arc<Catalog>) -> Result<Self, Error> {
+    fn compile(catalog: Arc<Catalog>, traffic: &Traffic) -> Result<Self, Error> {
         let plan = Plan::compile_stored(&catalog).map_err(|errors| Error::BadConfig(errors.to_string()))?;
         let prefixes = plan.definitions().iter().map(|definition| {
             let unknown =
                 || Error::BadConfig(format!("the leader compiled `{}` differently", definition.name));
             catalog.prefixes.get(&definition.fingerprint).cloned().ok_or_else(unknown)
         });
+        let meter = |names: Vec<&str>| (!names.is_empty()).then(|| traffic.meter(&names.join(",")));
         Ok(Self {
+            meters: plan.granting_streams().into_iter().map(meter).collect(),
             prefixes: prefixes.collect::<Result<_, _>>()?,
             plan,
             catalog,
@@ -41,6 +46,11 @@ impl Rules {
 
     pub fn prefix(&self, definition: usize) -> &str {
         &self.prefixes[definition]
+    }
+
+    /// Of a definition whose buckets are granted.
+    pub fn meter(&self, definition: usize) -> Meter {
+        self.meters[definition].expect("a stream grants it")
     }
 
     pub fn fingerprint(&self, definition: usize) -> Fingerprint {
@@ -62,13 +72,19 @@ impl Rules {
 }
 
 /// Keeps the rules of the active catalog and of the fallbacks'.
-#[derive(Default)]
-pub(crate) struct RuleCache(Mutex<Vec<Arc<Rules>>>);
+pub(crate) struct RuleCache {
+    known: Mutex<Vec<Arc<Rules>>>,
+    traffic: Arc<Traffic>,
+}
 
 impl RuleCache {
+    pub fn new(traffic: Arc<Traffic>) -> Self {
+        Self { known: Mutex::default(), traffic }
+    }
+
     /// As [`RuleCache::of`], unless a config has to be compiled first.
     pub fn compiled(&self, catalog: &Arc<Catalog>) -> Option<Arc<Rules>> {
-        self.0
+        self.known
             .try_lock_for(Duration::from_millis(10))?
             .iter()
             .rfind(|rules| Arc::ptr_eq(&rules.catalog, catalog))
@@ -76,13 +92,13 @@ impl RuleCache {
     }
 
     pub fn of(&self, catalog: &Arc<Catalog>) -> Result<Arc<Rules>, Error> {
-        let mut known = self.0.lock();
+        let mut known = self.known.lock();
         if let Some(rules) = known.iter().rfind(|rules| Arc::ptr_eq(&rules.catalog, catalog)) {
             return Ok(rules.clone());
         }
         // Only the rules themselves hold a catalog that the store has let go.
         known.retain(|rules| Arc::strong_count(&rules.catalog) > 1);
-        let rules = Arc::new(Rules::compile(catalog.clone())?);
+        let rules = Arc::new(Rules::compile(catalog.clone(), &self.traffic)?);
         known.push(rules.clone());
         Ok(rules)
     }

@@ -165,7 +165,7 @@ impl Session {
                     if let Some(draft) =
                         draft.filter(|_| !round.has_split_bucket && self.bookmark.is_at_rest())
                     {
-                        self.following.hub.passages.keep_since(draft, body, round.ops_sent, counters);
+                        self.following.hub.passages.keep_since(draft, body, round.tally.clone(), counters);
                     }
                     return Ok(self.complete());
                 }
@@ -396,12 +396,15 @@ impl Session {
         };
         if let Some(recipe) = self.update_recipe(body, carried) {
             let Hub { passages, counters, .. } = &*self.following.hub;
-            let Found::Missing(begun) = passages.send(&recipe, body, reserve, counters) else {
-                self.announced = Some((self.following.checkpoint, carried));
-                self.buckets.take_update();
-                return Ok(Some(self.complete()));
-            };
-            *draft = begun.map(|draft| (draft, body.mark()));
+            match passages.send(&recipe, body, reserve, counters) {
+                Found::Missing(begun) => *draft = begun.map(|draft| (draft, body.mark())),
+                Found::Sent(_, tally) => {
+                    counters.traffic.count(&tally);
+                    self.announced = Some((self.following.checkpoint, carried));
+                    self.buckets.take_update();
+                    return Ok(Some(self.complete()));
+                }
+            }
         }
         let needed = 2 * self.buckets.entry_bytes(self.news == News::Everything);
         if !reserve(body.len() + needed) {

@@ -1,9 +1,12 @@
 //! What a node's sessions have done.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
+
+use crate::traffic::Traffic;
 
 /// Counted since the hub was made.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +37,7 @@ pub(crate) struct Counters {
     pub resolutions: AtomicU64,
     pub shared_lines: AtomicU64,
     pub cache_misses: AtomicU64,
+    pub traffic: Arc<Traffic>,
 }
 
 impl Counters {

@@ -12,6 +12,13 @@ spec:
   metrics:
     - type: Resource
       resource: { name: cpu, target: { type: Utilization, averageUtilization: {{ .targetCpuPercent }} } }
+    {{- $apis := $.Capabilities.APIVersions }}
+    {{- if and .targetTabletWait (or ($apis.Has "custom.metrics.k8s.io/v1beta1") ($apis.Has "custom.metrics.k8s.io/v1beta2")) }}
+    - type: Pods
+      pods:
+        metric: { name: bucketsync_tablet_wait_seconds }
+        target: { type: AverageValue, averageValue: {{ .targetTabletWait | quote }} }
+    {{- end }}
   behavior:
     # Each replica that goes sends its tablets to the others.
     scaleDown:

@@ -228,7 +228,7 @@ impl Judge {
                 Event::DropBuckets { prefix } => {
                     self.live.retain(|[bucket, ..], _| bucket_prefix(bucket) != prefix)
                 }
-                Event::ConfirmIncarnation { .. } | Event::RaiseWriteFloor(_) => {}
+                Event::ConfirmIncarnation { .. } | Event::RaiseWriteFloor(_) | Event::Revoke(_) => {}
             }
         }
         self.published.clear();

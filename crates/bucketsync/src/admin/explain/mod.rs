@@ -103,7 +103,9 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     let Some(user) = request.user.clone() else { return Ok(Json(explanation)) };
 
     let names = node.member_names().await;
-    let answers = node.ask_each::<Vec<Connection>>(&names, Question::Connections { user }, PEER_LIMIT).await;
+    let answers = node
+        .ask_each::<Vec<Connection>>(&names, Question::Connections { user: user.clone() }, PEER_LIMIT)
+        .await;
     let mut connections = Vec::new();
     for (name, answer) in names.iter().zip(answers) {
         match answer {
@@ -116,10 +118,14 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     connections.sort_by_key(|it| (it.ended.is_some(), Reverse(it.started_unix_ms)));
     connections.truncate(MAX_CONNECTIONS);
     node.cluster.barrier().await.map_err(Refused::unavailable)?;
+    let (revocations, id) = (super::devices::revocations(&node), user);
+    explanation.notes.extend(verdict::revocation_notes(revocations.of_user(&id)));
     let (reader, row) = (node.clone(), explanation.row.clone());
     let user = blocking(move || read_user(&reader, request, connections, row.as_ref())).await;
     let User { basis, askers, grants, connections, facts } = user.map_err(Refused::invalid)?;
-    if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
+    if facts.is_some() && revocations.get(&id, None).is_some_and(|order| order.is_in_force) {
+        explanation.verdict = Some(Finding::revoked());
+    } else if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
         let joined = match &row.source {
             SourceRow::Present { joined, .. } if facts.through.is_none() => joined.clone(),
             _ => Vec::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_ingest::{NearMiss, PassedOver, RowReport, SourceRow};
+use bucketsync_model::Revocation;
 use serde::{Deserialize, Serialize};
 
 use super::ExplainRequest;
@@ -14,6 +15,25 @@ const NOTES_OF_A_KIND: usize = 5;
 pub struct Finding {
     pub granted: bool,
     pub text: String,
+}
+
+impl Finding {
+    pub fn revoked() -> Self {
+        Self { granted: false, text: "No: the user is revoked, and gets no rows.".into() }
+    }
+}
+
+/// `orders` are those about one user.
+pub fn revocation_notes(orders: &[Revocation]) -> impl Iterator<Item = String> {
+    orders.iter().filter(|order| order.is_in_force).take(NOTES_OF_A_KIND).map(|order| {
+        let subject = order.client_id.as_ref().map_or("The user".into(), |id| format!("Device {id:?}"));
+        let tokens = if order.tokens_until_unix_ms.is_some() {
+            ", and the user's earlier tokens are refused"
+        } else {
+            ""
+        };
+        format!("{subject} is revoked{tokens}. `bucketsync devices revoke --undo` lifts that.")
+    })
 }
 
 /// Where the claims, parameters and subscriptions came from.

@@ -1,5 +1,6 @@
 // The status page: asks its node for the cluster's state once a second, and draws it.
 
+import { clearDevices } from './devices.js';
 import { clearExplanation } from './explain.js';
 import { ask, currentToken, SignedOut, signIn, signOut, takeTokenFromAddress } from './session.js';
 import {
@@ -176,7 +177,8 @@ function showSignedIn(isSignedIn) {
 /** @param {string} why */
 function showSignIn(why) {
   signOut();
-  /** @type {HTMLFormElement} */ (part('explain')).reset();
+  for (const id of ['explain', 'devices']) /** @type {HTMLFormElement} */ (part(id)).reset();
+  clearDevices();
   clearExplanation();
   showSignedIn(false);
   showHealth('Signed out', '');

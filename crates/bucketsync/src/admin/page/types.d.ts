@@ -101,3 +101,20 @@ export interface Explanation {
   buckets: Grant[] | null;
   connections: Connection[] | null;
 }
+
+export interface Device {
+  user_id: string;
+  client_id: string;
+  is_connected: boolean;
+  last_contact_unix_ms: number;
+  ended: string | null;
+  last_checkpoint: { id: number; unix_ms: number; is_empty: boolean } | null;
+  sdk: string;
+  app_metadata: Record<string, string>;
+  is_revoked: boolean;
+}
+
+export interface DeviceListing {
+  devices: Device[];
+  next: [string, string] | null;
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_model::{Digest, Era, OpId, WriteRequest};
+use bucketsync_model::{Digest, Era, OpId, Revocation, WriteRequest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -73,6 +73,22 @@ pub enum Request {
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },
+    /// Answered with [`Reply::Revocation`] once the order is committed.
+    Revoke(RevokeRequest),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeRequest {
+    pub user_id: String,
+    /// Absent for all of the user's devices.
+    pub client_id: Option<String>,
+    /// Whether also to refuse the tokens that the user has been issued until now, on any device.
+    #[serde(default)]
+    pub refuse_tokens: bool,
+    /// Whether to lift the revocation of just this user or device instead.
+    #[serde(default)]
+    pub undo: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +114,7 @@ pub enum Reply {
     NearMisses(Vec<NearMiss>),
     ClientSchema(ClientSchema),
     Noted,
+    Revocation(Revocation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

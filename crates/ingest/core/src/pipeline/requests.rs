@@ -48,6 +48,7 @@ impl Pipeline {
                 self.deploys.has_earlier_nodes = are_there;
                 _ = responder.send(Ok(Reply::Noted));
             }
+            (Request::Revoke(request), _) => crate::revocations::order(writer, request, responder)?,
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);

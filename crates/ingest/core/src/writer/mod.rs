@@ -13,7 +13,8 @@ mod window;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId};
+use crate::index::json;
+use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations};
 use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
 use rand::rngs::StdRng;
@@ -26,7 +27,6 @@ use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::clock::Now;
 use crate::identity::{SPARE_IDS, TrailMark, Waypoints};
-use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
 use crate::index::progress::Progress;
 use crate::rows::definition_diff::Watch;
@@ -221,6 +221,18 @@ impl Writer {
     pub fn event(&mut self, event: Event) {
         self.batch.event(event);
         self.progress.unpublished = true;
+    }
+
+    pub fn revocations(&self) -> Result<Revocations> {
+        let stored = self.get(Key::REVOCATIONS)?;
+        Ok(if stored.is_empty() { Revocations::default() } else { json::decode(&stored)? })
+    }
+
+    /// Merges the orders into the voters' copy and every node's, in one entry.
+    pub fn revoke(&mut self, orders: Revocations) -> Result {
+        self.overlay.put(Key::REVOCATIONS, &json::encode(&self.revocations()?.merged(&orders)));
+        self.event(Event::Revoke(orders));
+        Ok(())
     }
 
     pub fn extend_ancestry(&mut self, entry: AncestryEntry) {

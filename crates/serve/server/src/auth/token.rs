@@ -43,6 +43,7 @@ pub struct Policy {
 pub struct Principal {
     pub user_id: String,
     pub claims: Map<String, Value>,
+    pub issued_unix_ms: u64,
     /// No row is sent from then on. It has passed already if only the allowance for clock skew lets the token in.
     pub expires: Instant,
 }
@@ -114,7 +115,7 @@ impl<'a> Token<'a> {
             return Err(invalid("parameters", "an object"));
         }
         let expires = Instant::now() + Duration::from_secs_f64((expires - now).clamp(0.0, limit));
-        Ok(Principal { user_id, claims, expires })
+        Ok(Principal { user_id, claims, issued_unix_ms: (issued * 1e3) as u64, expires })
     }
 }
 

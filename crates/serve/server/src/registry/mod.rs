@@ -7,8 +7,9 @@ mod stream_info;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use bucketsync_wire::StreamRequest;
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -17,6 +18,7 @@ use self::lockouts::Lockouts;
 use self::stream_info::Outcome;
 pub use self::stream_info::{Origin, STREAM_LOG, StreamInfo};
 use crate::Connection;
+use crate::auth::Principal;
 use crate::refusal::Refusal;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ struct Records {
     open: Slab<Arc<StreamInfo>>,
     /// Oldest first.
     ended: VecDeque<(Arc<StreamInfo>, Outcome)>,
+    /// How many of the newest of those [`Registry::take_news`] has yet to give.
+    untold: usize,
 }
 
 pub struct Registry {
@@ -46,8 +50,13 @@ impl Registry {
         Arc::new(Self { records: Mutex::default(), remembered, lockouts: Mutex::default() })
     }
 
-    pub fn register(self: &Arc<Self>, origin: Origin, user_id: &str, client_id: &str) -> Registration {
-        let record = Arc::new(StreamInfo::new(origin, user_id, client_id));
+    pub fn register(
+        self: &Arc<Self>,
+        origin: Origin,
+        identity: &Principal,
+        request: &StreamRequest,
+    ) -> Registration {
+        let record = Arc::new(StreamInfo::new(origin, identity, request));
         let key = self.records.lock().open.insert(record.clone());
         // A connection that hangs up while it is being opened is simply dropped.
         Registration { record, registry: self.clone(), key, reason: End::ClientLeft.name(), detail: None }
@@ -103,6 +112,19 @@ impl Registry {
         lowest
     }
 
+    /// As [`Server::take_news`](crate::Server::take_news).
+    pub fn take_news(&self, count: usize, refresh: Duration) -> Vec<Connection> {
+        let ended: Vec<_> = {
+            let Records { ended, untold, .. } = &mut *self.records.lock();
+            let first = ended.len() - *untold;
+            *untold -= count.min(*untold);
+            ended.range(first..).take(count).cloned().collect()
+        };
+        let open = self.open().into_iter().filter(|record| record.take_news(refresh)).take(count);
+        let ended = ended.iter().map(|(record, outcome)| record.report(Some(outcome)));
+        ended.chain(open.map(|record| record.report(None))).collect()
+    }
+
     pub fn connections(&self, user_id: &str) -> Vec<Connection> {
         let records = self.records.lock();
         let open = records.open.iter().map(|(_, record)| (record, None));
@@ -136,5 +158,6 @@ impl Drop for Registration {
             records.ended.pop_front();
         }
         records.ended.push_back((record, outcome));
+        records.untold = records.ended.len().min(records.untold + 1);
     }
 }

@@ -5,18 +5,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bucketsync_model::OpId;
+use bucketsync_wire::StreamRequest;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 
 use super::End;
 use crate::Connection;
-use crate::auth::unix_now;
+use crate::auth::{Principal, unix_now};
+use crate::refusal::excerpt;
 
 /// An ended stream's request is forgotten if it is larger, so 32,768 of them take at most 128 MiB. Most are 300 bytes.
 const REMEMBERED_ASKER_BYTES: usize = 4 << 10;
+
+/// Of a request's `app_metadata`, the entries that fit in this are kept.
+const METADATA_BYTES: usize = 1 << 10;
 
 /// The `tracing` target of the line for each stream that ends.
 pub const STREAM_LOG: &str = "streams";
@@ -35,8 +40,16 @@ pub struct Origin {
 pub struct StreamInfo {
     pub origin: Origin,
     pub bytes_sent: AtomicU64,
+    pub token_issued_unix_ms: u64,
     user_id: Box<str>,
     client_id: Box<str>,
+    app_metadata: Box<[(Box<str>, Box<str>)]>,
+    /// Whether it is served as a revoked device.
+    is_revoked: AtomicBool,
+    /// When the last checkpoint was completed.
+    completed_unix_ms: AtomicU64,
+    /// When it last [had news](StreamInfo::take_news), and whether it had a checkpoint then.
+    told: Mutex<Option<(Instant, bool)>>,
     /// Zero before the first.
     last_checkpoint: AtomicU64,
     last_config: AtomicU64,
@@ -48,14 +61,19 @@ pub struct StreamInfo {
 }
 
 impl StreamInfo {
-    pub(super) fn new(origin: Origin, user_id: &str, client_id: &str) -> Self {
+    pub(super) fn new(origin: Origin, identity: &Principal, request: &StreamRequest) -> Self {
         let (bytes_sent, last_checkpoint, dismissal, has_ended, waker) = Default::default();
-        let (user_id, client_id) = (user_id.into(), client_id.into());
+        let (user_id, client_id) = (identity.user_id.as_str().into(), request.client_id.as_str().into());
         Self {
             origin,
             bytes_sent,
             user_id,
             client_id,
+            token_issued_unix_ms: identity.issued_unix_ms,
+            app_metadata: kept_metadata(request),
+            is_revoked: false.into(),
+            completed_unix_ms: 0.into(),
+            told: Mutex::default(),
             last_checkpoint,
             last_config: AtomicU64::default(),
             asker: Mutex::default(),
@@ -80,6 +98,24 @@ impl StreamInfo {
         (&self.user_id, &self.client_id)
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Relaxed)
+    }
+
+    pub fn set_revoked(&self, is_revoked: bool) {
+        self.is_revoked.store(is_revoked, Relaxed);
+    }
+
+    /// True once when it opens, once at its first checkpoint, and then once in each `refresh`.
+    pub(super) fn take_news(&self, refresh: Duration) -> bool {
+        let (mut told, has_checkpoint) = (self.told.lock(), self.last_checkpoint().is_some());
+        let is_news = told.is_none_or(|(at, had)| had != has_checkpoint || at.elapsed() >= refresh);
+        if is_news {
+            *told = Some((Instant::now(), has_checkpoint));
+        }
+        is_news
+    }
+
     pub fn has_ended(&self) -> bool {
         self.has_ended.load(Relaxed)
     }
@@ -96,6 +132,9 @@ impl StreamInfo {
     /// Returns the checkpoint that was completed before.
     pub fn complete(&self, checkpoint: OpId, config_version: u64) -> Option<OpId> {
         self.last_config.store(config_version, Relaxed);
+        if self.last_checkpoint() != Some(checkpoint) {
+            self.completed_unix_ms.store(unix_now().as_millis() as u64, Relaxed);
+        }
         Some(OpId(self.last_checkpoint.swap(checkpoint.0, Relaxed))).filter(|&id| id != OpId::ZERO)
     }
 
@@ -142,6 +181,13 @@ impl StreamInfo {
             user_id: self.user_id.to_string(),
             client_id: self.client_id.to_string(),
             user_agent: user_agent.to_string(),
+            app_metadata: self
+                .app_metadata
+                .iter()
+                .map(|(key, value)| (key.to_string(), value.to_string()))
+                .collect(),
+            is_revoked: self.is_revoked(),
+            completed_unix_ms: self.completed_unix_ms.load(Relaxed),
             address: address.to_string(),
             transport,
             started_unix_ms: unix_now().saturating_sub(arrived.elapsed()).as_millis() as u64,
@@ -157,7 +203,22 @@ impl StreamInfo {
     }
 }
 
+fn kept_metadata(request: &StreamRequest) -> Box<[(Box<str>, Box<str>)]> {
+    let entries = request.app_metadata.iter().map(|(key, value)| {
+        let value =
+            value.as_str().map_or_else(|| excerpt(&value.to_string()).into(), |text| excerpt(text).into());
+        (Box::<str>::from(excerpt(key)), value)
+    });
+    let mut bytes = 0;
+    let fits = |(key, value): &(Box<str>, Box<str>)| {
+        bytes += 2 * size_of::<Box<str>>() + key.len() + value.len();
+        bytes <= METADATA_BYTES
+    };
+    entries.take_while(fits).collect()
+}
+
 /// When and why a stream ended.
+#[derive(Clone)]
 pub(super) struct Outcome {
     at: Instant,
     reason: &'static str,

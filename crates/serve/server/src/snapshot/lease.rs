@@ -1,4 +1,4 @@
-//! How long a request may go on taking rows: until its token expires or is distrusted, or until an erasure.
+//! How long a request may go on taking rows: until its token expires or is distrusted, its device is revoked, or an erasure begins.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +10,7 @@ use tokio::time::sleep_until;
 use super::cache::Cache;
 use crate::opening::StreamPermit;
 use crate::refusal::{Reason, Refusal};
+use crate::revocation;
 use crate::server::Shared;
 
 /// The time between two erasures. Whatever keeps a file of rows holds a [`Tenure`] in it.
@@ -25,6 +26,9 @@ pub struct Tenure {
 
 pub struct Lease {
     pub admission: StreamPermit,
+    /// Its user id and client id.
+    pub client: (String, String),
+    pub token_issued_unix_ms: u64,
     pub token_expires: Instant,
     pub tenure: Tenure,
 }
@@ -47,6 +51,12 @@ impl Lease {
     pub fn check(&self, shared: &Shared) -> Result<(), Refusal> {
         if Instant::now() >= self.token_expires {
             Err(Reason::TokenExpired.because("The token has expired"))
+        } else if revocation::is_revoked(
+            shared.hub.store(),
+            (&self.client.0, &self.client.1),
+            self.token_issued_unix_ms,
+        )? {
+            Err(Reason::Revoked.because("This user or device is revoked"))
         } else if self.admission.is_revoked(shared) {
             Err(Reason::NotReady.because("This node's keys have changed"))
         } else if *self.tenure.is_over.borrow() {
@@ -56,7 +66,7 @@ impl Lease {
         }
     }
 
-    /// Does the work, unless the lease ends first. A change of keys is noticed only before and after it.
+    /// Does the work, unless the lease ends first. A change of keys or a revocation is noticed only before and after it.
     pub async fn during<T>(&self, shared: &Shared, work: impl Future<Output = T>) -> Result<T, Refusal> {
         let (mut work, mut epoch) = (std::pin::pin!(work), self.tenure.is_over.clone());
         loop {

@@ -72,12 +72,18 @@ struct Job {
 pub async fn build(
     shared: &Shared,
     admission: StreamPermit,
-    Principal { user_id, claims, expires }: Principal,
+    Principal { user_id, claims, issued_unix_ms, expires }: Principal,
     (SnapshotRequest { stream, schema, packed, resume }, charge): (SnapshotRequest, Charge),
     encoding: Encoding,
 ) -> Result<Snapshot, Refusal> {
     let snapshots = shared.snapshots.as_ref().ok_or_else(|| Reason::NotFound.because("Snapshots are off"))?;
-    let lease = Lease { admission, token_expires: expires, tenure: snapshots.epoch.enter() };
+    let lease = Lease {
+        admission,
+        client: (user_id.clone(), stream.client_id.clone()),
+        token_issued_unix_ms: issued_unix_ms,
+        token_expires: expires,
+        tenure: snapshots.epoch.enter(),
+    };
     let owner = Owner::of(&user_id);
     let gather = async {
         let (place, deadline) =

@@ -143,7 +143,7 @@ impl Model {
                         (Some(incarnation), lost_before)
                 }
                 Event::Hold(holds) => published.holds = holds,
-                Event::RaiseWriteFloor(_) => {}
+                Event::RaiseWriteFloor(_) | Event::Revoke(_) => {}
                 Event::DropBuckets { prefix } => {
                     assert!(
                         published.catalog.iter().all(|it| !it.prefixes.values().any(|used| *used == prefix))

@@ -1,0 +1,132 @@
+//! Lists the fleet's devices, and revokes them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use bucketsync_devices::{Device, Page, Query, SentCheckpoint};
+use bucketsync_ingest::{Reply, Request, RevokeRequest};
+use bucketsync_model::{Revocation, Revocations};
+use serde::{Deserialize, Serialize};
+use tracing::info;
+
+use super::handler::{Answer, Refused, Shared, ask_ingest};
+use crate::node::devices::{CONNECTED_FOR, now_ms};
+use crate::node::{Node, Question};
+
+pub const MAX_PAGE: usize = 2_000;
+const DEFAULT_PAGE: usize = 100;
+const LIST_LIMIT: Duration = Duration::from_secs(10);
+const ENFORCE_LIMIT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListRequest {
+    pub user: Option<String>,
+    /// Only those that are not connected, and have not been for this long.
+    pub away_seconds: Option<u64>,
+    pub limit: Option<usize>,
+    /// The `next` of the last page.
+    pub from: Option<(String, String)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub devices: Vec<Listed>,
+    /// Present if there are more.
+    pub next: Option<(String, String)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listed {
+    pub user_id: String,
+    pub client_id: String,
+    pub is_connected: bool,
+    pub last_contact_unix_ms: u64,
+    /// Why its last connection ended.
+    pub ended: Option<String>,
+    pub last_checkpoint: Option<SentCheckpoint>,
+    pub sdk: String,
+    pub app_metadata: BTreeMap<String, String>,
+    pub is_revoked: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Revoked {
+    pub order: Revocation,
+    /// Whether the order concerns a device that is listed. If not, an id may be mistyped.
+    pub is_listed: Option<bool>,
+    /// After an undo, the user's other revocations.
+    pub still_in_force: Vec<Revocation>,
+    /// The nodes that did not say in time that they have applied it.
+    pub unconfirmed: Vec<String>,
+}
+
+pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answer<Listing> {
+    let limit = request.limit.unwrap_or(DEFAULT_PAGE);
+    if !(1..=MAX_PAGE).contains(&limit) {
+        return Err(Refused::invalid(format!("`limit` must be from 1 to {MAX_PAGE}")));
+    }
+    let ago = |seconds: u64| now_ms().saturating_sub(seconds.saturating_mul(1000));
+    let (open_since_unix_ms, away_since_unix_ms) =
+        (ago(CONNECTED_FOR.as_secs()), request.away_seconds.map(ago));
+    let query =
+        Query { user_id: request.user, away_since_unix_ms, open_since_unix_ms, from: request.from, limit };
+    let (Page { devices, next }, revocations) = (find(&node, query).await?, revocations(&node));
+    let describe = |device: Device| Listed {
+        is_revoked: revocations.covers(&device.user_id, &device.client_id),
+        is_connected: device.ended.is_none() && device.last_contact_unix_ms >= open_since_unix_ms,
+        user_id: device.user_id,
+        client_id: device.client_id,
+        last_contact_unix_ms: device.last_contact_unix_ms,
+        ended: device.ended,
+        last_checkpoint: device.last_checkpoint,
+        sdk: device.sdk,
+        app_metadata: serde_json::from_str(&device.app_metadata).unwrap_or_default(),
+    };
+    Ok(Json(Listing { devices: devices.into_iter().map(describe).collect(), next }))
+}
+
+/// Asks one voter after another. This node comes first, and the leader, which is surely up, second.
+async fn find(node: &Arc<Node>, query: Query) -> Result<Page, Refused> {
+    let (mut cluster, mut problems) = (node.cluster.status(), Vec::new());
+    cluster.voters.sort_by_key(|name| (*name != cluster.name, Some(name) != cluster.leader.as_ref()));
+    for name in &cluster.voters {
+        match node.ask(name, Question::Devices { query: query.clone(), as_it_is: false }, LIST_LIMIT).await {
+            Ok(page) => return Ok(page),
+            Err(why) => problems.push(format!("; {name}: {why}")),
+        }
+    }
+    Err(Refused::unavailable(format!("no voter can list the devices just now{}", problems.concat())))
+}
+
+pub(super) fn revocations(node: &Node) -> Arc<Revocations> {
+    node.machine.store.snapshot().revocations().cloned().unwrap_or_default()
+}
+
+pub async fn in_force(State(node): Shared) -> Answer<Vec<Revocation>> {
+    node.cluster.barrier().await.map_err(Refused::unavailable)?;
+    Ok(Json(revocations(&node).in_force().cloned().collect()))
+}
+
+pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Answer<Revoked> {
+    let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(request)).await? else {
+        return Err(Refused::unexpected_reply());
+    };
+    let (user, client) = (&order.user_id, order.client_id.as_deref());
+    info!(user, client, is_undone = !order.is_in_force, "an operator changed a revocation");
+    let names = node.member_names().await;
+    let answers = node.ask_each::<()>(&names, Question::EnforceRevocations, ENFORCE_LIMIT).await;
+    let unconfirmed =
+        names.into_iter().zip(answers).filter_map(|(name, it)| it.is_err().then_some(name)).collect();
+
+    let from = Some((user.clone(), client.unwrap_or_default().into()));
+    let first = find(&node, Query { user_id: Some(user.clone()), from, limit: 1, ..Query::default() }).await;
+    let is_listed =
+        first.ok().map(|page| page.devices.iter().any(|it| client.is_none_or(|id| id == it.client_id)));
+    let is_left = |other: &&Revocation| other.is_in_force && !order.is_in_force;
+    let still_in_force = revocations(&node).of_user(user).iter().filter(is_left).cloned().collect();
+    Ok(Json(Revoked { order, is_listed, still_in_force, unconfirmed }))
+}

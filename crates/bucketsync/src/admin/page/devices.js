@@ -1,0 +1,65 @@
+// The form that lists the fleet's devices.
+
+import { ask } from './session.js';
+import { duration, element, onSubmit, opId, part, table, words } from './view.js';
+
+/** @import { Device, DeviceListing } from "./types.js" */
+/** @import { Child } from "./view.js" */
+
+const ANSWER_LIMIT_MS = 30_000;
+const HEADINGS = ['User', 'Client', 'State', 'Last contact', 'Last checkpoint sent', 'SDK', 'App'];
+
+/** @param {number} unixMs */
+const ago = (unixMs) => `${duration(Math.max(1000, Date.now() - unixMs))} ago`;
+
+/** @param {Device} device */
+function state({ is_revoked, is_connected, ended, last_checkpoint }) {
+  if (is_revoked) return `revoked, ${last_checkpoint?.is_empty ? 'told to delete its rows' : 'not told yet'}`;
+  if (is_connected) return 'connected';
+  return ended && ended !== 'client_left' ? `away: ${words(ended)}` : 'away';
+}
+
+/** @type {(device: Device) => Child[]} */
+const deviceRow = (device) => [
+  device.user_id,
+  device.client_id,
+  state(device),
+  device.is_connected ? 'now' : ago(device.last_contact_unix_ms),
+  device.last_checkpoint ? `${opId(device.last_checkpoint.id)}\n${ago(device.last_checkpoint.unix_ms)}` : '–',
+  device.sdk,
+  Object.entries(device.app_metadata)
+    .map(([key, value]) => `${key}=${value}`)
+    .join('\n'),
+];
+
+/** Counts questions and edits, so that a list is shown only under the filter that it is for. */
+let turn = 0;
+
+export function clearDevices() {
+  turn += 1;
+  part('device-list').replaceChildren();
+}
+
+/** @param {{ user: string | null, away_seconds: number | null, from?: DeviceListing["next"] }} request */
+async function list(request) {
+  const ownTurn = ++turn;
+  /** @param {Child[]} children */
+  const show = (...children) => turn === ownTurn && part('device-list').replaceChildren(...children);
+  show(element('p', 'verdict muted', 'Asking…'));
+  try {
+    const answer = await ask('devices', ANSWER_LIMIT_MS, JSON.stringify(request));
+    const { devices, next } = /** @type {DeviceListing} */ (answer);
+    const more = element('button', 'quiet', 'Next page');
+    more.addEventListener('click', () => void list({ ...request, from: next }));
+    const rows = table(HEADINGS, devices.map(deviceRow), 'No device is listed.');
+    show(element('div', 'scroll', rows), ...(next ? [more] : []));
+  } catch (error) {
+    show(element('p', 'verdict bad', /** @type {Error} */ (error).message));
+  }
+}
+
+part('devices').addEventListener('input', clearDevices);
+onSubmit('devices', (field) => {
+  const hours = field('hours');
+  void list({ user: field('owner') || null, away_seconds: hours ? Math.round(Number(hours) * 3600) : null });
+});

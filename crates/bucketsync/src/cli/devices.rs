@@ -1,0 +1,161 @@
+//! `bucketsync devices`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bucketsync_ingest::RevokeRequest;
+use bucketsync_model::Revocation;
+use clap::{Args, Subcommand};
+use itertools::Itertools;
+
+use super::client::Remote;
+use super::output::{known, table, time};
+use crate::admin::devices::{ListRequest, Listed, Listing, MAX_PAGE, Revoked};
+
+#[derive(Subcommand)]
+pub enum Devices {
+    /// Show each device's user, last contact, last checkpoint, SDK and app_metadata; it may lag by minutes
+    List(List),
+    /// Cut off a user or one device, and take its rows off it at its next contact
+    Revoke(Revoke),
+    /// Show the revocations that are in force
+    Revoked(Remote),
+}
+
+#[derive(Args)]
+pub struct List {
+    /// Only this user's: the `sub` of their token
+    #[arg(long)]
+    user: Option<String>,
+    /// Only those that have not been connected for this long, such as 90m or 3d
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    away: Option<Duration>,
+    /// The most to show
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    /// The `sub` of the user's token
+    #[arg(long)]
+    user: String,
+    /// Only the device with this client id, as `devices list` shows it [default: all of the user's]
+    #[arg(long, value_name = "ID")]
+    client: Option<String>,
+    /// Also refuse the user's tokens from before now, on any device. Use it for a stolen device, which could change its id
+    #[arg(long)]
+    refuse_tokens: bool,
+    /// Lift the revocation that was made with the same --user and --client
+    #[arg(long, conflicts_with = "refuse_tokens")]
+    undo: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Devices {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::List(list) => list.run().await,
+            Self::Revoke(Revoke { user, client, refuse_tokens, undo, remote }) => {
+                let request = RevokeRequest { user_id: user, client_id: client, refuse_tokens, undo };
+                remote.print(&remote.connect()?.post("devices/revoke", &request).await?, describe_order)
+            }
+            Self::Revoked(remote) => {
+                let orders: Vec<_> = remote.connect()?.post("devices/revoked", &()).await?;
+                remote.print(&orders, |orders| describe_in_force(orders))
+            }
+        }
+    }
+}
+
+impl List {
+    async fn run(self) -> Result<()> {
+        let (client, mut all) = (self.remote.connect()?, Listing::default());
+        loop {
+            let limit = Some(MAX_PAGE.min(self.limit as usize - all.devices.len()));
+            let away_seconds = self.away.map(|away| away.as_secs());
+            let request = ListRequest { user: self.user.clone(), away_seconds, limit, from: all.next };
+            let page: Listing = client.post("devices", &request).await?;
+            all.devices.extend(page.devices);
+            all.next = page.next;
+            if all.next.is_none() || all.devices.len() >= self.limit as usize {
+                return self.remote.print(&all, describe_listing);
+            }
+        }
+    }
+}
+
+/// A device's text must not pass for another row or column.
+fn cell(text: &str) -> String {
+    text.replace('\n', "\\n").replace('\t', "\\t")
+}
+
+fn describe_listing(Listing { devices, next }: &Listing) -> String {
+    if devices.is_empty() {
+        return "No device is listed.".into();
+    }
+    let row = |device: &Listed| {
+        [
+            cell(&device.user_id),
+            cell(&device.client_id),
+            state(device),
+            if device.is_connected { "now".into() } else { time(device.last_contact_unix_ms) },
+            known(device.last_checkpoint, |sent| format!("{} at {}", sent.id, time(sent.unix_ms))),
+            cell(&device.sdk),
+            cell(&device.app_metadata.iter().map(|(key, value)| format!("{key}={value}")).join(" ")),
+        ]
+    };
+    let headings = ["User", "Client", "State", "Last contact", "Last checkpoint sent", "SDK", "App"];
+    let more = if next.is_some() { "There are more: raise --limit, or give --user or --away." } else { "" };
+    table(headings, devices.iter().map(row)) + more
+}
+
+fn state(device: &Listed) -> String {
+    match (device.is_revoked, device.last_checkpoint.is_some_and(|sent| sent.is_empty), &device.ended) {
+        (true, true, _) => "revoked, told to delete its rows".into(),
+        (true, false, _) => "revoked, not told yet".into(),
+        _ if device.is_connected => "connected".into(),
+        (.., Some(why)) if why != "client_left" => format!("away: {}", why.replace('_', " ")),
+        _ => "away".into(),
+    }
+}
+
+fn describe_in_force(orders: &[Revocation]) -> String {
+    if orders.is_empty() {
+        return "No user or device is revoked.".into();
+    }
+    let row = |order: &Revocation| {
+        let client = order.client_id.as_deref().map_or("(all)".into(), cell);
+        [cell(&order.user_id), client, time(order.unix_ms), known(order.tokens_until_unix_ms, time)]
+    };
+    table(["User", "Client", "Revoked", "Tokens refused until"], orders.iter().map(row))
+}
+
+fn describe_order(Revoked { order, is_listed, still_in_force, unconfirmed }: &Revoked) -> String {
+    let subject = match &order.client_id {
+        Some(client) => format!("Device {client:?} of user {:?}", order.user_id),
+        None => format!("User {:?}", order.user_id),
+    };
+    let mut lines =
+        vec![format!("{subject} is {}revoked.", if order.is_in_force { "" } else { "no longer " })];
+    if let Some(until) = order.tokens_until_unix_ms {
+        lines.push(format!("The user's tokens that were issued until {} are refused.", time(until)));
+    } else if order.is_in_force && order.client_id.is_some() {
+        lines
+            .push("Its token still works under another client id. To stop that, add --refuse-tokens.".into());
+    }
+    if order.is_in_force && *is_listed == Some(false) {
+        lines.push("No such device is listed. Check the ids with `bucketsync devices list`.".into());
+    }
+    if !unconfirmed.is_empty() {
+        let names = unconfirmed.join(", ");
+        lines.push(format!("Not confirmed by {names}. A node applies it as soon as it reaches a majority."));
+    }
+    if !still_in_force.is_empty() {
+        lines.push(format!("Still in force for this user:\n{}", describe_in_force(still_in_force)));
+    }
+    lines.join("\n")
+}

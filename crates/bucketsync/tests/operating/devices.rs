@@ -1,0 +1,212 @@
+//! The list of devices, revocations, and what the support desk may do.
+
+use std::time::Duration;
+
+use bucketsync_client::{Connection, Mode, Tablet, Transport};
+use bucketsync_testkit::{Node, TokenSigner, wait_for};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn tablet(token: String, client_id: &str) -> Device {
+    let mut device = Device::with_token(token);
+    device.tablet = Tablet::new(client_id, Mode::Full);
+    device
+}
+
+/// Waits until the node lists what `is_expected`.
+async fn listed(node: &Node, filter: &[&str], is_expected: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+    let ask = async || {
+        let text = node.admin(&[&["devices", "list", "--json"], filter].concat()).await.ok()?;
+        let devices = serde_json::from_str::<Value>(&text).unwrap()["devices"].as_array().unwrap().clone();
+        is_expected(&devices).then_some(devices)
+    };
+    wait_for("the list of devices", ask).await.unwrap()
+}
+
+/// The jobs that it has after its next connection.
+async fn jobs_after_contact(device: &mut Device, node: &Node) -> (u64, Connection) {
+    let mut connection = device.connect(&node.url()).await.expect("the node refused the tablet");
+    device.complete(&mut connection).await.expect("the node ended the stream");
+    (device.titles("jobs").len() as u64, connection)
+}
+
+async fn assert_ends_without_a_checkpoint(device: &mut Device, mut connection: Connection) {
+    let outcome = tokio::time::timeout(Duration::from_secs(60), device.complete(&mut connection)).await;
+    assert_eq!(outcome, Ok(None));
+}
+
+#[tokio::test]
+async fn the_list_outlives_the_node_that_served_a_device_and_each_voter_that_kept_it() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (replica, mut away) = (cluster.node(3), tablet(cluster.token("ada"), "away"));
+    drop(away.sync(replica, &postgres).await);
+    let fields = json!({"app_metadata": {"a": "4.2\u{1b}[2J", "build": 7, "long": "x".repeat(100_000)}});
+    let request = Tablet::new("here\nforged", Mode::Full).connect_with(fields.as_object().unwrap());
+    let (endpoint, token) = (cluster.node(0).url().parse().unwrap(), cluster.token("bo"));
+    let here = Connection::open(&endpoint, &token, &request, Transport::default()).await.unwrap();
+
+    let is_whole = |all: &[Value]| all.len() == 2 && all.iter().all(|it| it["last_checkpoint"].is_object());
+    let all = listed(replica, &[], |all| is_whole(all) && all[0]["is_connected"] == false).await;
+    assert_eq!((&all[0]["user_id"], &all[0]["client_id"]), (&json!("ada"), &json!("away")));
+    assert_eq!((&all[1]["is_connected"], &all[1]["app_metadata"]["build"]), (&json!(true), &json!("7")));
+    assert!(all[1]["app_metadata"].to_string().len() < 1024);
+    assert_eq!(listed(replica, &["--away", "0s"], |_| true).await, all[..1]);
+    assert!(listed(replica, &["--away", "1h"], |_| true).await.is_empty());
+    assert_eq!(listed(replica, &["--user", "bo"], |_| true).await[0]["client_id"], "here\nforged");
+    let text = replica.admin(&["devices", "list"]).await.unwrap();
+    assert!(text.lines().count() == 3 && !text.contains('\u{1b}'), "{text}");
+    assert_has(&replica.admin(&["devices", "list", "--limit", "1"]).await.unwrap(), "There are more");
+    drop(here);
+
+    replica.kill();
+    for voter in &cluster.nodes()[..3] {
+        voter.kill();
+        voter.wipe().unwrap();
+        voter.start().unwrap();
+        voter.wait_ready().await.unwrap();
+        wait_for("its list", async || voter.data_dir().join("devices/list").exists().then_some(()))
+            .await
+            .unwrap();
+        assert_eq!(listed(voter, &[], is_whole).await[0], all[0]);
+    }
+}
+
+#[tokio::test]
+async fn an_erasure_takes_devices_out_of_every_voters_list() {
+    let (cluster, postgres) = start(3).await;
+    drop(Device::new(&cluster).sync(cluster.node(0), &postgres).await);
+    drop(jobs_after_contact(&mut tablet(cluster.token("bo"), "b"), cluster.node(1)).await);
+    listed(cluster.node(2), &["--away", "0s"], |all| all.len() == 2).await;
+    cluster.node(0).admin(&["erase", "--id", "ADA"]).await.unwrap();
+    for node in cluster.nodes() {
+        node.restart().unwrap();
+        node.wait_ready().await.unwrap();
+        let left = listed(node, &[], |all| !all.is_empty()).await;
+        assert!(left.len() == 1 && left[0]["user_id"] == "bo", "{left:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_device_is_cut_off_and_emptied_on_every_node_until_that_is_undone() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (mut stolen, mut other) =
+        (tablet(cluster.token("ada"), "stolen"), tablet(cluster.token("ada"), "other"));
+    let (open, mut others) =
+        (stolen.sync(cluster.node(3), &postgres).await, other.sync(cluster.node(3), &postgres).await);
+    let revoke = ["devices", "revoke", "--user", "ada", "--client", "stolen"];
+    assert_has(&cluster.node(1).admin(&revoke).await.unwrap(), "add --refuse-tokens");
+    postgres.sql("UPDATE jobs SET title = 'after' WHERE id = 2").unwrap();
+    assert_ends_without_a_checkpoint(&mut stolen, open).await;
+    other.complete(&mut others).await.unwrap();
+    assert_eq!(other.titles("jobs")["2"], "after");
+
+    cluster.nodes().iter().for_each(|node| node.restart().unwrap());
+    cluster.wait_ready().await.unwrap();
+    for node in cluster.nodes() {
+        assert_eq!(jobs_after_contact(&mut stolen, node).await.0, 0);
+    }
+    let node = cluster.node(0);
+    let is_told = |it: &Value| it["is_revoked"] == true && it["last_checkpoint"]["is_empty"] == true;
+    listed(node, &[], |all| all.iter().any(is_told)).await;
+    assert_has(&node.admin(&["devices", "revoked"]).await.unwrap(), "stolen");
+    assert_has(&node.admin(&["explain", "--user", "ada"]).await.unwrap(), r#"Device "stolen" is revoked"#);
+
+    assert_has(&refused(node, &["devices", "revoke", "--user", "ada", "--undo"]).await, "no such revocation");
+    let (_, open) = jobs_after_contact(&mut stolen, node).await;
+    node.admin(&[&revoke[..], &["--undo"]].concat()).await.unwrap();
+    assert_ends_without_a_checkpoint(&mut stolen, open).await;
+    stolen.sync(cluster.node(2), &postgres).await;
+}
+
+#[tokio::test]
+async fn a_stolen_token_is_refused_under_any_id_and_a_new_one_is_not() {
+    let (cluster, postgres) = start(1).await;
+    let (node, old) = (cluster.node(0), cluster.token("ada"));
+    let (mut stolen, mut renamed) = (tablet(old.clone(), "stolen"), tablet(old, "renamed"));
+    stolen.sync(node, &postgres).await;
+    let open = renamed.sync(node, &postgres).await;
+    let order =
+        json(node, &["devices", "revoke", "--user", "ada", "--client", "stolen", "--refuse-tokens"]).await;
+    assert_ends_without_a_checkpoint(&mut renamed, open).await;
+    assert!(renamed.connect(&node.url()).await.is_none());
+    assert_eq!(jobs_after_contact(&mut stolen, node).await.0, 0);
+
+    let mut claims = TokenSigner::claims("ada", Duration::from_secs(600));
+    claims["iat"] = (order["order"]["tokens_until_unix_ms"].as_u64().unwrap() / 1000 + 1).into();
+    tablet(cluster.signer().sign(&claims), "renamed").sync(node, &postgres).await;
+}
+
+#[tokio::test]
+async fn a_user_can_be_revoked_while_the_source_is_away() {
+    let (cluster, mut postgres) = start(3).await;
+    let mut device = Device::new(&cluster);
+    let open = device.sync(cluster.node(2), &postgres).await;
+    postgres.stop().unwrap();
+    cluster.node(0).admin(&["devices", "revoke", "--user", "ada"]).await.unwrap();
+    assert_ends_without_a_checkpoint(&mut device, open).await;
+    assert_eq!(jobs_after_contact(&mut device, cluster.node(1)).await.0, 0);
+    assert_eq!(jobs_after_contact(&mut tablet(cluster.token("bo"), "b"), cluster.node(1)).await.0, 200);
+}
+
+#[tokio::test]
+async fn a_support_token_explains_and_lists_but_changes_nothing_and_a_read_only_one_does_neither() {
+    let postgres = postgres();
+    let tokens = |config: &mut Value| {
+        (config["api"]["support_tokens"], config["api"]["read_only_tokens"]) =
+            (json!(["desk"]), json!(["reader"]));
+    };
+    let cluster = builder(&postgres, 1).configure(tokens).start().await.unwrap();
+    let (url, rules) = (cluster.node(0).url(), cluster.sync_config_path());
+    listed(cluster.node(0), &[], |_| true).await;
+    for args in [&["explain", "--user", "ada"][..], &["devices", "list"], &["devices", "revoked"]] {
+        assert!(command(&url, "desk", args).status.success(), "{args:?}");
+        assert_has(&failure(command(&url, "reader", args)), "this token is read-only");
+    }
+    assert!(command(&url, "desk", &["status"]).status.success());
+    for args in [
+        &["devices", "revoke", "--user", "ada"][..],
+        &["deploy", rules.to_str().unwrap()],
+        &["deploy", "--dry-run", rules.to_str().unwrap()],
+        &["verify"],
+        &["erase"],
+        &["drain"],
+        &["teardown", "--yes"],
+    ] {
+        assert_has(&failure(command(&url, "desk", args)), "this is a support token");
+    }
+}
+
+#[tokio::test]
+async fn each_streams_ops_are_counted_also_where_tablets_share_lines() {
+    const TABLETS: usize = 6;
+    let postgres = postgres();
+    let cluster = bucketsync_testkit::Cluster::builder(BINARY, &postgres, &rules_with_notices());
+    let cluster = cluster.voters(1).start().await.unwrap();
+    let (node, mut open) = (cluster.node(0), Vec::new());
+    for number in 0..TABLETS {
+        let mut device = tablet(cluster.token("ada"), &number.to_string());
+        let connection = device.sync(node, &postgres).await;
+        open.push((device, connection));
+    }
+    let metric = async |name: &str, stream: &str| {
+        node.metric(&format!(r#"bucketsync_stream_sent_{name}_total{{stream="{stream}"}}"#)).await.unwrap()
+            as usize
+    };
+    let before = [metric("ops", "by_crew").await, metric("ops", "everyone").await];
+    assert!((TABLETS * 200..=TABLETS * 201).contains(&before[0]), "{before:?}");
+    assert!(metric("bytes", "by_crew").await > before[0] * "confidential".len());
+
+    postgres.sql("INSERT INTO notices VALUES (4, 'four'), (5, 'five')").unwrap();
+    for (device, connection) in &mut open {
+        while device.titles("notices").len() < 5 {
+            device.complete(connection).await.unwrap();
+        }
+    }
+    assert_eq!(
+        [metric("ops", "by_crew").await, metric("ops", "everyone").await],
+        [before[0], before[1] + TABLETS * 2]
+    );
+}

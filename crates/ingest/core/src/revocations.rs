@@ -1,0 +1,79 @@
+//! Logs an operator's orders to cut off a user or device. They need neither the source nor a checkpoint.
+
+use bucketsync_model::{Revocation, Revocations};
+
+use crate::api::request::{Responder, RevokeRequest};
+use crate::stop::Result;
+use crate::writer::Writer;
+use crate::{Refusal, Reply};
+
+const MAX_ID_BYTES: usize = 1024;
+
+pub fn order(writer: &mut Writer, request: RevokeRequest, responder: Responder) -> Result {
+    match next_order(&writer.revocations()?, request, writer.now.unix_ms()) {
+        Ok(order) => {
+            writer.revoke(vec![order.clone()].into())?;
+            writer.when_committed(move |_| _ = responder.send(Ok(Reply::Revocation(order))));
+        }
+        Err(why) => _ = responder.send(Err(Refusal::Invalid(why))),
+    }
+    Ok(())
+}
+
+fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result<Revocation, String> {
+    let RevokeRequest { user_id, client_id, refuse_tokens, undo } = request;
+    if user_id.len().max(client_id.as_ref().map_or(0, String::len)) > MAX_ID_BYTES {
+        return Err(format!("a user or client id is over {MAX_ID_BYTES} bytes"));
+    } else if undo && refuse_tokens {
+        return Err("an undo refuses no tokens".into());
+    }
+    let earlier = list.get(&user_id, client_id.as_deref());
+    if undo && earlier.is_none() {
+        return Err("there is no such revocation; `bucketsync devices revoked` lists them".into());
+    }
+    let unix_ms = earlier.map_or(now_ms, |earlier| now_ms.max(earlier.unix_ms + 1));
+    let tokens_until_unix_ms = match (undo, refuse_tokens) {
+        (true, _) => None,
+        (_, true) => Some(unix_ms),
+        _ => earlier.and_then(|earlier| earlier.tokens_until_unix_ms),
+    };
+    let is_new = !undo && !earlier.is_some_and(|earlier| earlier.is_in_force);
+    let order = Revocation { user_id, client_id, unix_ms, is_in_force: !undo, tokens_until_unix_ms };
+    if is_new && list.in_force().chain([&order]).map(Revocation::size).sum::<usize>() > Revocations::MAX_BYTES
+    {
+        return Err(
+            "the list of revocations is full; undo those of users who can no longer get a token".into()
+        );
+    }
+    Ok(order)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn request(user: &str) -> RevokeRequest {
+        RevokeRequest { user_id: user.into(), ..RevokeRequest::default() }
+    }
+
+    #[test]
+    fn an_order_outranks_the_last_though_the_clock_went_back_and_only_an_undo_trusts_old_tokens_again() {
+        let first = RevokeRequest { refuse_tokens: true, ..request("ann") };
+        let list = vec![next_order(&Revocations::default(), first, 500).unwrap()].into();
+        let again = next_order(&list, request("ann"), 100).unwrap();
+        assert_eq!((again.unix_ms, again.tokens_until_unix_ms), (501, Some(500)));
+        let undone = next_order(&list, RevokeRequest { undo: true, ..request("ann") }, 100).unwrap();
+        assert_eq!((undone.unix_ms, undone.is_in_force, undone.tokens_until_unix_ms), (501, false, None));
+        assert!(next_order(&list, RevokeRequest { undo: true, ..request("bo") }, 900).is_err());
+    }
+
+    #[test]
+    fn a_full_list_takes_no_new_subject_but_can_still_be_changed() {
+        let user = |n| format!("{n:0896}");
+        let order = |n| next_order(&Revocations::default(), request(&user(n)), 1).unwrap();
+        let list = Vec::from_iter((0..Revocations::MAX_BYTES / 1024).map(order)).into();
+        assert!(next_order(&list, request("new"), 2).unwrap_err().contains("full"));
+        next_order(&list, RevokeRequest { refuse_tokens: true, ..request(&user(7)) }, 2).unwrap();
+        next_order(&list, RevokeRequest { undo: true, ..request(&user(7)) }, 2).unwrap();
+    }
+}
