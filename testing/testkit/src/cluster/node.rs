@@ -208,10 +208,12 @@ impl Node {
         self.is_up() && self.status().await.is_ok_and(|status| status["cluster"]["role"] == "leader")
     }
 
-    /// The sum of a Prometheus metric over its labels.
+    /// The sum of a Prometheus metric over its labels, unless `name` ends with them.
     pub async fn metric(&self, name: &str) -> Result<f64> {
         let text = self.get("/metrics").await?;
-        let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        let samples = text
+            .lines()
+            .filter(|line| line.strip_prefix(name).is_some_and(|rest| rest.starts_with(['{', ' '])));
         let values = samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
         values.reduce(|a, b| a + b).with_context(|| format!("there is no metric {name}"))
     }
