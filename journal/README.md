@@ -172,6 +172,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A line for each stream that ends](a-line-for-each-stream.md) | Current |
 | [A static program, and its image](a-static-program-and-its-image.md) | Current |
 | [Testing a Helm chart with no container runtime](a-chart-without-a-cluster.md) | Current |
+| [Where the list of devices and the revocations live](devices-and-revocations.md) | Current |
 
 ## Tests
 
