@@ -1,22 +1,26 @@
-//! Warnings that a config accepts for good, by a comment. Unlike a key, a comment is taken by every service and release.
+//! What a config accepts for good by a comment: warnings, and the absence of fields.
+//! Unlike a key, a comment is taken by every service and release.
 
 use std::ops::Range;
 
-const DIRECTIVE: &str = "accept-warning:";
-
 /// The words of each such comment, and the lines that it covers.
+#[derive(Clone)]
 pub struct Accepted<'a>(Vec<(&'a str, Range<usize>)>);
 
 impl<'a> Accepted<'a> {
-    /// A comment that is not indented covers the whole config. Any other covers the entry that follows it.
     pub fn by(config: &'a str) -> Self {
+        Self::under("accept-warning:", config)
+    }
+
+    /// A comment that is not indented covers the whole config. Any other covers the entry that follows it.
+    pub(crate) fn under(directive: &str, config: &'a str) -> Self {
         let mut all: Vec<(_, Range<_>)> = Vec::new();
         let (mut waiting, mut open) = (Vec::new(), Vec::<(usize, usize)>::new());
         for (line, number) in config.trim_start_matches('\u{feff}').lines().zip(1..) {
             let content = line.trim_start();
             let indent = line.len() - content.len();
             if let Some(comment) = content.strip_prefix('#') {
-                let words = comment.trim_start().strip_prefix(DIRECTIVE).unwrap_or_default().trim();
+                let words = comment.trim_start().strip_prefix(directive).unwrap_or_default().trim();
                 if !words.is_empty() {
                     waiting.extend((indent > 0).then_some(all.len()));
                     all.push((words, if indent > 0 { number..usize::MAX } else { 0..usize::MAX }));
@@ -29,6 +33,12 @@ impl<'a> Accepted<'a> {
             }
         }
         Self(all)
+    }
+
+    /// The names, between commas, in the comments that cover a line.
+    pub(crate) fn names(&self, line: usize) -> impl Iterator<Item = &'a str> {
+        let covering = self.0.iter().filter(move |(_, lines)| lines.contains(&line));
+        covering.flat_map(|(words, _)| words.split(',')).map(str::trim)
     }
 
     pub fn covers(&self, line: usize, warning: &str) -> bool {

@@ -85,7 +85,7 @@ impl Definition {
     }
 }
 
-fn kind_of(name: &str, value: &Expr<Field>) -> MaskKind {
+pub(crate) fn kind_of(name: &str, value: &Expr<Field>) -> MaskKind {
     match value {
         Expr::Call(Function::CastText, cast) if is_column(&cast[0], name) => MaskKind::Cast,
         _ if value.any_leaf(|it| matches!(it, Field::Column(column) if column == name)) => MaskKind::Certain,
@@ -105,4 +105,27 @@ fn is_blank(constant: &Expr<Field>) -> bool {
 
 fn is_column(value: &Expr<Field>, name: &str) -> bool {
     matches!(value, Expr::Leaf(Field::Column(column)) if column == name)
+}
+
+/// Finds the columns that decide whether another column's value shows, as `private` does in
+/// `iif(private, NULL, body)` and `redacted` does in `ifnull(redacted, body)`.
+pub(crate) fn find_masks<'e>(value: &'e Expr<Field>, masks: &mut Vec<&'e str>) {
+    let Expr::Call(function, arguments) = value else { return };
+    let is_condition = |nth: usize| match function {
+        Function::Case => nth.is_multiple_of(2) && nth + 1 < arguments.len(),
+        Function::Coalesce => nth + 1 < arguments.len(),
+        Function::Nullif => nth == 1,
+        _ => false,
+    };
+    let (mut conditions, mut results) = (Vec::new(), Vec::new());
+    for (nth, argument) in arguments.iter().enumerate() {
+        find_masks(argument, masks);
+        let columns = if is_condition(nth) { &mut conditions } else { &mut results };
+        argument.visit_leaves(&mut |field| {
+            if let Field::Column(name) = field {
+                columns.push(name.as_str());
+            }
+        });
+    }
+    masks.extend(conditions.into_iter().filter(|condition| results.iter().any(|result| result != condition)));
 }

@@ -1,5 +1,6 @@
 //! The row's half of a query: which rows of one table go where, and as what.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bucketsync_model::Fingerprint;
@@ -17,6 +18,8 @@ pub struct TablePattern {
     pub schema: String,
     pub table: String,
     pub place: Place,
+    /// The fields whose absence from a document is meant, and so is read as NULL.
+    pub optional_fields: BTreeSet<String>,
 }
 
 impl TablePattern {
@@ -128,6 +131,8 @@ impl Selection {
         let repeat = if self.repeat > 0 { format!(" REPEAT {}", self.repeat) } else { String::new() };
         let hops: String =
             self.hops.iter().map(|it| format!(" JOIN {} ON {:?}", it.contents, it.key)).collect();
+        let optional: String =
+            self.table.optional_fields.iter().map(|it| format!(" OPTIONAL {}", Quoted(it))).collect();
         let role = match self.role {
             None => "",
             Some(Role::Parent) => " PARENT",
@@ -135,7 +140,7 @@ impl Selection {
             Some(Role::Direct { .. }) => " DIRECT",
         };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies};",
+            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional};",
             self.shape.canonical(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),
@@ -143,6 +148,11 @@ impl Selection {
             filters.join(", "),
             texts(&self.keys).join(", "),
         )
+    }
+
+    pub fn place_of(&self, column: &str) -> Place {
+        let mention = self.mentions.iter().find(|(mentioned, _)| mentioned == column);
+        mention.map_or(&self.table.place, |(_, place)| place).clone()
     }
 
     pub fn reads_clock(&self) -> bool {

@@ -373,7 +373,9 @@ impl Lowerer<'_, '_, '_> {
         };
 
         let place = self.report.place(&self.sql.span(path));
-        let pattern = TablePattern { schema: schema.to_owned(), table: table.clone(), place };
+        let optional_fields = self.report.optional_fields.names(place.line).map(Into::into).collect();
+        let pattern =
+            TablePattern { schema: schema.to_owned(), table: table.clone(), place, optional_fields };
         let renames = alias.filter(|_| name != *table);
         let abbreviation = renames.as_ref().filter(|alias| is_join && alias.quote_style.is_none());
         let id = self.sources.0.len();

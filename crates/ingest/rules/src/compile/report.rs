@@ -49,6 +49,7 @@ pub struct Report<'a> {
     /// Whether it has a form that only [`Revision::Current`](crate::Revision::Current) reads in this way.
     pub needs_current_revision: bool,
     pub reads_clock: bool,
+    pub optional_fields: Accepted<'a>,
     line_starts: Vec<usize>,
     /// Sets, because a `with` entry is checked at each use.
     errors: IndexSet<Problem>,
@@ -67,6 +68,7 @@ impl<'a> Report<'a> {
             is_stored: false,
             needs_current_revision: false,
             reads_clock: false,
+            optional_fields: Accepted::under("optional-fields:", text),
             line_starts,
             errors: IndexSet::new(),
             warnings: IndexSet::new(),

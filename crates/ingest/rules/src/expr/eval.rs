@@ -8,7 +8,7 @@ use bucketsync_model::Value;
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
-use super::{Clock, Expr, Failure, Function, Literal, Outcome, geometry, text, time};
+use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome, document, geometry, text, time};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -42,25 +42,42 @@ fn call<'a, Leaf>(
     match function {
         Function::And | Function::Or => {
             let decisive = function == Function::Or;
+            let mut result = Ok(boolean(!decisive));
             for value in values {
-                if is_true(&value?) == decisive {
+                if matches!(value, Err(ABSENT)) {
+                    result = value;
+                } else if is_true(&value?) == decisive {
                     return Ok(boolean(decisive));
                 }
             }
-            Ok(boolean(!decisive))
+            result
         }
         Function::SqlAnd | Function::SqlOr => {
             let decisive = function == Function::SqlOr;
-            let mut result = boolean(!decisive);
+            let mut result = Ok(boolean(!decisive));
             for value in values {
-                match value? {
-                    Value::Null => result = Value::Null,
-                    value if is_true(&value) == decisive => return Ok(boolean(decisive)),
-                    _ => {}
+                match value {
+                    Err(ABSENT) => result = Err(ABSENT),
+                    Ok(Value::Null) => result = result.and(Ok(Value::Null)),
+                    Ok(value) if is_true(&value) != decisive => {}
+                    value => return value.map(|_| boolean(decisive)),
                 }
             }
-            Ok(result)
+            result
         }
+        Function::Field | Function::TestedField | Function::HasField => Ok(document::read(
+            function,
+            arguments[0].eval_at(clock, read)?,
+            &arguments[1].eval_at(clock, read)?,
+        )),
+        Function::Present => match arguments[0].eval_at(clock, read)? {
+            Value::Null if arguments[1].eval_at(clock, read)? == Value::Null => Err(ABSENT),
+            value => Ok(value),
+        },
+        Function::NullIfAbsent => match arguments[0].eval_at(clock, read) {
+            Err(ABSENT) => Ok(Value::Null),
+            outcome => outcome,
+        },
         Function::Coalesce => values.find(|value| value != &Ok(Value::Null)).unwrap_or(Ok(Value::Null)),
         Function::Respelt => {
             let Expr::Call(inner, operands) = &arguments[0] else { unreachable!("it wraps an extraction") };

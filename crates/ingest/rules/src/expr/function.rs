@@ -84,6 +84,13 @@ functions! {
     NonFinite = "non_finite", Syntax;
     /// Its argument, which orders two values. Against a number, text is read as the number that it spells, or else fails.
     Numerically = "numerically", Syntax;
+    /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
+    Field = "field", Syntax;
+    TestedField = "tested_field", Syntax;
+    HasField = "has_field", Syntax;
+    /// Its first argument. It fails as [`ABSENT`](super::ABSENT) if both are NULL.
+    Present = "present", Syntax;
+    NullIfAbsent = "null_if_absent", Syntax;
     /// Text, pattern and escape character.
     Like = "like", Syntax;
     /// Conditions and results in turn, and then the result for when none holds.
@@ -159,6 +166,17 @@ impl Function {
             _ => return None,
         };
         Some(Extract { as_json, legacy, respells: false })
+    }
+
+    /// `->` for `->>`, and the reverse.
+    pub fn twin_extraction(self) -> Option<Self> {
+        match self {
+            Self::JsonField => Some(Self::JsonValue),
+            Self::JsonValue => Some(Self::JsonField),
+            Self::LegacyJsonField => Some(Self::LegacyJsonValue),
+            Self::LegacyJsonValue => Some(Self::LegacyJsonField),
+            _ => None,
+        }
     }
 
     pub fn gives_time(self) -> bool {

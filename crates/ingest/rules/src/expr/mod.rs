@@ -5,6 +5,7 @@
 
 mod calendar;
 mod clock;
+pub mod document;
 mod eval;
 mod function;
 mod geometry;
@@ -20,6 +21,7 @@ use std::hash::{Hash, Hasher};
 use bucketsync_model::Value;
 pub use calendar::{Kind, Time};
 pub use clock::{Clock, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
+pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
 #[cfg(test)]

@@ -8,8 +8,9 @@ use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, O
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
+use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Place, Plan, StarLimit, ValueOptions};
+use crate::{Plan, StarLimit, ValueOptions};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -49,6 +50,7 @@ impl Plan {
                         schema: view.schema,
                         table: view.table,
                         columns: &columns,
+                        document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
                         timestamps: &view.timestamps,
                         options: self.options,
@@ -70,7 +72,7 @@ impl Plan {
     }
 }
 
-struct Binder<'a> {
+pub(super) struct Binder<'a> {
     schema: &'a str,
     table: &'a str,
     columns: &'a [&'a str],
@@ -79,8 +81,10 @@ struct Binder<'a> {
     options: ValueOptions,
     renamed: &'a [Renamed<'a>],
     limits: &'a [StarLimit],
-    selection: &'a Selection,
-    respells: bool,
+    pub selection: &'a Selection,
+    pub respells: bool,
+    /// The column that has all of a row's fields, if rows are documents.
+    pub document: Option<usize>,
     into: &'a mut BoundTable,
 }
 
@@ -92,11 +96,17 @@ impl<'a> Binder<'a> {
 
     fn bind(mut self, query: usize) -> BoundSelection {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
-        let expands = self.all(expansions).into_iter().map(Some).chain([None]);
+        let expands =
+            Vec::from_iter(expansions.iter().map(|it| self.deciding(it))).into_iter().map(Some).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         for filter in filters {
-            let filter = self.condition(filter);
-            levels[level_of(&filter.expr)].filters.push(filter);
+            // A row that fails even with NULL for an absent field is not worth a report.
+            let lenient =
+                (self.needs_its_fields(filter) && !self.selection.denies).then(|| self.expr(filter));
+            let lenient = lenient.map(|it| Bound { expr: self.tested(it.expr), ..it });
+            for filter in lenient.into_iter().chain([self.condition(filter)]) {
+                levels[level_of(&filter.expr)].filters.push(filter);
+            }
         }
         let shape = match shape {
             Shape::Tuple(values) => {
@@ -125,6 +135,9 @@ impl<'a> Binder<'a> {
     }
 
     fn object(&mut self, object_type: &str, members: &[Member]) -> Object {
+        if let Some(column) = self.document {
+            return self.document_object(object_type, members, column);
+        }
         self.limit_star(members);
         // A value that is left out keeps its name from `*`, since it may have been a mask.
         let mut values: IndexMap<_, Option<Bound>> = IndexMap::new();
@@ -167,7 +180,7 @@ impl<'a> Binder<'a> {
             push_string(&mut key, name);
             Entry { key: key + ":", value, is_sparse: sparse.contains(&name) }
         });
-        Object { object_type: object_type.to_owned(), id, members: members.collect() }
+        Object { object_type: object_type.to_owned(), id, members: members.collect(), others: None }
     }
 
     fn limit_star(&mut self, members: &[Member]) {
@@ -180,7 +193,7 @@ impl<'a> Binder<'a> {
             {
                 self.stars[column] = Star::Never;
                 let mask = limit.mask.name.clone();
-                self.into.hidden.push(HiddenColumn { column, place: self.place_of(&mask), mask });
+                self.into.hidden.push(HiddenColumn { column, place: self.selection.place_of(&mask), mask });
             }
         }
     }
@@ -205,16 +218,22 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn all(&mut self, exprs: &[Expr<Field>]) -> Vec<Bound> {
-        exprs.iter().map(|expr| self.expr(expr)).collect()
+    /// Binds what decides where a row goes.
+    fn deciding(&mut self, expr: &Expr<Field>) -> Bound {
+        let bound = self.expr(expr);
+        if self.needs_its_fields(expr) {
+            Bound { expr: self.strict(expr, &|_| true), ..bound }
+        } else {
+            bound
+        }
     }
 
-    fn expr(&mut self, expr: &Expr<Field>) -> Bound {
+    pub(super) fn expr(&mut self, expr: &Expr<Field>) -> Bound {
         Bound { expr: expr.map_leaves(&mut |field| self.field(field)), text: expr.to_string(), in_loop: None }
     }
 
     fn condition(&mut self, expr: &Expr<Field>) -> Bound {
-        let bound = self.expr(expr);
+        let bound = self.deciding(expr);
         Bound { expr: self.tested(bound.expr), ..bound }
     }
 
@@ -222,6 +241,7 @@ impl<'a> Binder<'a> {
     fn tested(&self, condition: Expr<Cell>) -> Expr<Cell> {
         use Function as F;
         let (function, mut arguments) = match condition {
+            Expr::Call(F::Field, field) => return Expr::Call(F::TestedField, field),
             Expr::Call(function, arguments) => (function, arguments),
             Expr::Leaf(Cell::Column(index)) => return Expr::Leaf(Cell::Tested(index)),
             other => return other,
@@ -266,7 +286,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.
-    fn with_tested_choices(&self, value: Expr<Cell>) -> Expr<Cell> {
+    pub(super) fn with_tested_choices(&self, value: Expr<Cell>) -> Expr<Cell> {
         let Expr::Call(function, arguments) = value else { return value };
         let count = arguments.len();
         let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
@@ -290,7 +310,8 @@ impl<'a> Binder<'a> {
     }
 
     fn column(&mut self, name: &str) -> Option<Expr<Cell>> {
-        self.columns.iter().position(|column| *column == name).map(|index| self.read(index))
+        let field = self.document_field(Function::Field, name);
+        field.or_else(|| self.columns.iter().position(|column| *column == name).map(|index| self.read(index)))
     }
 
     /// A column that is only passed through may be found under a later name.
@@ -307,45 +328,17 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn read(&mut self, index: usize) -> Expr<Cell> {
+    pub(super) fn read(&mut self, index: usize) -> Expr<Cell> {
         self.into.reads[index] = true;
         Expr::Leaf(Cell::Column(index))
     }
 
-    fn note_missing(&mut self, name: &str, remedy: Remedy) {
-        let (place, missing) = (self.place_of(name), &mut self.into.missing);
+    pub(super) fn note_missing(&mut self, name: &str, remedy: Remedy) {
+        let (place, missing) = (self.selection.place_of(name), &mut self.into.missing);
         match missing.iter_mut().find(|it| it.name == name && it.place == place) {
             Some(noted) if remedy == Remedy::None => noted.remedy = remedy,
             Some(_) => {}
             None => missing.push(MissingColumn { name: name.to_owned(), place, remedy }),
         }
     }
-
-    fn place_of(&self, column: &str) -> Place {
-        let mention = self.selection.mentions.iter().find(|(mentioned, _)| mentioned == column);
-        mention.map_or(&self.selection.table.place, |(_, place)| place).clone()
-    }
-}
-
-/// Finds the columns that decide whether another column's value shows, as `private` does in
-/// `iif(private, NULL, body)` and `redacted` does in `ifnull(redacted, body)`.
-fn find_masks<'e>(value: &'e Expr<Field>, masks: &mut Vec<&'e str>) {
-    let Expr::Call(function, arguments) = value else { return };
-    let is_condition = |nth: usize| match function {
-        Function::Case => nth.is_multiple_of(2) && nth + 1 < arguments.len(),
-        Function::Coalesce => nth + 1 < arguments.len(),
-        Function::Nullif => nth == 1,
-        _ => false,
-    };
-    let (mut conditions, mut results) = (Vec::new(), Vec::new());
-    for (nth, argument) in arguments.iter().enumerate() {
-        find_masks(argument, masks);
-        let columns = if is_condition(nth) { &mut conditions } else { &mut results };
-        argument.visit_leaves(&mut |field| {
-            if let Field::Column(name) = field {
-                columns.push(name.as_str());
-            }
-        });
-    }
-    masks.extend(conditions.into_iter().filter(|condition| results.iter().any(|result| result != condition)));
 }

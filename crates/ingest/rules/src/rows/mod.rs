@@ -4,6 +4,7 @@
 //! and copied allocates nothing, and its JSON is written once however many buckets share it.
 
 mod bind;
+mod bind_document;
 mod inspect;
 mod loops;
 mod run;
@@ -84,6 +85,8 @@ pub enum Star {
     Always,
     /// Clients take a missing key for NULL, so rows that were written before the column existed are still right.
     UnlessNull,
+    /// It holds a [`Document`](bucketsync_model::Document). Queries read that one's fields, and no column.
+    Fields,
     Never,
 }
 
@@ -151,6 +154,17 @@ struct Object {
     object_type: String,
     id: Option<Bound>,
     members: Vec<Entry>,
+    others: Option<OtherFields>,
+}
+
+/// What `*` gives of a document.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct OtherFields {
+    document: Bound,
+    /// The names that are among the object's members.
+    named: Vec<String>,
+    /// Whether it leaves out names that start with `_`.
+    skips_private: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -4,12 +4,14 @@ use std::cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bucketsync_model::{Period, Value};
+use bucketsync_model::{Document, Period, Value};
 
 use super::loops::{Frame, TOO_MUCH_WORK, level_of};
-use super::{BoundSelection, BoundShape, BoundTable, Entry, EvalError, Failed, Object, Output, Row};
-use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_value};
-use crate::expr::{Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, is_true, json};
+use super::{
+    BoundSelection, BoundShape, BoundTable, Entry, EvalError, Failed, Object, OtherFields, Output, Row,
+};
+use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_string, push_value};
+use crate::expr::{Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, document, is_true, json};
 
 /// How many combinations of array elements one query may try on one row.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -341,6 +343,19 @@ impl Object {
                 }
                 text.push_str(key);
                 push_column(text, &value);
+            }
+        }
+        if let Some(OtherFields { document, named, skips_private }) = &self.others
+            && let Value::Blob(bytes) = document.eval(row)?
+        {
+            for (name, value) in Document(&bytes).fields() {
+                let is_private = *skips_private && name.starts_with('_');
+                if !is_private && !matches!(value, Value::Blob(_)) && !named.iter().any(|it| it == name) {
+                    text.push_str(if text.len() > data_start + 1 { "," } else { "" });
+                    push_string(text, name);
+                    text.push(':');
+                    push_column(text, &document::as_synced(value));
+                }
             }
         }
         text.push('}');

@@ -4,6 +4,7 @@ mod against_powersync;
 mod against_sqlite;
 mod buckets;
 mod denials;
+mod documents;
 mod editions;
 mod expressions;
 mod fingerprints;

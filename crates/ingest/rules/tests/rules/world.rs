@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{Catalog, Joins, Value};
 use bucketsync_rules::{
-    Bucket, Diagnostics, EvalError, LimitError, Limits, Plan, Querier, Revision, Role, Scratch, Subscription,
+    BoundTable, Bucket, Diagnostics, EvalError, LimitError, Limits, Plan, Querier, Revision, Role, Scratch,
+    Subscription,
 };
 use serde_json::{Value as Json, json};
 
@@ -93,7 +94,10 @@ impl World {
 
     pub fn insert(&mut self, table: &str, columns: &[&str], row: &[Value]) {
         let (schema, table) = table.split_once('.').unwrap_or(("public", table));
-        let bound = self.plan.bind(schema, table, columns);
+        self.evaluate(&self.plan.bind(schema, table, columns), row);
+    }
+
+    pub fn evaluate(&mut self, bound: &BoundTable, row: &[Value]) {
         // Hiding what it says it does not read checks that claim in every test.
         let row: Vec<_> = row
             .iter()

@@ -34,6 +34,8 @@ pub enum ColumnType {
     BigInteger,
     Float,
     Blob,
+    /// All of a row's fields. Nothing is known of the types in such a table.
+    Document,
     // Queries see all of the rest as text.
     Text,
     /// Text that sorts as in some language.
@@ -272,6 +274,10 @@ impl<'t, 'p> Typing<'t, 'p> {
 }
 
 impl SourceTable {
+    pub(crate) fn has_documents(&self) -> bool {
+        self.columns.iter().any(|column| column.class == ColumnType::Document)
+    }
+
     pub(super) fn column(&self, name: &str) -> Option<&SourceColumn> {
         self.columns.iter().find(|column| column.name == name)
     }
@@ -337,6 +343,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::JsonValue | F::LegacyJsonValue if ["iat", "exp", "nbf"].iter().any(|it| expr.is_claim(it)) => {
             return Type { is_double, ..Type::plain(NUMBER | NULL) };
         }
+        F::Field | F::TestedField | F::HasField | F::Present | F::NullIfAbsent => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue => {
             return Type { is_double, ..Type::plain(JSON_MEMBER) };

@@ -1,0 +1,65 @@
+//! A row that has no fixed columns, as one blob: a source writes its fields, and sync rules read them.
+//!
+//! The form lives only in memory, so it may change with any release.
+
+use crate::Value;
+
+const NULL: u8 = 0;
+const INTEGER: u8 = 1;
+const REAL: u8 = 2;
+const TEXT: u8 = 3;
+const BLOB: u8 = 4;
+
+/// Each field is its name and its contents, both after a length, with a tag between them.
+#[derive(Clone, Copy, Debug)]
+pub struct Document<'a>(pub &'a [u8]);
+
+impl<'a> Document<'a> {
+    /// Appends a field to a document's bytes, which start empty.
+    pub fn push(bytes: &mut Vec<u8>, name: &str, value: &Value) {
+        let (tag, contents): (_, &[u8]) = match value {
+            Value::Null => (NULL, &[]),
+            Value::Integer(integer) => (INTEGER, &integer.to_le_bytes()),
+            Value::Real(real) => (REAL, &real.to_le_bytes()),
+            Value::Text(text) => (TEXT, text.as_bytes()),
+            Value::Blob(blob) => (BLOB, blob),
+        };
+        bytes.extend((name.len() as u32).to_le_bytes());
+        bytes.extend(name.as_bytes());
+        bytes.push(tag);
+        bytes.extend((contents.len() as u32).to_le_bytes());
+        bytes.extend(contents);
+    }
+
+    /// The first field of this name. A real may be NaN or infinite.
+    pub fn get(mut self, name: &str) -> Option<Value<'a>> {
+        let mut fields = std::iter::from_fn(|| self.take_field());
+        fields.find(|(its_name, ..)| *its_name == name.as_bytes()).and_then(|(_, tag, it)| value(tag, it))
+    }
+
+    pub fn fields(mut self) -> impl Iterator<Item = (&'a str, Value<'a>)> {
+        std::iter::from_fn(move || {
+            let (name, tag, contents) = self.take_field()?;
+            Some((str::from_utf8(name).ok()?, value(tag, contents)?))
+        })
+    }
+
+    fn take_field(&mut self) -> Option<(&'a [u8], u8, &'a [u8])> {
+        Some((self.take_part()?, *self.0.split_off_first()?, self.take_part()?))
+    }
+
+    fn take_part(&mut self) -> Option<&'a [u8]> {
+        let length = u32::from_le_bytes(*self.0.split_off(..4)?.first_chunk()?);
+        self.0.split_off(..length as usize)
+    }
+}
+
+fn value(tag: u8, contents: &[u8]) -> Option<Value<'_>> {
+    Some(match tag {
+        INTEGER => Value::Integer(i64::from_le_bytes(*contents.first_chunk()?)),
+        REAL => Value::Real(f64::from_le_bytes(*contents.first_chunk()?)),
+        TEXT => Value::Text(str::from_utf8(contents).ok()?.into()),
+        BLOB => Value::Blob(contents.into()),
+        _ => Value::Null,
+    })
+}

@@ -1,0 +1,102 @@
+//! Fits a selection to documents, by the rules of [`crate::documents`].
+
+use indexmap::IndexMap;
+
+use super::bind::Binder;
+use super::{Bound, Cell, Entry, Object, OtherFields, Remedy};
+use crate::documents::may_absorb_null;
+use crate::encode::push_string;
+use crate::expr::{Expr, Function};
+use crate::masks::find_masks;
+use crate::selection::{Field, Member};
+
+impl Binder<'_> {
+    /// `function` is one of those that read a field. `None` if the rows are not documents.
+    pub(super) fn document_field(&mut self, function: Function, name: &str) -> Option<Expr<Cell>> {
+        let document = self.read(self.document?);
+        Some(Expr::Call(function, vec![document, Expr::text(name)]))
+    }
+
+    /// Whether an absent field could make this condition or key give more than it would with the field.
+    pub(super) fn needs_its_fields(&self, expr: &Expr<Field>) -> bool {
+        self.document.is_some() && (self.selection.denies || may_absorb_null(expr))
+    }
+
+    /// Binds it so that it fails if its value rests on an absent field for which `is_needed` holds.
+    pub(super) fn strict(&mut self, expr: &Expr<Field>, is_needed: &impl Fn(&str) -> bool) -> Expr<Cell> {
+        use Function as F;
+        let reads_needed = expr.any_leaf(|it| !matches!(it, Field::Column(name) if !is_needed(name)));
+        match expr {
+            _ if self.selection.is_optional(expr) || !reads_needed => self.expr(expr).expr,
+            Expr::Leaf(Field::Column(name)) => {
+                let sides = [F::Field, F::HasField].map(|function| self.document_field(function, name));
+                Expr::Call(F::Present, sides.into_iter().flatten().collect())
+            }
+            Expr::Call(function, sides) if let Some(twin) = function.twin_extraction() => {
+                // One of the two gives text for a JSON null.
+                let other = self.expr(&Expr::Call(twin, sides.clone())).expr;
+                Expr::Call(F::Present, vec![self.expr(expr).expr, other])
+            }
+            Expr::Call(function, arguments) => {
+                Expr::Call(*function, arguments.iter().map(|it| self.strict(it, is_needed)).collect())
+            }
+            _ => self.expr(expr).expr,
+        }
+    }
+
+    /// A value is NULL if a field that masks it is absent.
+    fn document_member(&mut self, name: &str, value: &Expr<Field>) -> Bound {
+        let mut masks = Vec::new();
+        find_masks(value, &mut masks);
+        let mut bound = self.expr(value);
+        if name != "id" && !masks.is_empty() {
+            let strict = self.strict(value, &|field| masks.contains(&field));
+            bound.expr = Expr::Call(Function::NullIfAbsent, vec![strict]);
+        }
+        Bound { expr: self.with_tested_choices(bound.expr), ..bound }
+    }
+
+    pub(super) fn document_object(&mut self, object_type: &str, members: &[Member], column: usize) -> Object {
+        use Function as F;
+        let (mut values, mut skips_private) = (IndexMap::<&str, Bound>::new(), None);
+        let masks = Vec::from_iter(self.selection.masks_beside_star());
+        masks.iter().for_each(|name| self.note_missing(name, Remedy::None));
+        for member in members {
+            let is_classic = match member {
+                Member::Named(name, value) => {
+                    values.insert(name, self.document_member(name, value));
+                    continue;
+                }
+                _ if !masks.is_empty() => continue,
+                Member::AllColumns => false,
+                Member::OtherColumns => true,
+            };
+            skips_private = Some(is_classic);
+            for (name, value) in values.iter_mut().filter(|(name, _)| !is_classic || !name.starts_with('_')) {
+                let [has, field] = [F::HasField, F::Field].map(|it| self.document_field(it, name));
+                let named = Some(std::mem::replace(&mut value.expr, Expr::NULL));
+                let (function, arguments) = match is_classic {
+                    true => (F::Coalesce, [named, field, None]),
+                    false => (F::Case, [has, field, named]),
+                };
+                value.expr = Expr::Call(function, arguments.into_iter().flatten().collect());
+            }
+        }
+        for value in values.values_mut().filter(|_| self.respells) {
+            value.expr = value.expr.clone().respelt();
+        }
+        let starred_id = || skips_private.map(|_| self.expr(&Expr::Leaf(Field::Column("id".into()))));
+        let id = values.get("id").cloned().or_else(starred_id);
+        let others = skips_private.map(|skips_private| OtherFields {
+            document: Bound { expr: self.read(column), text: "*".into(), in_loop: None },
+            named: values.keys().map(|name| name.to_string()).collect(),
+            skips_private,
+        });
+        let members = values.into_iter().map(|(name, value)| {
+            let mut key = String::new();
+            push_string(&mut key, name);
+            Entry { key: key + ":", value, is_sparse: false }
+        });
+        Object { object_type: object_type.to_owned(), id, members: members.collect(), others }
+    }
+}

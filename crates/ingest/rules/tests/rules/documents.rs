@@ -1,0 +1,166 @@
+//! Rows with no fixed columns: what `*` gives of them, and what an absent field may not decide.
+
+use bucketsync_model::{Document, Value};
+use bucketsync_rules::{ColumnType, Plan, Severity, SourceColumn, SourceTable, Star, View};
+use serde_json::{Value as Json, json};
+
+use crate::world::{World, compile, config, stream, to_value, user};
+
+fn insert<'a>(world: &mut World, table: &str, fields: impl IntoIterator<Item = (&'a str, Value<'a>)>) {
+    let mut bytes = Vec::new();
+    fields.into_iter().for_each(|(name, value)| Document::push(&mut bytes, name, &value));
+    let columns = vec![("_id", Star::Always), ("document", Star::Fields)];
+    let views = [View { schema: "public", table, columns, timestamps: Vec::new() }];
+    let bound = world.plan.bind_views(&views, &[], &[], 0..world.plan.definitions().len());
+    world.evaluate(&bound, &[Value::Null, Value::Blob(bytes.into())]);
+}
+
+fn world(config: &str, collections: Json) -> World {
+    let mut world = World::new(compile(config));
+    for (name, documents) in collections.as_object().unwrap() {
+        for fields in documents.as_array().unwrap().iter().map(|it| it.as_object().unwrap()) {
+            insert(&mut world, name, fields.iter().map(|(name, value)| (name.as_str(), to_value(value))));
+        }
+    }
+    world
+}
+
+fn sent(config: &str, document: Json) -> (String, Json) {
+    let row = world(config, json!({"t": [document]})).rows(&user("ada")).pop_first().unwrap();
+    (row.id, serde_json::from_str(&row.data).unwrap())
+}
+
+fn review(config: &str) -> Vec<(Severity, String)> {
+    let (name, type_name) = ("document".into(), "document".into());
+    let columns = vec![SourceColumn { name, class: ColumnType::Document, type_name, is_nullable: false }];
+    let found = compile(config).review(&[SourceTable { schema: "public".into(), name: "t".into(), columns }]);
+    found.into_iter().map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
+}
+
+#[test]
+fn a_star_gives_each_documents_own_fields_as_its_edition_says() {
+    let document = || json!({"_id": "k", "_v": 1, "a\"b": null, "n": 2});
+    let all = |edition, document| sent(&config(edition, "SELECT _id AS id, *, n + 1 AS m FROM t"), document);
+    assert_eq!(all(3, document()).1, json!({"id": "k", "_id": "k", "_v": 1, "a\"b": null, "n": 2, "m": 3}));
+    assert_eq!(all(1, document()).1, json!({"id": "k", "a\"b": null, "n": 2, "m": 3}));
+    assert_eq!(
+        all(3, json!({"_id": "k", "id": "own"})),
+        ("own".into(), json!({"id": "own", "_id": "k", "m": null}))
+    );
+    assert_eq!(all(1, json!({"_id": "k", "id": "own"})), ("k".into(), json!({"id": "k", "m": null})));
+    assert_eq!(sent(&stream("SELECT * FROM t"), json!({"id": 7})), ("7".into(), json!({"id": 7})));
+}
+
+#[test]
+fn a_number_that_is_not_finite_is_sent_as_null_and_is_not_null_to_a_condition() {
+    let mut world = World::new(compile(&stream("SELECT *, x AS y FROM t WHERE x IS NOT NULL")));
+    for (id, x) in [(1, f64::NAN), (2, f64::INFINITY)] {
+        insert(&mut world, "t", [("id", Value::Integer(id)), ("x", Value::Real(x)), ("b", Value::NAN)]);
+    }
+    let data = Vec::from_iter(world.rows(&user("ada")).into_iter().map(|row| row.data));
+    assert_eq!(data, [r#"{"y":null,"id":1,"x":null}"#, r#"{"y":null,"id":2,"x":null}"#]);
+}
+
+#[test]
+fn an_absent_field_opens_no_filter_unless_it_is_listed_as_optional() {
+    let documents = json!({"t": [
+        {"id": "absent", "hidden": 1, "meta": {"hidden": 1}},
+        {"id": "null", "private": null, "meta": {"private": null}},
+        {"id": "set", "private": 1, "meta": {"private": 1}},
+    ]});
+    for (edition, condition) in [
+        (1, "NOT private"),
+        (1, "private IS NULL"),
+        (1, "meta -> 'private' IS NULL"),
+        (3, "private IS NULL"),
+        (3, "private IS NOT TRUE"),
+        (3, "ifnull(private, 0) = 0"),
+        (3, "typeof(private) != 'integer'"),
+        (3, "CASE WHEN private THEN 0 ELSE 1 END"),
+        (3, "meta ->> 'private' IS NULL"),
+        (3, "json_extract(meta, '$.private') IS NULL"),
+        (3, "iif(private, 'nobody', 'ada') = auth.user_id()"),
+    ] {
+        let strict = config(edition, &format!("SELECT * FROM t WHERE {condition}"));
+        let lenient = format!("# optional-fields: other, private\n{strict}");
+        let [closed, open] = [&strict, &lenient].map(|config| world(config, documents.clone()));
+        assert_eq!(
+            [closed.ids(&user("ada")), open.ids(&user("ada"))],
+            ["null", "absent null"],
+            "{condition}"
+        );
+        assert_eq!((closed.errors.len(), open.errors.len()), (1, 0), "{condition}");
+        assert_eq!(
+            (review(&strict), review(&lenient)),
+            (vec![(Severity::Warning, "private".into())], vec![])
+        );
+        let fingerprint = |plan: &Plan| plan.definitions()[0].fingerprint;
+        assert_ne!(fingerprint(&closed.plan), fingerprint(&open.plan));
+    }
+}
+
+#[test]
+fn a_condition_that_does_not_rest_on_an_absent_field_is_decided_quietly() {
+    for edition in [1, 3] {
+        for (condition, ids) in
+            [("a = 1", ""), ("a IS NOT NULL", ""), ("a = 1 OR b = 2", "r"), ("a AND b", "")]
+        {
+            let config = config(edition, &format!("SELECT * FROM t WHERE {condition}"));
+            let world = world(&config, json!({"t": [{"id": "r", "b": 2}]}));
+            assert_eq!((&*world.ids(&user("ada")), world.errors.len(), review(&config)), (ids, 0, vec![]));
+        }
+        let either = config(edition, "SELECT * FROM t WHERE a IS NULL OR b = 2");
+        assert_eq!(world(&either, json!({"t": [{"id": "r", "b": 2}]})).ids(&user("ada")), "r");
+    }
+}
+
+#[test]
+fn an_absent_field_lifts_no_denial() {
+    let ids = |condition: &str, row: Json, block: Json| {
+        let config = stream(&format!("SELECT * FROM t WHERE {condition}"));
+        world(&config, json!({"t": [row], "blocks": [block]})).ids(&user("ada"))
+    };
+    let unless =
+        "NOT EXISTS (SELECT 1 FROM blocks WHERE blocks.unit = t.unit AND who = auth.user_id() AND active)";
+    let row = || json!({"id": "r", "unit": 1});
+    assert_eq!(ids(unless, row(), json!({"unit": 1, "who": "ada", "active": 0})), "r");
+    assert_eq!(ids(unless, row(), json!({"unit": 1, "who": "ada", "enabled": 1})), "");
+    assert_eq!(ids(unless, row(), json!({"unit": 1, "user": "ada", "active": 1})), "");
+    assert_eq!(ids(unless, row(), json!({"part": 1, "who": "ada", "active": 1})), "");
+    let renamed = || json!({"id": "r", "part": 1});
+    assert_eq!(ids(unless, renamed(), json!({"unit": 1, "who": "ada", "active": 1})), "");
+    let not_in = "unit NOT IN (SELECT unit FROM blocks WHERE who = auth.user_id())";
+    assert_eq!(ids(not_in, row(), json!({"unit": 2, "who": "ada"})), "r");
+    assert_eq!(ids(not_in, row(), json!({"part": 1, "who": "ada"})), "");
+    assert_eq!(ids(not_in, renamed(), json!({"unit": 1, "who": "ada"})), "");
+}
+
+#[test]
+fn an_absent_field_removes_no_mask() {
+    for mask in ["iif(private, NULL, body)", "ifnull(private, body)", "iif(meta ->> 'private', '-', body)"] {
+        let config = stream(&format!("SELECT id, {mask} AS body FROM t"));
+        let body = |document| sent(&config, document).1["body"].clone();
+        assert_eq!(
+            body(json!({"id": 1, "private": null, "meta": {"private": 0}, "body": "b"})),
+            "b",
+            "{mask}"
+        );
+        assert_eq!(
+            body(json!({"id": 1, "hidden": 1, "meta": {"hidden": 1}, "body": "b"})),
+            Json::Null,
+            "{mask}"
+        );
+        assert_eq!(review(&config).len(), 1);
+    }
+}
+
+#[test]
+fn a_mask_beside_a_star_is_refused_and_sends_no_other_field() {
+    for mask in ["'***'", "NULL", "0", "substring(ssn, 1, 2)"] {
+        let config = stream(&format!("SELECT *, _id AS id, {mask} AS ssn FROM t"));
+        assert_eq!(review(&config), [(Severity::Error, "ssn".into())]);
+        assert!(sent(&config, json!({"_id": 1, "tax_id": "secret"})).1.get("tax_id").is_none());
+        assert_eq!(review(&format!("# optional-fields: ssn\n{config}")), []);
+    }
+    assert_eq!(review(&stream("SELECT *, _id AS id, base64(photo) AS photo, upper(a) AS b FROM t")), []);
+}
