@@ -1,6 +1,6 @@
 //! An independent check of the service's promises.
 //!
-//! A [`Recorder`] writes to Postgres, plays tablets, and keeps a [record] of both. [`judge()`] then holds
+//! A [`Recorder`] writes to a source, plays tablets, and keeps a [record] of both. [`judge()`] then holds
 //! that record against each [`Promise`]. Neither shares code with the server, and both need only URLs, so the
 //! nodes may be anywhere. A [`Rig`] runs them against local processes, and inflicts [`Fault`]s.
 
@@ -15,4 +15,4 @@ pub mod source;
 
 pub use judge::{Period, Promise, Verdict, Violation, judge, judge_file};
 pub use recorder::{Recorder, Target, Workload};
-pub use rig::{Damage, DiskTrouble, Fault, Part, Rig, Setup, Victims};
+pub use rig::{Damage, DiskTrouble, Fault, Part, Rig, Server, Setup, Victims};

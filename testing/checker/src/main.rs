@@ -18,7 +18,7 @@ use tokio::time::sleep;
 #[derive(Parser)]
 #[command(name = "bucketsync-checker", version)]
 enum Command {
-    /// Start a private Postgres and cluster, inflict random faults, and judge the run
+    /// Start a private source and cluster, inflict random faults, and judge the run
     Soak(soak::Soak),
     /// Create the checker's tables, and print the entries to append to `bucket_definitions`
     Setup {
@@ -27,7 +27,7 @@ enum Command {
         #[arg(long, default_value_t = 4000)]
         items: ItemId,
     },
-    /// Write to Postgres, play tablets, and record both, until the time is up or a signal arrives
+    /// Write to the source, play tablets, and record both, until the time is up or a signal arrives
     Record(Record),
     /// Hold a record against every promise; fails if one was broken
     Judge {
@@ -39,9 +39,9 @@ enum Command {
 
 #[derive(Args)]
 struct Database {
-    /// The source, as postgresql://user@host:port/database
-    #[arg(long, env = "CHECKER_POSTGRES", value_name = "URI", hide_env_values = true)]
-    postgres: String,
+    /// The source, as in postgresql://user@host:port/database
+    #[arg(long, alias = "postgres", env = "CHECKER_SOURCE", value_name = "URI", hide_env_values = true)]
+    source: String,
 }
 
 #[derive(Args)]
@@ -80,7 +80,7 @@ impl Record {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let signer = TokenSigner::es256(&self.jwt_secret);
         let target = Target {
-            postgres: self.database.postgres,
+            source: self.database.source,
             urls: self.url,
             signer,
             admin_token: self.admin_token,
@@ -116,7 +116,7 @@ async fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Soak(soak) => soak.run().await?,
         Command::Setup { database, items } => {
-            source::create(&database.postgres, items).await?;
+            source::create(&database.source, items).await?;
             print!("{}", source::DEFINITIONS);
         }
         Command::Record(record) => record.run().await?,

@@ -1,6 +1,7 @@
 //! The schema changes and deploys of a run that [migrates](crate::Workload::migrates).
 //!
-//! A migration is part of a transaction like any other change, though the stream shows little or nothing of it. A deploy
+//! A migration is part of a transaction like any other change, though the stream shows little or nothing of it. Where DDL
+//! cannot be in a transaction, it changes no synced value, and the transaction after it does the rest. A deploy
 //! gives the teams new buckets with the same rows. So the judge needs no more than the tick to know what is right.
 
 use serde::{Deserialize, Serialize};
@@ -28,36 +29,7 @@ pub enum Migration {
 }
 
 impl Migration {
-    pub fn sql(self, tick: Tick) -> String {
-        let alter = "ALTER TABLE checker_items";
-        let stamp = |last| format!("UPDATE checker_items SET stamp = {tick} WHERE id <= {last};");
-        match self {
-            Self::AddColumn(value) => format!(
-                "{alter} DROP IF EXISTS extra; {alter} ADD extra bigint {}; {alter} ALTER extra DROP DEFAULT;",
-                value.map_or_else(String::new, |value| format!("DEFAULT {value}"))
-            ),
-            Self::DropColumn => format!("{alter} DROP extra;"),
-            Self::Rewrite => format!("{alter} ALTER stamp TYPE bigint USING {tick};"),
-            Self::Reload => format!(
-                "CREATE TEMP TABLE saved AS TABLE checker_items; UPDATE saved SET stamp = {tick};
-                 TRUNCATE checker_items; INSERT INTO checker_items TABLE saved; DROP TABLE saved;"
-            ),
-            Self::DropKeyAndAddItBack(last) => format!(
-                "{alter} DROP CONSTRAINT checker_items_pkey, REPLICA IDENTITY FULL; {}
-                 INSERT INTO checker_items SELECT id, team, owner, -1, note FROM checker_items WHERE id <= {last};
-                 DELETE FROM checker_items WHERE stamp = -1; {alter} ADD PRIMARY KEY (id), REPLICA IDENTITY DEFAULT;",
-                stamp(last)
-            ),
-            Self::SwapNamesAndSwapBack(last) => {
-                let swap = format!("{alter} RENAME team TO swap; {alter} RENAME owner TO team; {alter} RENAME swap TO owner;");
-                format!("{swap} {} {swap}", stamp(last))
-            }
-            Self::RotateTeams => format!("ALTER TABLE checker_members ALTER team TYPE int USING (team + 1) % {TEAMS};"),
-            Self::TruncateTallies => "TRUNCATE checker_tallies;".into(),
-        }
-    }
-
-    /// Does what [`Self::sql`] does. Returns the items that it touched.
+    /// Does what a source does for it. Returns the items that it touched.
     pub fn apply(self, state: &mut State) -> Vec<ItemId> {
         match self {
             Self::AddColumn(extra) => state.set_extra(true, extra),

@@ -14,6 +14,7 @@ mod process;
 mod proxy;
 mod reverse_proxy;
 mod s3;
+mod source;
 mod token;
 mod wait;
 
@@ -28,5 +29,6 @@ pub use process::Process;
 pub use proxy::Proxy;
 pub use reverse_proxy::{Haproxy, Nginx};
 pub use s3::S3;
+pub use source::Source;
 pub use token::TokenSigner;
 pub use wait::wait_for;

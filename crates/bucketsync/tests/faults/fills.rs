@@ -108,7 +108,7 @@ async fn an_erasure_covers_a_replica_that_is_filling() {
         || std::fs::read_dir(&store).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
     let before: Vec<_> =
         files().filter(|name| name.starts_with("run-") || name.starts_with("fill")).collect();
-    rig.postgres.sql("DELETE FROM cold WHERE id <= 64").unwrap();
+    rig.source.sql("DELETE FROM cold WHERE id <= 64").unwrap();
 
     // An erasure resets the tablets that are behind.
     rig.recorder.start_folding();

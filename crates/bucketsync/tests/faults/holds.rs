@@ -10,7 +10,7 @@ use super::*;
 async fn held_tablets_are_served_and_lose_teams_on_restarted_and_new_nodes() {
     let rig = setup().start().await.unwrap();
     run_for(&rig, 50).await;
-    let publish = |verb| rig.postgres.sql(&format!("ALTER PUBLICATION powersync {verb} TABLE checker_items"));
+    let publish = |verb| rig.source.sql(&format!("ALTER PUBLICATION powersync {verb} TABLE checker_items"));
     rig.recorder.hold(|| publish("DROP")).await.unwrap();
     rig.recorder.migrate(Migration::RotateTeams).await;
     let (rotated, leader) = (Instant::now(), rig.cluster.leader().await.unwrap());

@@ -19,7 +19,7 @@ mod wide_rows;
 
 use std::time::Duration;
 
-use bucketsync_checker::{Fault, Period, Rig, Setup, Verdict};
+use bucketsync_checker::{Fault, Period, Rig, Server, Setup, Verdict};
 use bucketsync_testkit::{Node, wait_for};
 use tokio::time::{Instant, sleep};
 
@@ -33,7 +33,7 @@ fn setup() -> Setup {
 }
 
 /// Runs on for a few checkpoints, and makes sure that the judge had something to judge at every stage.
-async fn finish(rig: Rig) -> Verdict {
+async fn finish(rig: Rig<impl Server>) -> Verdict {
     rig.recorder.set_writing(true).await;
     rig.heal().await.unwrap();
     rig.recorder.note(TAIL);
@@ -55,7 +55,7 @@ async fn finish(rig: Rig) -> Verdict {
     verdict
 }
 
-async fn inflict(rig: &mut Rig, faults: impl IntoIterator<Item = Fault>) {
+async fn inflict(rig: &mut Rig<impl Server>, faults: impl IntoIterator<Item = Fault>) {
     for fault in faults {
         rig.inflict(fault).await.unwrap();
     }
@@ -66,7 +66,7 @@ async fn wait_until(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
 }
 
 /// Lets this many more commits reach tablets.
-async fn run_for(rig: &Rig, commits: u64) {
+async fn run_for(rig: &Rig<impl Server>, commits: u64) {
     rig.recorder.wait_until_seen(rig.recorder.committed() + commits).await.unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Faults during migrations and deploys, with Sync Streams and a table that has no key.
 
 use bucketsync_checker::Fault::{
-    CrashPostgres, EmptyDisk, FailOverPostgres, Kill, LoseSlot, Pause, PowerLoss,
+    CrashSource, EmptyDisk, FailOverSource, Kill, LosePosition, Pause, PowerLoss,
 };
 use bucketsync_checker::Victims::{All, Leader};
 
@@ -35,5 +35,5 @@ async fn migrations_and_deploys_are_followed_while_nodes_fail() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn migrations_and_deploys_are_followed_while_postgres_fails() {
-    migrate_under(&[CrashPostgres, LoseSlot, FailOverPostgres]).await;
+    migrate_under(&[CrashSource, LosePosition, FailOverSource]).await;
 }

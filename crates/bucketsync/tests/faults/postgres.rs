@@ -1,13 +1,13 @@
 //! Faults of the source.
 
-use bucketsync_checker::Fault::{CrashPostgres, FailOverPostgres, FreezePostgres, LoseSlot, RestartPostgres};
+use bucketsync_checker::Fault::{CrashSource, FailOverSource, FreezeSource, LosePosition, RestartSource};
 
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tablets_keep_their_buckets_through_every_fault_of_postgres() {
     let mut rig = setup().start().await.unwrap();
-    let faults = [RestartPostgres, CrashPostgres, FreezePostgres, LoseSlot, FailOverPostgres];
+    let faults = [RestartSource, CrashSource, FreezeSource, LosePosition, FailOverSource];
     inflict(&mut rig, faults.into_iter().chain(faults.into_iter().rev())).await;
     assert_eq!(finish(rig).await.resets(), 0);
 }

@@ -12,9 +12,9 @@ async fn restores_of_either_side_and_failovers_never_take_tablets_back() {
     // Tablets that are ahead of the restored disks have to be reset.
     rig.recorder.start_folding();
     for round in [
-        &[RestorePostgres][..],
-        &[OldDisk(All), FailOverPostgres],
-        &[OldDisk(All), RestorePostgres],
+        &[RestoreSource][..],
+        &[OldDisk(All), FailOverSource],
+        &[OldDisk(All), RestoreSource],
         &[ClockJump { victims: Leader, hours: 9 }, OldDisk(All)],
     ] {
         rig.inflict_together(round).await.unwrap();
@@ -25,7 +25,7 @@ async fn restores_of_either_side_and_failovers_never_take_tablets_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn restarts_of_both_sides_at_once_reset_no_tablet() {
     let mut rig = setup().start().await.unwrap();
-    for fault in [CrashPostgres, FailOverPostgres, RestorePostgres] {
+    for fault in [CrashSource, FailOverSource, RestoreSource] {
         rig.inflict_together(&[Kill(All), fault]).await.unwrap();
     }
     let verdict = finish(rig).await;
@@ -40,7 +40,7 @@ async fn nodes_keep_their_names_when_addresses_change_and_dns_is_late() {
         &[NewAddress(Leader)][..],
         &[SwapAddresses(LeaderAndFollower)],
         &[SwapAddresses(All), Kill(Leader)],
-        &[NewAddress(All), CrashPostgres],
+        &[NewAddress(All), CrashSource],
     ] {
         rig.inflict_together(round).await.unwrap();
     }

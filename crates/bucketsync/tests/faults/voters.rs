@@ -86,9 +86,8 @@ async fn a_first_voter_that_is_emptied_after_the_cluster_has_left_it_serves_no_s
     let [first, successor] = rig.cluster.nodes() else { unreachable!() };
     change(first, "replace", &[first, successor]).await;
     rig.heal().await.unwrap();
-    let slots = || {
-        rig.postgres.sql("SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'").unwrap()
-    };
+    let slots =
+        || rig.source.sql("SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'").unwrap();
     let before = slots();
 
     // Its `--peers` names only itself, and no call tells it otherwise.

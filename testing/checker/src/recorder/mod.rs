@@ -24,7 +24,7 @@ use self::writer::Writer;
 use crate::migration::{self, Migration};
 use crate::protocol::Id;
 use crate::record::{self, Event, TabletId};
-use crate::source::{self, Change, State, Tick};
+use crate::source::{self, Change, Tick};
 
 /// Only a hang should reach this, however busy the machine.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -36,7 +36,7 @@ const DEPLOY_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug)]
 pub struct Target {
     /// A database in which [`source::create`] has run.
-    pub postgres: String,
+    pub source: String,
     /// Every node, as `http://host:port`.
     pub urls: Vec<String>,
     pub signer: TokenSigner,
@@ -66,11 +66,11 @@ impl Default for Workload {
 
 #[derive(Clone, Copy, Default)]
 struct Progress {
-    /// The last commit that Postgres has confirmed.
+    /// The last commit that the source has confirmed.
     committed: Tick,
     /// The newest tick that any tablet has seen.
     seen: Tick,
-    /// How many migrations Postgres has confirmed.
+    /// How many migrations the source has confirmed.
     migrations: u64,
     is_writing: bool,
     is_folding: bool,
@@ -119,7 +119,7 @@ impl Recorder {
         ensure!(!target.urls.is_empty(), "there is no node to connect to");
         let pause = Duration::try_from_secs_f64(workload.transactions_per_second.recip());
         let pause = pause.ok().filter(|pause| !pause.is_zero()).context("the rate must be above zero")?;
-        let state = State::read(&source::connect(&target.postgres).await?).await;
+        let state = source::connect(&target.source).await?.read().await;
         let state = state.context("cannot read the checker's tables; has `setup` run?")?;
         let mut seeds = StdRng::seed_from_u64(workload.seed);
         let run = Arc::new(Run {
@@ -279,13 +279,13 @@ impl Recorder {
             self.set_writing(false).await;
             run.writer.lock().await.commit(&run, None).await
         };
-        let last = timeout(PATIENCE, last_commit).await.context("Postgres takes no writes")?;
+        let last = timeout(PATIENCE, last_commit).await.context("the source takes no writes")?;
         run.progress.send_modify(|progress| progress.last = Some(last));
         self.add_residents();
         let _ = timeout(PATIENCE, async { while self.tablets.join_next().await.is_some() {} }).await;
         self.tablets.shutdown().await;
         self.background.shutdown().await;
-        let source = State::read(&source::connect(&run.target.postgres).await?).await?;
+        let source = source::connect(&run.target.source).await?.read().await?;
         run.record.enter(Event::Ended { source });
         run.record.close()
     }

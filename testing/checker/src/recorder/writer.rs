@@ -9,24 +9,20 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use tokio::time::{MissedTickBehavior, interval, sleep};
-use tokio_postgres::Client;
 
 use super::Run;
 use super::transactions::Generator;
 use crate::record::Event;
-use crate::source::{self, Change, State, Tick};
+use crate::source::{self, Change, Session, State, Tick, Transaction};
 
 const RETRY: Duration = Duration::from_millis(100);
-/// Work that is rolled back, and that no tablet may see.
-const UNDONE: &str =
-    "SAVEPOINT undone; UPDATE checker_items SET note = 'undone' WHERE id < 9; ROLLBACK TO undone;";
 
 pub struct Writer {
     state: State,
     /// What the source's clock reads. It differs from the state's tick only after a rewind.
     clock: Tick,
     generator: Generator,
-    client: Option<Client>,
+    client: Option<Box<dyn Session>>,
 }
 
 enum Outcome {
@@ -56,16 +52,17 @@ impl Writer {
         &self.state
     }
 
-    /// Commits this change, or else some random ones. It waits for as long as Postgres is away.
+    /// Commits this change, or else some random ones. It waits for as long as the source is away.
     pub(super) async fn commit(&mut self, run: &Run, change: Option<Change>) -> Tick {
         loop {
             self.state.tick += 1;
             let tick = self.state.tick;
             let changes = self.plan(change.clone());
-            let sql = self.sql(&changes);
+            let undoes = self.generator.random.random_ratio(1, 20);
+            let transaction = Transaction { clock: self.clock, tick, changes: changes.clone(), undoes };
             let migrations = changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
             run.record.enter(Event::Transaction { tick, changes });
-            match self.send_until_known(&run.target.postgres, &sql).await {
+            match self.send_until_known(&run.target.source, &transaction).await {
                 Outcome::Committed => {
                     self.clock = tick;
                     run.record.enter(Event::Committed { tick });
@@ -93,37 +90,28 @@ impl Writer {
         (0..count).map(next).collect()
     }
 
-    fn sql(&mut self, changes: &[Change]) -> String {
-        let (clock, tick) = (self.clock, self.state.tick);
-        let undone = if self.generator.random.random_ratio(1, 20) { UNDONE } else { "" };
-        let changes: String = changes.iter().map(|change| change.sql(tick)).collect();
-        format!(
-            "BEGIN; UPDATE checker_clock SET tick = CASE tick WHEN {clock} THEN {tick} END; {undone}{changes} COMMIT"
-        )
-    }
-
-    async fn send_until_known(&mut self, uri: &str, sql: &str) -> Outcome {
+    async fn send_until_known(&mut self, uri: &str, transaction: &Transaction) -> Outcome {
         loop {
-            match self.attempt(uri, sql).await {
+            match self.attempt(uri, transaction).await {
                 Ok(outcome) => return outcome,
                 Err(_) => sleep(RETRY).await,
             }
         }
     }
 
-    async fn attempt(&mut self, uri: &str, sql: &str) -> Result<Outcome> {
-        let client = match self.client.take() {
+    async fn attempt(&mut self, uri: &str, transaction: &Transaction) -> Result<Outcome> {
+        let mut client = match self.client.take() {
             Some(client) => client,
             None => {
-                let client = source::connect(uri).await?;
-                match source::read_clock(&client).await? {
+                let mut client = source::connect(uri).await?;
+                match client.read_clock().await? {
                     clock if clock == self.clock => client,
                     clock if clock == self.state.tick => return Ok(Outcome::Committed),
-                    _ => return Ok(Outcome::Rewound(State::read(&client).await?)),
+                    _ => return Ok(Outcome::Rewound(client.read().await?)),
                 }
             }
         };
-        client.batch_execute(sql).await?;
+        client.commit(transaction).await?;
         self.client = Some(client);
         Ok(Outcome::Committed)
     }

@@ -51,14 +51,15 @@ pub enum Fault {
     NewAddress(Victims),
     /// The same, but each takes the address of the next. A single victim swaps with the next node.
     SwapAddresses(Victims),
-    RestartPostgres,
-    CrashPostgres,
-    FreezePostgres,
-    /// To a standby that has no slot, and may lack the last commits.
-    FailOverPostgres,
+    RestartSource,
+    CrashSource,
+    FreezeSource,
+    /// To a standby that has no slot, and in Postgres may lack the last commits.
+    FailOverSource,
     /// From a snapshot of its disk of a moment ago, slot included.
-    RestorePostgres,
-    LoseSlot,
+    RestoreSource,
+    /// The slot is dropped, or the log is cut past what has been read.
+    LosePosition,
 }
 
 impl Fault {
@@ -76,21 +77,21 @@ impl Fault {
             14 => Self::Disk(one, part, DiskTrouble::Full),
             15 => Self::Disk(one, part, DiskTrouble::Unsyncable),
             16..19 => Self::Damage(one, part, damage),
-            19 => Self::RestartPostgres,
-            20 => Self::CrashPostgres,
-            21 => Self::FreezePostgres,
-            22 => Self::FailOverPostgres,
-            23 => Self::LoseSlot,
+            19 => Self::RestartSource,
+            20 => Self::CrashSource,
+            21 => Self::FreezeSource,
+            22 => Self::FailOverSource,
+            23 => Self::LosePosition,
             24 => Self::ClockJump { victims: one, hours: random.random_range(-9..=9) },
             _ => Self::PowerLoss(some),
         }
     }
 
-    /// Two or three faults of different kinds, at most one of them of Postgres. So at least one voter of three keeps a
+    /// Two or three faults of different kinds, at most one of them of the source. So at least one voter of three keeps a
     /// disk that is neither emptied nor damaged.
     pub fn random_round(random: &mut impl Rng, nodes: usize) -> Vec<Self> {
         let mut round = match random.random_range(0..12) {
-            0 => vec![Self::OldDisk(Victims::All), Self::FailOverPostgres],
+            0 => vec![Self::OldDisk(Victims::All), Self::FailOverSource],
             1 => vec![Self::OldDisk(Victims::All)],
             _ => Vec::new(),
         };
@@ -100,7 +101,7 @@ impl Fault {
             let fault = match random.random_range(0..16) {
                 0 => Self::NewAddress(some),
                 1 => Self::SwapAddresses(some),
-                2 => [Self::FailOverPostgres, Self::RestorePostgres][random.random_range(0..2)],
+                2 => [Self::FailOverSource, Self::RestoreSource][random.random_range(0..2)],
                 _ => Self::random(random, nodes),
             };
             let kind = |fault: &Self| fault.victims().map(|_| discriminant(fault));
@@ -120,8 +121,8 @@ impl Fault {
         let may_start_cold = round.len() > 2 || round.iter().any(hits_majority);
         round.iter().any(|fault| match fault {
             Self::ClockJump { .. } | Self::OldDisk(Victims::All) => true,
-            Self::EmptyDisk(_) | Self::OldDisk(_) | Self::Damage(..) | Self::LoseSlot => round.len() > 1,
-            Self::FailOverPostgres | Self::RestorePostgres => may_start_cold,
+            Self::EmptyDisk(_) | Self::OldDisk(_) | Self::Damage(..) | Self::LosePosition => round.len() > 1,
+            Self::FailOverSource | Self::RestoreSource => may_start_cold,
             _ => false,
         })
     }
@@ -131,7 +132,7 @@ impl Fault {
         matches!(self, Self::Pause(_) | Self::ClockJump { .. } | Self::CutOff { .. } | Self::Disk(..))
     }
 
-    /// `None` for a fault of Postgres.
+    /// `None` for a fault of the source.
     pub(super) fn victims(self) -> Option<Victims> {
         match self {
             Self::Kill(victims)

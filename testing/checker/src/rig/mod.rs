@@ -1,8 +1,9 @@
-//! A private Postgres, a cluster of real processes and a recorder, on one machine.
+//! A private source, a cluster of real processes and a recorder, on one machine.
 
 mod disk;
 mod fault;
 mod round;
+mod server;
 mod shim;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 
 pub use self::disk::{Damage, Part};
 pub use self::fault::{Fault, Victims};
+pub use self::server::Server;
 pub use self::shim::DiskTrouble;
 use self::shim::Shim;
 use crate::source::{self, ItemId};
@@ -21,7 +23,7 @@ use crate::{Recorder, Target, Verdict, Workload, judge_file, migration};
 
 const RECORD: &str = "record.jsonl.zst";
 
-pub struct Setup {
+pub struct Setup<S = Postgres> {
     /// The `bucketsync` program.
     pub server: PathBuf,
     pub voters: usize,
@@ -29,34 +31,34 @@ pub struct Setup {
     pub items: ItemId,
     pub workload: Workload,
     /// A database that already holds another load, and that load's bucket definitions.
-    pub beside: Option<(Postgres, String)>,
+    pub beside: Option<(S, String)>,
     pub customise: fn(ClusterBuilder) -> ClusterBuilder,
 }
 
-impl Setup {
+impl<S: Server> Setup<S> {
     pub fn new(server: impl Into<PathBuf>) -> Self {
         let (server, workload) = (server.into(), Workload::default());
         Self { server, voters: 3, replicas: 0, items: 4000, workload, beside: None, customise: |it| it }
     }
 
     /// Starts everything, without waiting for the nodes to be ready.
-    pub async fn launch(self) -> Result<Rig> {
-        let (postgres, rules) = match self.beside {
+    pub async fn launch(self) -> Result<Rig<S>> {
+        let (database, rules) = match self.beside {
             Some(beside) => beside,
-            None => (Postgres::start()?, "bucket_definitions:\n".into()),
+            None => (S::launch().await?, "bucket_definitions:\n".into()),
         };
-        source::create(&postgres.url(), self.items).await?;
+        source::create(&database.url(), self.items).await?;
         let dir = tempfile::Builder::new().prefix("bucketsync-checker-").tempdir()?;
         let shim = Shim::compile(dir.path())?;
         let config = match self.workload.migrates {
             true => migration::sync_config(&rules, 0),
             false => format!("{rules}{}", source::DEFINITIONS),
         };
-        let builder = Cluster::builder(self.server, &postgres, &config);
+        let builder = Cluster::builder(self.server, &database, &config);
         let builder = shim.preload(builder).voters(self.voters).replicas(self.replicas);
         let cluster = (self.customise)(builder).build()?;
         let target = Target {
-            postgres: postgres.url(),
+            source: database.url(),
             urls: cluster.urls(),
             signer: cluster.signer().clone(),
             admin_token: Some(cluster.admin_token().into()),
@@ -66,11 +68,11 @@ impl Setup {
         cluster.nodes().iter().try_for_each(|node| shim.publish_address(node))?;
         cluster.nodes().iter().try_for_each(Node::start)?;
         let random = StdRng::seed_from_u64(self.workload.seed);
-        Ok(Rig { recorder, cluster, postgres, shim, dir, random, voters: self.voters })
+        Ok(Rig { recorder, cluster, source: database, shim, dir, random, voters: self.voters })
     }
 
     /// Returns once every node is ready and tablets are getting commits.
-    pub async fn start(self) -> Result<Rig> {
+    pub async fn start(self) -> Result<Rig<S>> {
         let rig = self.launch().await?;
         rig.heal().await?;
         rig.recorder.note(Rig::RUNNING);
@@ -78,10 +80,10 @@ impl Setup {
     }
 }
 
-pub struct Rig {
+pub struct Rig<S = Postgres> {
     pub recorder: Recorder,
     pub cluster: Cluster,
-    pub postgres: Postgres,
+    pub source: S,
     pub random: StdRng,
     shim: Shim,
     dir: TempDir,
@@ -92,6 +94,19 @@ impl Rig {
     /// The note that [`Setup::start`] ends with.
     pub const RUNNING: &str = "running";
 
+    pub async fn drop_slot(&self) -> Result<()> {
+        self.recorder.allow_holds();
+        server::drop_slot(&self.source).await
+    }
+
+    /// Returns the bytes that the node had written and now loses.
+    pub fn cut_power(node: &Node, random: &mut StdRng) -> Result<u64> {
+        node.kill();
+        disk::drop_unsynced(&node.data_dir(), random)
+    }
+}
+
+impl<S: Server> Rig<S> {
     /// A voter that does not lead.
     pub async fn follower(&self) -> Result<&Node> {
         Ok(self.cluster.node((self.cluster.leader().await?.index() + 1) % self.voters))
@@ -180,7 +195,7 @@ impl Rig {
     pub async fn finish_with_record(self) -> Result<(Verdict, PathBuf, TempDir)> {
         self.recorder.set_writing(true).await;
         self.heal().await?;
-        let Self { recorder, cluster, postgres: _postgres, dir, .. } = self;
+        let Self { recorder, cluster, source: _source, dir, .. } = self;
         recorder.finish().await?;
         let record = dir.path().join(RECORD);
         let verdict = judge_file(&record)?;

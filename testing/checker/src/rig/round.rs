@@ -5,35 +5,32 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bucketsync_testkit::{Node, Postgres, wait_for};
+use bucketsync_testkit::{Node, wait_for};
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use super::{DiskTrouble, Fault, Part, Rig, Victims, disk};
+use super::{DiskTrouble, Fault, Part, Rig, Server, Victims, disk};
 
-/// Drops the slot as soon as its reader has been ended. The reader may be back first, so this is tried until it works.
-const DROP_SLOT: &str = "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_type = 'logical';
-    SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary";
 /// What a restored disk lacks at least.
 const COMMITS_AFTER_BACKUP: u64 = 50;
 
 /// A fault that is ready to strike.
-struct Prepared {
+struct Prepared<S: Server> {
     fault: Fault,
     /// By their index.
     victims: Vec<usize>,
-    /// The server that will take the place of Postgres.
-    successor: Option<Postgres>,
+    /// What the source will go back to.
+    past: Option<S::Past>,
 }
 
 #[derive(Clone, Copy)]
 enum Ending {
-    Postgres,
+    Source,
     Surroundings,
     Nodes,
 }
 
-impl Rig {
+impl<S: Server> Rig<S> {
     /// Lets the fault last for a while, ends it, and waits for all nodes to serve again. A fault of one node
     /// among several lasts until the others have published a new commit without it.
     pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
@@ -41,7 +38,7 @@ impl Rig {
     }
 
     /// As [`inflict`](Self::inflict), for a round such as [`Fault::random_round`] draws. Nodes may be started again
-    /// while Postgres is still away, or the network still broken.
+    /// while the source is still away, or the network still broken.
     pub async fn inflict_together(&mut self, faults: &[Fault]) -> Result<()> {
         let name = faults.iter().map(|fault| format!("{fault:?}")).collect::<Vec<_>>().join(" + ");
         self.recorder.note(&name);
@@ -61,17 +58,6 @@ impl Rig {
         wait_for("an unsynced write", async || disk::has_unsynced(&log).ok()?.then_some(())).await
     }
 
-    /// Returns the bytes that the node had written and now loses.
-    pub fn cut_power(node: &Node, random: &mut StdRng) -> Result<u64> {
-        node.kill();
-        disk::drop_unsynced(&node.data_dir(), random)
-    }
-
-    pub async fn drop_slot(&self) -> Result<()> {
-        self.recorder.allow_holds();
-        wait_for("the slot to be free", async || self.postgres.sql(DROP_SLOT).ok().map(drop)).await
-    }
-
     async fn run_round(&mut self, faults: &[Fault]) -> Result<()> {
         let length = Duration::from_millis(self.random.random_range(0..1500));
         let (mut random, is_combined) = (StdRng::from_rng(&mut self.random), faults.len() > 1);
@@ -84,27 +70,30 @@ impl Rig {
         for prepared in &mut round {
             match prepared.fault.victims() {
                 Some(_) => self.strike_nodes(prepared, &mut random).await?,
-                None => self.strike_postgres(prepared).await?,
+                None => self.source.strike(prepared.fault, prepared.past.take()).await?,
             }
             if is_combined {
                 sleep(Duration::from_millis(random.random_range(0..400))).await;
             }
         }
-        sleep(if faults == [Fault::FreezePostgres] { 2 * length } else { length }).await;
+        sleep(if faults == [Fault::FreezeSource] { 2 * length } else { length }).await;
         let victims: BTreeSet<_> = round.iter().flat_map(|prepared| &prepared.victims).collect();
         if victims.len() == 1 && self.voters >= 3 && faults.iter().all(|fault| fault.victims().is_some()) {
             self.recorder.advance_under_fault().await?;
         }
 
-        let mut endings = [Ending::Postgres, Ending::Surroundings, Ending::Nodes];
+        let mut endings = [Ending::Source, Ending::Surroundings, Ending::Nodes];
         if is_combined {
             endings.shuffle(&mut random);
         }
         for ending in endings {
             match ending {
-                Ending::Postgres if faults.contains(&Fault::CrashPostgres) => self.postgres.restart()?,
-                Ending::Postgres if faults.contains(&Fault::FreezePostgres) => self.postgres.thaw()?,
-                Ending::Postgres => continue,
+                Ending::Source => {
+                    match faults.iter().find(|it| [Fault::CrashSource, Fault::FreezeSource].contains(it)) {
+                        Some(&fault) => self.source.end(fault).await?,
+                        None => continue,
+                    }
+                }
                 Ending::Surroundings => self.reconnect()?,
                 Ending::Nodes => self.wake_nodes()?,
             }
@@ -123,7 +112,7 @@ impl Rig {
         Ok(())
     }
 
-    async fn prepare(&mut self, fault: Fault, keeps_old_backups: bool) -> Result<Prepared> {
+    async fn prepare(&mut self, fault: Fault, keeps_old_backups: bool) -> Result<Prepared<S>> {
         let mut victims = match fault.victims() {
             None => Vec::new(),
             Some(Victims::Leader) => vec![self.cluster.leader().await?.index()],
@@ -134,7 +123,6 @@ impl Rig {
             }
             Some(Victims::All) => (0..self.cluster.nodes().len()).collect(),
         };
-        let mut successor = None;
         match fault {
             Fault::SwapAddresses(_) if victims.len() == 1 => {
                 victims.push((victims[0] + 1) % self.cluster.nodes().len());
@@ -150,18 +138,17 @@ impl Rig {
                 }
                 self.recorder.wait_until_seen(self.recorder.committed() + COMMITS_AFTER_BACKUP).await?;
             }
-            Fault::FailOverPostgres => successor.insert(self.postgres.standby()?).promote()?,
-            Fault::RestorePostgres => successor = Some(self.postgres.snapshot()?),
             _ => {}
         }
-        if successor.is_some() {
+        let past = self.source.prepare(fault).await?;
+        if past.is_some() {
             // Tablets get commits that the new server will never have.
             self.recorder.advance().await?;
         }
-        Ok(Prepared { fault, victims, successor })
+        Ok(Prepared { fault, victims, past })
     }
 
-    async fn strike_nodes(&self, prepared: &Prepared, random: &mut StdRng) -> Result<()> {
+    async fn strike_nodes(&self, prepared: &Prepared<S>, random: &mut StdRng) -> Result<()> {
         let victims: Vec<_> = prepared.victims.iter().map(|&index| self.cluster.node(index)).collect();
         if !prepared.fault.spares_process() && !matches!(prepared.fault, Fault::Drain(_)) {
             // So that all fail at one moment.
@@ -186,7 +173,7 @@ impl Rig {
                 Fault::SwapAddresses(_) => node.set_peer_address(address),
                 // Another fault of this round has emptied it.
                 _ if !node.data_dir().exists() => {}
-                Fault::PowerLoss(_) => _ = Self::cut_power(node, random)?,
+                Fault::PowerLoss(_) => _ = Rig::cut_power(node, random)?,
                 Fault::EmptyDisk(_) => node.wipe()?,
                 Fault::Damage(_, part, damage) => {
                     let files = part.kinds_of_file(&node.data_dir())?;
@@ -202,19 +189,5 @@ impl Rig {
             victims.iter().try_for_each(|node| node.start())?;
         }
         Ok(())
-    }
-
-    async fn strike_postgres(&mut self, prepared: &mut Prepared) -> Result<()> {
-        if let Some(successor) = prepared.successor.take() {
-            self.postgres.crash()?;
-            let old = std::mem::replace(&mut self.postgres, successor);
-            return self.postgres.take_address_of(old);
-        }
-        match prepared.fault {
-            Fault::CrashPostgres => self.postgres.crash(),
-            Fault::FreezePostgres => self.postgres.freeze(),
-            Fault::LoseSlot => self.drop_slot().await,
-            _ => self.postgres.restart(),
-        }
     }
 }

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 pub use self::node::Node;
 use crate::process::Scratch;
 use crate::token::random_secret;
-use crate::{Port, Postgres, TokenSigner, wait_for};
+use crate::{Port, Source, TokenSigner, wait_for};
 
 const LOG_TAIL_LINES: usize = 40;
 
@@ -144,20 +144,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// `postgres` needs the tables that `sync_config` reads, in a publication named `powersync`.
-    pub fn builder(binary: impl AsRef<Path>, postgres: &Postgres, sync_config: &str) -> ClusterBuilder {
-        let mut source = json!({ "type": "postgresql", "uri": postgres.url(), "sslmode": "disable" });
-        if let Some(certificates) = postgres.certificates() {
-            source["sslmode"] = "verify-full".into();
-            source["cacert"] = certificates.authority.as_str().into();
-        }
+    /// `source` needs the tables that `sync_config` reads: in Postgres, in a publication named `powersync`.
+    pub fn builder(binary: impl AsRef<Path>, source: &impl Source, sync_config: &str) -> ClusterBuilder {
         let (signer, admin_token) = (TokenSigner::random(), random_secret());
         ClusterBuilder {
             binary: binary.as_ref().to_owned(),
             voters: 3,
             replicas: 0,
             config: json!({
-                "replication": { "connections": [source] },
+                "replication": { "connections": [source.connection()] },
                 "sync_config": { "path": "sync-config.yaml" },
                 "client_auth": signer.client_auth(),
                 "api": { "tokens": [admin_token] },

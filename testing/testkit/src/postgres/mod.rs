@@ -17,7 +17,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use self::install::Installation;
 use crate::process::{Process, Scratch, run};
-use crate::{Certificates, Port};
+use crate::{Certificates, Port, Source};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -89,6 +89,21 @@ pub struct Postgres {
     port: Port,
     password: Option<String>,
     certificates: Option<Certificates>,
+}
+
+impl Source for Postgres {
+    fn url(&self) -> String {
+        self.url()
+    }
+
+    fn connection(&self) -> serde_json::Value {
+        let mut entry = serde_json::json!({ "type": "postgresql", "uri": self.url(), "sslmode": "disable" });
+        if let Some(certificates) = self.certificates() {
+            entry["sslmode"] = "verify-full".into();
+            entry["cacert"] = certificates.authority.as_str().into();
+        }
+        entry
+    }
 }
 
 impl Postgres {

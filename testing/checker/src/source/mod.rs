@@ -5,12 +5,14 @@
 //! of their teams, along with those teams' *tallies*: rows of a table with no key, of which there may be several
 //! identical ones. Users of any other load on the same database get no bucket of ours.
 
+mod postgres;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
+use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use tokio_postgres::{Client, NoTls};
 
 use crate::migration::Migration;
 
@@ -97,43 +99,6 @@ pub enum Change {
     Migrate(Migration),
 }
 
-impl Change {
-    /// Notes are made of letters and digits, so they need no escaping.
-    pub fn sql(&self, tick: Tick) -> String {
-        let or_null = |owner: &Option<User>| owner.map_or("NULL".into(), |owner| owner.to_string());
-        let update = format!("UPDATE checker_items SET stamp = {tick}");
-        match self {
-            Self::Insert(Item { id, team, owner, stamp, note, .. }) => {
-                format!(
-                    "INSERT INTO checker_items VALUES ({id}, {team}, {}, {stamp}, '{note}');",
-                    or_null(owner)
-                )
-            }
-            Self::Update { id, team, owner, note } => {
-                let note = note.as_ref().map_or_else(String::new, |note| format!(", note = '{note}'"));
-                format!("{update}, team = {team}, owner = {}{note} WHERE id = {id};", or_null(owner))
-            }
-            Self::Rekey { id, to } => format!("{update}, id = {to} WHERE id = {id};"),
-            Self::Delete(id) => format!("DELETE FROM checker_items WHERE id = {id};"),
-            Self::Sweep(last) => format!("{update} WHERE id <= {last};"),
-            Self::Flicker(last) => {
-                format!("UPDATE checker_items SET stamp = -1 - stamp WHERE id <= {last};").repeat(2)
-            }
-            Self::Join(user, team) => {
-                format!("INSERT INTO checker_members VALUES ('{}', {team});", user_id(*user))
-            }
-            Self::Leave(user, team) => {
-                format!("DELETE FROM checker_members WHERE (user_id, team) = ('{}', {team});", user_id(*user))
-            }
-            Self::AddTally(id) => format!("INSERT INTO checker_tallies VALUES ({id}, {});", id % TEAMS),
-            Self::RemoveTally(id) => format!(
-                "DELETE FROM checker_tallies WHERE ctid = (SELECT min(ctid) FROM checker_tallies WHERE id = {id});"
-            ),
-            Self::Migrate(migration) => migration.sql(tick),
-        }
-    }
-}
-
 /// The tables after one commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -148,7 +113,7 @@ pub struct State {
 }
 
 impl State {
-    /// Does what [`Change::sql`] does in the transaction of `self.tick`. Returns the items that it touched.
+    /// Does what a source does in the transaction of `self.tick`. Returns the items that it touched.
     pub fn apply(&mut self, change: &Change) -> Vec<ItemId> {
         let stamp = self.tick;
         match change.clone() {
@@ -218,67 +183,39 @@ impl State {
     pub fn teams_of(&self, user: User) -> BTreeSet<Team> {
         self.members.range((user, Team::MIN)..=(user, Team::MAX)).map(|(_, team)| *team).collect()
     }
-
-    pub async fn read(client: &Client) -> Result<Self> {
-        let members = "SELECT number, team FROM checker_members JOIN checker_users ON id = user_id";
-        let mut state = Self { tick: read_clock(client).await?, ..Self::default() };
-        state.members =
-            client.query(members, &[]).await?.iter().map(|row| (row.get(0), row.get(1))).collect();
-        for row in client.query("SELECT row_to_json(item)::text FROM checker_items item", &[]).await? {
-            let item: Item = serde_json::from_str(row.get(0))?;
-            state.items.insert(item.id, item);
-        }
-        for row in client.query("SELECT id FROM checker_tallies", &[]).await? {
-            state.apply(&Change::AddTally(row.get(0)));
-        }
-        let extra =
-            "SELECT FROM pg_attribute WHERE attrelid = 'checker_items'::regclass AND attname = 'extra'";
-        state.has_extra = client.query_opt(extra, &[]).await?.is_some();
-        Ok(state)
-    }
 }
 
-/// Waits for any transaction of ours that is still open.
-pub async fn read_clock(client: &Client) -> Result<Tick> {
-    let row = client.query_one("SELECT tick FROM checker_clock FOR UPDATE", &[]).await?;
-    Ok(row.get::<_, i64>(0).try_into()?)
+/// It begins by moving the clock, and fails unless the clock reads what it should.
+pub struct Transaction {
+    pub clock: Tick,
+    pub tick: Tick,
+    pub changes: Vec<Change>,
+    /// Whether some work is also done and rolled back, which no tablet may see.
+    pub undoes: bool,
 }
 
-pub async fn connect(uri: &str) -> Result<Client> {
-    let (client, connection) =
-        tokio_postgres::connect(uri, NoTls).await.context("cannot connect to Postgres")?;
-    tokio::spawn(connection);
-    Ok(client)
+/// A connection to a source of any kind.
+#[async_trait]
+pub trait Session: Send + Sync {
+    /// Makes and fills the tables.
+    async fn create(&mut self, items: ItemId) -> Result<()>;
+
+    /// Waits for any transaction of ours that is still open.
+    async fn read_clock(&mut self) -> Result<Tick>;
+
+    async fn read(&mut self) -> Result<State>;
+
+    /// After an error the session is of no further use.
+    async fn commit(&mut self, transaction: &Transaction) -> Result<()>;
 }
 
-/// Makes and fills the tables, and adds them to the publication `powersync`, which it creates if need be.
+pub async fn connect(uri: &str) -> Result<Box<dyn Session>> {
+    Ok(match uri.split_once("://").map(|(scheme, _)| scheme) {
+        None | Some("postgres" | "postgresql") => Box::new(postgres::connect(uri).await?),
+        Some(scheme) => bail!("`{scheme}` is no kind of source"),
+    })
+}
+
 pub async fn create(uri: &str, items: ItemId) -> Result<()> {
-    let prefix = user_id(0).replace('0', "");
-    let script = format!(
-        "CREATE TABLE checker_clock (id int PRIMARY KEY, tick bigint NOT NULL);
-         CREATE TABLE checker_users (id text PRIMARY KEY, number int NOT NULL, clock int NOT NULL);
-         CREATE TABLE checker_members (user_id text, team int, PRIMARY KEY (user_id, team));
-         CREATE TABLE checker_items (
-             id int PRIMARY KEY, team int NOT NULL, owner int, stamp bigint NOT NULL, note text NOT NULL
-         );
-         ALTER TABLE checker_items ALTER note SET STORAGE EXTERNAL;
-         CREATE TABLE checker_tallies (id int, team int); ALTER TABLE checker_tallies REPLICA IDENTITY FULL;
-         INSERT INTO checker_clock VALUES (1, 0);
-         INSERT INTO checker_users SELECT '{prefix}' || n, n, 1 FROM generate_series(0, {USERS} - 1) n;
-         INSERT INTO checker_members SELECT id, (number + n) % {TEAMS} FROM checker_users, generate_series(0, 1) n;
-         INSERT INTO checker_items
-             SELECT n, n % {TEAMS}, CASE WHEN n % 5 = 0 THEN n / 5 % {USERS} END, 0,
-                 rpad('', CASE WHEN n % 7 = 0 THEN {TOASTED_NOTE_BYTES} ELSE 64 END, md5(n::text))
-             FROM generate_series(1, {items}) n;
-         DO $$ BEGIN
-             IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'powersync') THEN
-                 CREATE PUBLICATION powersync;
-             END IF;
-             IF NOT (SELECT puballtables FROM pg_publication WHERE pubname = 'powersync') THEN
-                 ALTER PUBLICATION powersync
-                     ADD TABLE checker_clock, checker_users, checker_members, checker_items, checker_tallies;
-             END IF;
-         END $$"
-    );
-    connect(uri).await?.batch_execute(&script).await.context("cannot create the checker's tables")
+    connect(uri).await?.create(items).await
 }

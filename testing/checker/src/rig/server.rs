@@ -1,0 +1,67 @@
+//! The faults of each kind of source.
+
+use anyhow::Result;
+use bucketsync_testkit::{Postgres, Source, wait_for};
+
+use super::Fault;
+
+/// A database server that a rig can start and strike.
+#[allow(async_fn_in_trait)] // A rig stays in one task.
+pub trait Server: Source + Sized {
+    /// An earlier state of its data.
+    type Past;
+
+    async fn launch() -> Result<Self>;
+
+    /// Keeps what this fault will go back to, if it goes back.
+    async fn prepare(&mut self, fault: Fault) -> Result<Option<Self::Past>>;
+
+    /// A crash or a freeze lasts until [`end`](Self::end).
+    async fn strike(&mut self, fault: Fault, past: Option<Self::Past>) -> Result<()>;
+
+    async fn end(&mut self, fault: Fault) -> Result<()>;
+}
+
+/// Drops the slot as soon as its reader has been ended. The reader may be back first, so this is tried until it works.
+const DROP_SLOT: &str = "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_type = 'logical';
+    SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary";
+
+pub(super) async fn drop_slot(postgres: &Postgres) -> Result<()> {
+    wait_for("the slot to be free", async || postgres.sql(DROP_SLOT).ok().map(drop)).await
+}
+
+impl Server for Postgres {
+    type Past = Self;
+
+    async fn launch() -> Result<Self> {
+        Self::start()
+    }
+
+    async fn prepare(&mut self, fault: Fault) -> Result<Option<Self>> {
+        let mut successor = None;
+        match fault {
+            Fault::FailOverSource => successor.insert(self.standby()?).promote()?,
+            Fault::RestoreSource => successor = Some(self.snapshot()?),
+            _ => {}
+        }
+        Ok(successor)
+    }
+
+    async fn strike(&mut self, fault: Fault, successor: Option<Self>) -> Result<()> {
+        if let Some(successor) = successor {
+            self.crash()?;
+            let old = std::mem::replace(self, successor);
+            return self.take_address_of(old);
+        }
+        match fault {
+            Fault::CrashSource => self.crash(),
+            Fault::FreezeSource => self.freeze(),
+            Fault::LosePosition => drop_slot(self).await,
+            _ => self.restart(),
+        }
+    }
+
+    async fn end(&mut self, fault: Fault) -> Result<()> {
+        if fault == Fault::FreezeSource { self.thaw() } else { self.restart() }
+    }
+}
