@@ -72,7 +72,7 @@ impl Reader<'_> {
             client_cert_pem: pem(&keys.client_certificate, uri.client_cert_file),
             client_key_pem: pem(&keys.client_private_key, uri.client_key_file).map(Secret),
             ssl_mode: self
-                .with(&keys.sslmode, |text| text.trim().parse().map_err(message))
+                .with(&keys.sslmode, |text| text.trim().parse::<SslMode>().map_err(|why| why.to_string()))
                 .unwrap_or_default(),
             tls_server_name: self.text(&keys.tls_servername),
             ..uri.options

@@ -1,9 +1,9 @@
 //! Where Postgres is, and how to log in.
 
-use std::fmt;
 use std::net::IpAddr;
-use std::str::FromStr;
 use std::time::Duration;
+
+pub use bucketsync_source_tls::{Secret, SslMode};
 
 pub use crate::net::LastReached;
 use crate::{ConnectionString, Error, Result};
@@ -119,52 +119,5 @@ impl AuthMethod {
             Self::Md5 => "md5",
             Self::Scram => "scram-sha-256",
         }
-    }
-}
-
-/// The modes of libpq, but for `allow`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum SslMode {
-    Disable,
-    /// As `Require` if the server offers TLS, and otherwise plain text with a warning.
-    Prefer,
-    /// Encrypts without verifying, or as `VerifyCa` if a CA is given.
-    Require,
-    /// Verifies the certificate's chain but not its name.
-    VerifyCa,
-    #[default]
-    VerifyFull,
-}
-
-impl FromStr for SslMode {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        match text {
-            "disable" => Ok(Self::Disable),
-            "prefer" => Ok(Self::Prefer),
-            "require" => Ok(Self::Require),
-            "verify-ca" => Ok(Self::VerifyCa),
-            "verify-full" => Ok(Self::VerifyFull),
-            _ => Err(Error::Config(format!(
-                "unknown sslmode {text:?}; use verify-full, verify-ca, require, prefer or disable"
-            ))),
-        }
-    }
-}
-
-/// Text that `Debug` does not print.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Secret(pub String);
-
-impl<T: Into<String>> From<T> for Secret {
-    fn from(text: T) -> Self {
-        Self(text.into())
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("<hidden>")
     }
 }
