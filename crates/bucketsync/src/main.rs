@@ -7,6 +7,7 @@ mod logging;
 mod node;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod resolver;
+mod sources;
 
 use std::process::ExitCode;
 

@@ -12,6 +12,7 @@ mod reader;
 mod resolve;
 mod settings;
 mod shape;
+mod source;
 mod unknown;
 
 pub use diagnostic::{Diagnostic, Invalid};

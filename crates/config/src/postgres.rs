@@ -1,34 +1,24 @@
-//! The `replication` section.
+//! A source of the type `postgresql`.
 
 use std::time::Duration;
 
 use bucketsync_postgres::{ConnectionString, SlotName};
 use serde_saphyr::Location;
 
-use crate::file::{Connection, Replication};
+use crate::file::Connection;
 use crate::reader::Reader;
-use crate::shape::{Placed, Scalar};
-use crate::{ConnectOptions, Secret, Source, SslMode};
+use crate::shape::Scalar;
+use crate::{ConnectOptions, Postgres, Secret, SslMode};
 
 fn message(error: bucketsync_postgres::Error) -> String {
     error.to_string()
 }
 
 impl Reader<'_> {
-    pub fn source(&mut self, section: Option<Replication>) -> Source {
-        let mut entries = section.and_then(|section| section.connections).into_iter().flatten();
-        let (connection, keys) = match entries.next() {
-            Some(Placed { keys, at }) => (self.connection(&keys, at), keys),
-            None => {
-                self.error::<()>(None, "`replication.connections` must list the source database");
-                Default::default()
-            }
-        };
-        if let Some(second) = entries.next() {
-            self.error::<()>(second.at, "only one source database is supported");
-        }
+    pub fn postgres(&mut self, keys: &Connection, at: Location) -> Postgres {
+        let connection = self.connection(keys, at);
         let prefix = |prefix: &str| SlotName::new(prefix, 0).map(|_| prefix.to_owned()).map_err(message);
-        Source {
+        Postgres {
             connection,
             publication: self.text(&keys.publication).unwrap_or_else(|| "powersync".into()),
             slot_name_prefix: self
@@ -38,15 +28,6 @@ impl Reader<'_> {
     }
 
     fn connection(&mut self, keys: &Connection, at: Location) -> ConnectOptions {
-        if let Some(kind) =
-            self.text(&keys.r#type).filter(|kind| !kind.trim().eq_ignore_ascii_case("postgresql"))
-        {
-            self.error::<()>(
-                at,
-                format!("`type` must be `postgresql`, the only kind of source, and is `{kind}`"),
-            );
-            return ConnectOptions::default();
-        }
         if keys.uri.is_none()
             && [&keys.hostname, &keys.database, &keys.username].iter().any(|key| key.is_none())
         {

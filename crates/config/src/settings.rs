@@ -38,8 +38,22 @@ pub struct Archive {
     pub on_demand_from_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Source {
+/// By its `type`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Source {
+    Postgres(Box<Postgres>),
+}
+
+impl Source {
+    pub fn postgres(&self) -> Option<&Postgres> {
+        match self {
+            Self::Postgres(postgres) => Some(postgres),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Postgres {
     pub connection: ConnectOptions,
     pub publication: String,
     pub slot_name_prefix: String,

@@ -36,7 +36,7 @@ fn a_powersync_file_loads_with_a_notice_for_each_unused_key() {
         ("PS_ADMIN_TOKEN", "hunter2"),
     ]);
     let loaded = load(None, &environment).unwrap();
-    let (config, source) = (&loaded.config, &loaded.config.source.connection);
+    let (config, source) = (&loaded.config, &loaded.config.source.postgres().unwrap().connection);
     assert_eq!((&*source.host, source.port, &*source.database), ("::1", 6432, "field line"));
     assert_eq!((&source.password, source.ssl_mode), (&Some(Secret("p@ss".into())), SslMode::Disable));
     assert_eq!((config.port, config.logging.level, config.logging.format), (9000, "debug", LogFormat::Json));
@@ -58,7 +58,10 @@ fn a_powersync_file_loads_with_a_notice_for_each_unused_key() {
 fn the_defaults_verify_the_source_close_the_admin_routes_and_suit_a_large_fleet() {
     let config = config(SOURCE);
     assert_eq!(
-        (config.source.connection.ssl_mode, &*config.source.publication),
+        (
+            config.source.postgres().unwrap().connection.ssl_mode,
+            &*config.source.postgres().unwrap().publication
+        ),
         (SslMode::VerifyFull, "powersync")
     );
     assert_eq!((config.limits.max_buckets, config.limits.max_connections), (10_000, None));
@@ -78,7 +81,7 @@ fn a_password_that_looks_like_a_number_stays_as_written() {
     for password in ["0123", "1e3", "no", "0x10", "1_0", "1e999", ".inf", "+1.50", "99999999999999999999999"]
     {
         let config = config(&format!("{SOURCE}      password: {password}\n"));
-        assert_eq!(config.source.connection.password, Some(Secret(password.into())));
+        assert_eq!(config.source.postgres().unwrap().connection.password, Some(Secret(password.into())));
         let aliased =
             format!("\u{feff}# é\r\nmetadata: [&p {password} ]\r\n{SOURCE}      password: *p # é\n");
         assert_eq!(self::config(&aliased), config);
@@ -92,7 +95,10 @@ fn both_configs_can_come_from_the_environment() {
     let environment =
         environment(&[("POWERSYNC_CONFIG_B64", &wrapped), ("POWERSYNC_SYNC_CONFIG_B64", &sync)]);
     let config = load(None, &environment).unwrap().config;
-    assert_eq!((&*config.source.connection.host, &*config.sync_config.unwrap().text), ("db", "streams: {}"));
+    assert_eq!(
+        (&*config.source.postgres().unwrap().connection.host, &*config.sync_config.unwrap().text),
+        ("db", "streams: {}")
+    );
 }
 
 #[test]
@@ -157,7 +163,10 @@ fn the_cloud_form_loads_with_the_sync_config_beside_it() {
     );
     let loaded = parse(&text, "f", folder.path(), &environment(&[("DATABASE_PASSWORD", "p")])).unwrap();
     let Config { source, client_auth, sync_config, .. } = loaded.config;
-    assert_eq!((source.connection.password, &*sync_config.unwrap().text), (Some("p".into()), "streams: {}"));
+    assert_eq!(
+        (source.postgres().unwrap().connection.clone().password, &*sync_config.unwrap().text),
+        (Some("p".into()), "streams: {}")
+    );
     assert_eq!(client_auth.audience, ["app"]);
     assert!(client_auth.keys[0].0.contains(r#""k":"c2VjcmV0""#));
     assert!(loaded.notices.iter().any(|notice| notice.message.contains("instance's URL")));
@@ -169,7 +178,7 @@ fn a_uri_brings_its_hosts_and_files_but_cannot_turn_verification_off() {
     std::fs::write(folder.path().join("ca.pem"), "PEM").unwrap();
     let text = SOURCE.replace("db/main", "a,b:6/main?sslrootcert=ca.pem&sslmode=require&connect_timeout=3");
     let loaded = parse(&text, "f", folder.path(), &Environment::new()).unwrap();
-    let source = loaded.config.source.connection;
+    let source = &loaded.config.source.postgres().unwrap().connection;
     assert_eq!((&*source.host, &*source.other_hosts[0].name, source.other_hosts[0].port), ("a", "b", 6));
     assert_eq!((source.ca_pem.as_deref(), source.connect_timeout.as_secs()), (Some("PEM"), 3));
     assert_eq!(source.ssl_mode, SslMode::VerifyFull);
@@ -241,7 +250,10 @@ fn a_secret_can_come_from_a_file_as_editors_save_it() {
     assert!(read().unwrap_err().to_string().contains("f:4:23: cannot read"));
     for saved in [" p w", " p w\n", "\u{feff} p w\r\n"] {
         std::fs::write(folder.path().join("password"), saved).unwrap();
-        assert_eq!(read().unwrap().config.source.connection.password, Some(Secret(" p w".into())));
+        assert_eq!(
+            read().unwrap().config.source.postgres().unwrap().connection.password,
+            Some(Secret(" p w".into()))
+        );
     }
 }
 

@@ -32,7 +32,7 @@ impl SharedSettings {
     }
 
     pub fn of(node: &Node) -> Self {
-        let (source, auth, limits) = (&node.config.source, node.reloader.client_auth(), &node.config.limits);
+        let (auth, limits) = (node.reloader.client_auth(), &node.config.limits);
         let key_ids = auth.keys.iter().map(|key| {
             let key: serde_json::Value = serde_json::from_str(&key.0).unwrap_or_default();
             key["kid"].as_str().unwrap_or("a key without a kid").to_owned()
@@ -43,11 +43,10 @@ impl SharedSettings {
             address.rsplit('@').next().unwrap_or_default().to_owned()
         });
         Self {
-            source: values([
-                ("the source", source.connection.label()),
-                ("the publication", source.publication.clone()),
-                ("slot_name_prefix", source.slot_name_prefix.clone()),
-            ]),
+            source: crate::sources::shared_settings(&node.config)
+                .into_iter()
+                .map(|(name, value)| (name.into(), value))
+                .collect(),
             archive: values([("archive.url", node.config.archive.iter().map(|it| &*it.url).collect())]),
             serving: values([
                 ("client_auth.audience", sorted(auth.audience.iter().cloned())),

@@ -3,9 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use bucketsync_ingest::release_record;
-use bucketsync_postgres::Source;
+use anyhow::{Result, ensure};
 use clap::Args;
 use tokio::time::sleep;
 
@@ -14,6 +12,7 @@ use super::client::Remote;
 use super::output::{POLL, Progress, bytes, count, seconds};
 use crate::admin::{CompactRequest, Switch, VotersChange};
 use crate::node::Reloaded;
+use crate::sources;
 
 #[derive(Args)]
 pub struct Compact {
@@ -124,7 +123,9 @@ impl Teardown {
     pub async fn run(self) -> Result<()> {
         ensure!(self.yes, "this stops replication and drops our slot from the source; add --yes to go ahead");
         let dropped: Vec<String> = match self.config {
-            Some(path) => drop_idle_slot(ConfigFile { config: Some(path) }, self.slot).await?,
+            Some(path) => {
+                sources::tear_down(&ConfigFile { config: Some(path) }.load()?.config, self.slot).await?
+            }
             None => self.remote.connect()?.post("teardown", &()).await?,
         };
         self.remote.print(&dropped, |dropped| match dropped.len() {
@@ -132,32 +133,4 @@ impl Teardown {
             _ => format!("Dropped {}.", dropped.join(", ")),
         })
     }
-}
-
-/// Never guesses between clusters, and leaves alone a slot that one of them is reading.
-async fn drop_idle_slot(file: ConfigFile, wanted: Option<String>) -> Result<Vec<String>> {
-    let config = file.load()?.config;
-    let (settings, database) = (&config.source, crate::node::settings::source(&config));
-    let source = Source::connect(&settings.connection).await?;
-    let slots = source.slots(&settings.slot_name_prefix).await?;
-    let names = || slots.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
-    let slot = match (wanted, slots.as_slice()) {
-        (Some(wanted), _) => {
-            let named = slots.iter().find(|slot| slot.to_string() == wanted);
-            named.ok_or_else(|| anyhow!("{wanted} is not among our slots: {}", names()))?
-        }
-        (None, []) => {
-            release_record(&database).await?;
-            return Ok(Vec::new());
-        }
-        (None, [only]) => only,
-        (None, _) => bail!("several clusters have a slot here; choose one with --slot: {}", names()),
-    };
-    let in_use = source.slot(slot).await?.is_some_and(|status| status.holder_pid.is_some());
-    ensure!(!in_use, "a running cluster reads from {slot}; stop it first, or use `teardown --url`");
-    source.teardown(slot).await?;
-    if slots.len() == 1 {
-        release_record(&database).await?;
-    }
-    Ok(vec![slot.to_string()])
 }

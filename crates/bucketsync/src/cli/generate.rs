@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::client::Remote;
 use super::{ConfigFile, SyncFile};
-use crate::node::settings;
+use crate::sources;
 
 #[derive(Subcommand)]
 pub enum Generate {
@@ -57,7 +57,7 @@ impl Generate {
                 Some(path) => SyncFile::read(&path)?,
                 None => SyncFile::named_by(&config).context("the service config names no sync config")?,
             };
-            ClientSchema::read(&settings::source(&config), &file.compile()?).await?
+            ClientSchema::read(&*sources::open(&config, None), &file.compile()?).await?
         } else {
             remote.connect()?.get("client-schema", &()).await?
         };

@@ -1,7 +1,7 @@
 //! `bucketsync validate --against-rls`.
 
 use anyhow::{Context, Result, ensure};
-use bucketsync_config::Config;
+use bucketsync_config::{Config, Postgres};
 use bucketsync_ingest::{Exposure, SAMPLED_TABLETS, compare_with_row_security};
 use bucketsync_postgres::Source;
 use bucketsync_rules::{Asker, Diagnostic, JsonObject, Plan, Severity};
@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::explain::subscription;
 use super::{json_object, output};
-use crate::node::settings;
+use crate::sources;
 
 const SUPABASE_USERS: &str = "SELECT id AS sub, email, raw_app_meta_data AS app_metadata, raw_user_meta_data AS user_metadata FROM auth.users";
 
@@ -47,9 +47,11 @@ pub struct RowSecurity {
 impl RowSecurity {
     /// Gives what it found in the sync config, and a summary.
     pub async fn check(&self, config: &Config, plan: &Plan) -> Result<(Vec<Diagnostic>, String)> {
-        let (role, users) = (&self.role, self.users(config, plan).await?);
+        let postgres = config.source.postgres().context("only Postgres has row-level security")?;
+        let (role, users) = (&self.role, self.users(postgres, plan).await?);
         let now = jiff::Timestamp::now().as_microsecond();
-        let report = compare_with_row_security(&settings::source(config), plan, role, &users, now).await?;
+        let report =
+            compare_with_row_security(&*sources::open(config, None), plan, role, &users, now).await?;
         ensure!(report.compared > 0, "the sync config gives these users no row, so nothing was compared");
 
         let places = plan.definitions().iter().flat_map(|it| it.synced_queries()).map(|it| &it.table.place);
@@ -85,14 +87,14 @@ impl RowSecurity {
         ))
     }
 
-    async fn users(&self, config: &Config, plan: &Plan) -> Result<Vec<Asker>> {
+    async fn users(&self, postgres: &Postgres, plan: &Plan) -> Result<Vec<Asker>> {
         let mut users = self
             .user
             .iter()
             .map(|sub| JsonObject::from_iter([("sub".into(), sub.as_str().into())]))
             .collect_vec();
         if let Some(query) = self.users_from.as_deref().or(users.is_empty().then_some(SUPABASE_USERS)) {
-            let sampled = Source::connect(&config.source.connection)
+            let sampled = Source::connect(&postgres.connection)
                 .await?
                 .sample(query, self.sample.min(SAMPLED_TABLETS + 1))
                 .await;

@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bucketsync_config::{self as config, Config, Invalid};
 use bucketsync_ingest as ingest;
-use bucketsync_postgres::{Replication, Source};
 use bucketsync_rules::{Diagnostic, Plan, Severity};
+use bucketsync_source_api::Severity as SourceSeverity;
 use clap::Args;
 use serde::Serialize;
 
 use super::row_security::RowSecurity;
 use super::{ConfigFile, SyncFile, output};
 use crate::node::settings;
+use crate::sources;
 
 const AUTH: &str = "client_auth";
 const TLS: &str = "tls";
@@ -201,28 +202,20 @@ async fn check_archive(config: &Config, may_connect: bool) -> Result<()> {
 }
 
 async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, findings: &mut Findings) {
-    let found = match ingest::validate(&settings::source(config), compiled.map(|(_, plan)| plan)).await {
+    let found = match ingest::validate(&*sources::open(config, None), compiled.map(|(_, plan)| plan)).await {
         Ok(found) => found,
         Err(error) => {
             let fix = "check `replication` in the service config";
             return findings.plain(Severity::Error, "source", error.to_string(), Some(fix.into()));
         }
     };
-    // pg_hba.conf and poolers treat a replication connection apart, so only opening one shows that it works.
-    let is_explained =
-        found.iter().any(|it| it.place.is_none() && it.severity == bucketsync_postgres::Severity::Error);
-    if !is_explained && let Err(error) = Replication::connect(&config.source.connection, 0).await {
-        let fix = "connect to the primary directly, with a role that may replicate";
-        findings.plain(
-            Severity::Error,
-            "source",
-            format!("a replication connection fails: {error}"),
-            Some(fix.into()),
-        );
+    let is_explained = found.iter().any(|it| it.place.is_none() && it.severity == SourceSeverity::Error);
+    if !is_explained && let Some((problem, fix)) = sources::stream_fault(config).await {
+        findings.plain(Severity::Error, "source", problem, Some(fix.into()));
     }
     for ingest::Finding { severity, place, problem: message, fix, is_missing_table } in found {
         // A running cluster waits for such a table, but here it is far more likely to be a misspelt one.
-        let is_error = severity == bucketsync_postgres::Severity::Error || is_missing_table;
+        let is_error = severity == SourceSeverity::Error || is_missing_table;
         let severity = if is_error { Severity::Error } else { Severity::Warning };
         match compiled.zip(place) {
             Some(((file, _), place)) => {
@@ -231,13 +224,7 @@ async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, fin
             None => findings.plain(severity, "source", message, Some(fix)),
         }
     }
-    // It is advice, so a role that may not read the setting loses only that.
-    if let Ok(source) = Source::connect(&config.source.connection).await
-        && let Ok(true) = source.keeps_unlimited_wal().await
-    {
-        let message =
-            "max_slot_wal_keep_size is not set, so WAL can fill Postgres's disk while bucketsync is stopped";
-        let fix = "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; or what the disk can spare, and reload Postgres";
+    if let Some((message, fix)) = sources::advice(config).await {
         findings.push("notice", "source", message.into(), Some(fix.into()));
     }
 }

@@ -140,11 +140,10 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
 
         info!(term = leader.term(), "this node leads, and reads from the source");
         let (log, cancel) = (Arc::new(LeaderLog(leader.clone(), node.cluster.clone())), stop.child_token());
-        let (mut source, index) = (settings::source(&node.config), node.machine.index.clone());
-        source.stream.spooling = Some(bucketsync_postgres::Spooling::new(index.directory().into()));
+        let index = node.machine.index.clone();
         let surroundings = Surroundings {
             options: Options { largest_entry_bytes: MAX_ENTRY_BYTES, ..settings::ingest(&node.config) },
-            source: Arc::new(source),
+            source: crate::sources::open(&node.config, Some(index.directory())),
             log,
             index,
             host: Arc::new(System),

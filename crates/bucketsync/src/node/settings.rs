@@ -7,6 +7,7 @@ use bucketsync_config::{Config, Secret};
 use bucketsync_server::{AuthOptions, SnapshotOptions, TlsOptions, supabase_jwks_uri};
 
 use super::memory::{self, Shares};
+use crate::sources;
 
 /// Random text of this length has about 96 bits, which nobody can guess over a network.
 const LEAST_ADMIN_TOKEN_CHARS: usize = 16;
@@ -24,14 +25,16 @@ fn shares(config: &Config) -> Shares {
 }
 
 pub fn auth(config: &Config) -> AuthOptions {
-    let (auth, database) = (&config.client_auth, &config.source.connection);
+    let (auth, database) = (&config.client_auth, config.source.postgres().map(|it| &it.connection));
     AuthOptions {
         audience: auth.audience.clone(),
         keys: auth.keys.iter().map(reveal).collect(),
         jwks_uris: auth.jwks_uris.clone(),
         jwks_reject_ip_ranges: auth.jwks_reject_ip_ranges.clone(),
         supabase_jwt_secret: auth.supabase_jwt_secret.as_ref().map(reveal),
-        supabase_jwks_uri: supabase_jwks_uri(&database.host, &database.user).filter(|_| auth.supabase),
+        supabase_jwks_uri: database
+            .filter(|_| auth.supabase)
+            .and_then(|it| supabase_jwks_uri(&it.host, &it.user)),
     }
 }
 
@@ -110,25 +113,16 @@ pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
 
 pub fn archiving(config: &Config) -> anyhow::Result<Option<Archiving>> {
     let Some(archive) = &config.archive else { return Ok(None) };
-    let source_address =
-        format!("{}, slot prefix {:?}", config.source.connection.label(), config.source.slot_name_prefix);
+
     Ok(Some(Archiving {
         archive: Archive::open(&archive.url)?,
-        source_address,
+        source_address: sources::archive_address(config),
         on_demand_from_bytes: archive.on_demand_from_bytes,
     }))
 }
 
 pub fn cluster(config: &Config) -> bucketsync_cluster::Tuning {
     bucketsync_cluster::Tuning { cache_bytes: shares(config).log_cache, ..Default::default() }
-}
-
-pub fn source(config: &Config) -> bucketsync_postgres::Database {
-    bucketsync_postgres::Database {
-        publication: config.source.publication.clone(),
-        slot_prefix: config.source.slot_name_prefix.clone(),
-        ..bucketsync_postgres::Database::new(config.source.connection.clone())
-    }
 }
 
 pub fn hub(config: &Config) -> bucketsync_stream::Limits {

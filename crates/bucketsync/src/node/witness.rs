@@ -1,18 +1,23 @@
-//! The cluster's witness: the `owner` field of our record in Postgres.
+//! The cluster's witness: the `owner` field of our record in the source.
+//!
+//! A source that keeps no record is a witness that has always just lost it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bucketsync_cluster::{Owner, Standing};
 use bucketsync_config::Config;
-use bucketsync_ingest::{OWNER_FIELD, RowIndex, is_torn_down};
-use bucketsync_postgres::{ConnectOptions, Record, Result, Source};
+use bucketsync_ingest::{OWNER_FIELD, RowIndex, Source, SourceConnection, is_torn_down};
+use bucketsync_source_api::{ControlRecord, Error, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::leader::LocalIngest;
+use crate::sources;
+
+type Connection = Arc<dyn SourceConnection>;
 
 /// A leader calls more often than this. Other voters need a connection only while they start.
 const IDLE_LIMIT: Duration = Duration::from_secs(3);
@@ -22,44 +27,43 @@ const IDLE_LIMIT: Duration = Duration::from_secs(3);
 struct Stamped {
     #[serde(flatten)]
     owner: Owner,
-    /// The [instance](Source::instance) of the database that it was written in.
+    /// The [instance](SourceConnection::instance) of the database that it was written in.
     written_in: Option<String>,
 }
 
-fn owner(record: &Record, instance: &str) -> Result<Option<Owner>> {
+fn owner(record: &ControlRecord, instance: &str) -> Result<Option<Owner>> {
     let stamped = record.get::<Stamped>(OWNER_FIELD)?;
     Ok(stamped.map(|it| Owner { may_be_copy: it.written_in.as_deref() != Some(instance), ..it.owner }))
 }
 
 pub struct Witness {
-    options: ConnectOptions,
-    slot_prefix: String,
+    source: Arc<dyn Source>,
+    deployment: String,
     index: Arc<RowIndex>,
     ingest: LocalIngest,
     /// A read replica's rare calls leave no connection open, as there may be hundreds of replicas.
     last_call: Mutex<Option<Instant>>,
     /// A call takes the connection, and puts it back only if it succeeds. So one that hangs and is given up does not
     /// hold up the next.
-    idle: Arc<Mutex<Option<(Source, Instant)>>>,
+    idle: Arc<Mutex<Option<(Connection, Instant)>>>,
 }
 
 impl Witness {
     pub fn new(config: &Config, index: Arc<RowIndex>, ingest: LocalIngest) -> Self {
-        let (options, slot_prefix) =
-            (config.source.connection.clone(), config.source.slot_name_prefix.clone());
-        Self { options, slot_prefix, index, ingest, last_call: Mutex::default(), idle: Arc::default() }
+        let (source, deployment) = (sources::open(config, None), sources::deployment(config).into());
+        Self { source, deployment, index, ingest, last_call: Mutex::default(), idle: Arc::default() }
     }
 
     async fn call<T, F: Future<Output = Result<T>>>(
         &self,
-        work: impl FnOnce(Source) -> F,
+        work: impl FnOnce(Connection) -> F,
     ) -> Result<T, String> {
         let attempt = async {
             // Ingest may have passed over the host, as a server that we have left.
-            let idle = self.idle.lock().take().filter(|(source, _)| source.is_preferred(&self.options));
+            let idle = self.idle.lock().take().filter(|(source, _)| source.is_preferred());
             let source = match idle {
                 Some((source, _)) => source,
-                None => Source::connect(&self.options).await?,
+                None => self.source.connect(0).await?,
             };
             let output = work(source.clone()).await?;
             let (idle, now) = (self.idle.clone(), Instant::now());
@@ -73,14 +77,17 @@ impl Witness {
             });
             Ok(output)
         };
-        attempt.await.map_err(|error: bucketsync_postgres::Error| error.to_string())
+        attempt.await.map_err(|error: Error| error.to_string())
     }
 }
 
 impl bucketsync_cluster::Witness for Witness {
     fn read(&self) -> BoxFuture<'_, Result<Option<Owner>, String>> {
         self.call(move |source| async move {
-            owner(&source.record(&self.slot_prefix).await?, &source.instance().await?)
+            if !source.control().keeps_record() {
+                return Ok(None);
+            }
+            owner(&source.control().record().await?, &source.instance().await?)
         })
         .boxed()
     }
@@ -90,16 +97,20 @@ impl bucketsync_cluster::Witness for Witness {
         if expected.is_none() && is_torn_down(&self.index, new.incarnation).is_ok_and(|is_so| is_so) {
             return ready(Err("replication was torn down".into())).boxed();
         }
-        let work = move |source: Source| async move {
+        let work = move |source: Connection| async move {
+            let control = source.control();
+            if !control.keeps_record() {
+                return Ok(true);
+            }
             let instance = source.instance().await?;
             let new = Stamped { owner: new, written_in: Some(instance.clone()) };
             // Ingest may write its own field in between.
             loop {
-                let record = source.record(&self.slot_prefix).await?;
+                let record = control.record().await?;
                 if owner(&record, &instance)? != expected {
                     return Ok(false);
                 }
-                if source.update_record(&record, OWNER_FIELD, &new).await? {
+                if control.update_record(&record, OWNER_FIELD, serde_json::json!(new)).await? {
                     return Ok(true);
                 }
             }
@@ -108,7 +119,10 @@ impl bucketsync_cluster::Witness for Witness {
     }
 
     fn is_in_use(&self) -> BoxFuture<'_, Result<bool, String>> {
-        self.call(move |source| async move { Ok(source.record(&self.slot_prefix).await?.exists()) }).boxed()
+        self.call(move |source| async move {
+            Ok(source.control().keeps_record() && source.control().record().await?.revision != 0)
+        })
+        .boxed()
     }
 
     fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
@@ -119,7 +133,7 @@ impl bucketsync_cluster::Witness for Witness {
         self.call(move |source| async move {
             let instance = source.instance().await?;
             let accepted = self.ingest.read().as_ref().and_then(|ingest| ingest.status().accepted);
-            Ok(match accepted.filter(|it| Source::instance_of(it.database, it.started_us) == instance) {
+            Ok(match accepted.filter(|it| it.instance == instance) {
                 Some(accepted) if accepted.is_adopted => Standing::Adopted,
                 Some(_) => Standing::Source,
                 None => Standing::Unproven,
@@ -130,14 +144,14 @@ impl bucketsync_cluster::Witness for Witness {
 
     fn accepted_instance(&self) -> Option<String> {
         let accepted = self.ingest.read().as_ref()?.status().accepted?;
-        Some(format!("{} {}", Source::instance_of(accepted.database, accepted.started_us), self.slot_prefix))
+        Some(format!("{} {}", accepted.instance, self.deployment))
     }
 
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
-        self.call(move |source| async move { source.date().await.map(Some) }).boxed()
+        self.call(move |source| async move { source.control().clock().await.map(Some) }).boxed()
     }
 
     fn active_reader(&self) -> BoxFuture<'_, Result<Option<String>, String>> {
-        self.call(move |source| async move { source.live_claimant(&self.slot_prefix).await }).boxed()
+        self.call(move |source| async move { source.control().lock_holder().await }).boxed()
     }
 }

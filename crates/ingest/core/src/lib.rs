@@ -12,13 +12,14 @@
 //!   are appended. That one mechanism, in `reconcile`, is also the first copy, a deploy and `verify`.
 //!
 //! The ordered stage is the `pipeline`, which takes events and leaves actions, and does no I/O. The `driver` does all of
-//! that, through the traits [`Source`](bucketsync_postgres_api::Source), [`Log`] and [`Host`], so a simulation can run both.
+//! that, through the traits [`Source`], [`Log`] and [`Host`], so a simulation can run both.
 //!
 //! No module uses itself through another. From the top:
 //!
 //! | Layer | Modules |
 //! | --- | --- |
-//! | I/O | `handle`, `driver` |
+//! | Kinds of source | `connector`, `postgres` |
+//! | I/O | `handle`, `driver`, `source` |
 //! | The ordered stage | `pipeline` |
 //! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `index_gc` |
 //! | Entries of the log | `writer` |
@@ -32,6 +33,7 @@
 mod api;
 mod clock;
 mod config;
+mod connector;
 mod delay;
 mod deploy;
 mod driver;
@@ -42,12 +44,14 @@ mod index_gc;
 mod inspect;
 mod pipeline;
 mod placement;
+mod postgres;
 mod reconcile;
 mod recorder;
 mod revocations;
 mod rows;
 mod schema;
 mod shared_status;
+mod source;
 mod state;
 mod stop;
 mod table;
@@ -67,6 +71,7 @@ pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Statu
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config::deployed::config_hash;
 pub use config::history::{ConfigHistory, ConfigVersion};
+pub use connector::connector;
 pub use driver::{Host, Surroundings, System, release_record};
 pub use handle::{Handle, run, run_here};
 pub use index::known_puts::KnownPuts;
@@ -75,6 +80,8 @@ pub use inspect::{
     FixtureTable, FleetPreview, Gains, NearMiss, PassedOver, Preview, PreviewRequest, RowInBucket, RowReport,
     SAMPLED_TABLETS, SecurityReport, SourceRow, TableGain, Unplaced, compare_with_row_security,
 };
+pub use postgres::postgres;
 pub use recorder::OWNER_FIELD;
+pub use source::{Source, SourceConnection};
 pub use state::is_torn_down;
 pub use validate::validate;

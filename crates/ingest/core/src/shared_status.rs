@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bucketsync_model::HoldKind;
-use bucketsync_postgres_api::SlotStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -29,6 +28,15 @@ struct Figures {
     source_lsn: Option<u64>,
     findings: Vec<String>,
     blockers: Vec<String>,
+}
+
+/// What a source keeps of its log for our sake, if its positions are bytes.
+#[derive(Clone, Copy)]
+pub struct Retention {
+    pub end: u64,
+    pub retained_bytes: u64,
+    /// How much more it can write before it gives that up, if there is a limit.
+    pub safe_bytes: Option<u64>,
 }
 
 pub struct SharedStatus(Mutex<Figures>);
@@ -91,12 +99,11 @@ impl SharedStatus {
         self.0.lock().status.safe_wal_bytes
     }
 
-    pub fn slot(&self, slot: Option<&SlotStatus>) {
+    pub fn retention(&self, retention: Option<Retention>) {
         let mut figures = self.0.lock();
-        figures.source_lsn = slot.map(|slot| slot.current.0);
-        figures.status.retained_wal_bytes = slot.map(|slot| slot.retained_wal_bytes);
-        figures.status.safe_wal_bytes =
-            slot.and_then(|slot| slot.safe_wal_bytes).map(|bytes| bytes.max(0) as u64);
+        figures.source_lsn = retention.map(|it| it.end);
+        figures.status.retained_wal_bytes = retention.map(|it| it.retained_bytes);
+        figures.status.safe_wal_bytes = retention.and_then(|it| it.safe_bytes);
     }
 
     /// Replaces what is known to be wrong with the source, and logs what is new.

@@ -8,7 +8,7 @@ use crate::{Deposed, IndexError};
 pub enum Stop {
     /// Connect again.
     #[error(transparent)]
-    Source(bucketsync_postgres_api::Error),
+    Source(bucketsync_source_api::Error),
     /// Changes have been missed. Replace the slot, and compare every table with a snapshot.
     #[error("{0}")]
     Gap(String),
@@ -35,10 +35,10 @@ impl Stop {
 
 pub type Result<T = (), E = Stop> = std::result::Result<T, E>;
 
-impl From<bucketsync_postgres_api::Error> for Stop {
-    fn from(error: bucketsync_postgres_api::Error) -> Self {
+impl From<bucketsync_source_api::Error> for Stop {
+    fn from(error: bucketsync_source_api::Error) -> Self {
         match error {
-            bucketsync_postgres_api::Error::Gap(why) => Self::Gap(why),
+            bucketsync_source_api::Error::Gap(why) => Self::Gap(why),
             _ => Self::Source(error),
         }
     }

@@ -11,7 +11,7 @@ use crate::{
     Table, Wanted,
 };
 
-/// One source, as its settings name it. All of a node's connections come from one value.
+/// One source, as its settings name it. All the connections of one term of leadership come from one value.
 #[async_trait]
 pub trait Connector: Send + Sync + 'static {
     /// Where it is, with no secret.

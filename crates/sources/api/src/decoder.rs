@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use bucketsync_model::Value;
 
-use crate::ValueOptions;
+use crate::{Field, ValueOptions};
 
 /// Decodes one table's rows, on worker threads. A connector may keep in it whatever else it knows of the table, and get
 /// that back by [`Table::decoder_as`](crate::Table::decoder_as).
@@ -24,5 +24,11 @@ pub trait RowDecoder: Any + Debug + Send + Sync {
     /// the row is left out of its buckets and shown in `status`.
     fn document<'a>(&self, _bytes: &'a [u8], _options: ValueOptions) -> Result<Value<'a>, String> {
         Err("its table has no documents".into())
+    }
+
+    /// Whether a `needed` field of a copied row may name something that the table's description does not cover. The table is
+    /// then described again, in more detail.
+    fn names_unwatched_object(&self, _fields: &[Field], _needed: &[bool]) -> bool {
+        false
     }
 }

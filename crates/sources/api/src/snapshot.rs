@@ -70,6 +70,18 @@ pub trait Snapshot: Send + Sync {
         connections: usize,
     ) -> Result<BoxStream<'static, Result<Vec<Tuple>>>>;
 
+    /// Gives these columns of the rows that the source lets `role` read under each of the `claims`, with that one's index.
+    async fn read_as(
+        &self,
+        _role: &str,
+        _claims: &[String],
+        _table: &Table,
+        _columns: &[usize],
+        _visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
+    ) -> Result<()> {
+        Err(crate::Error::Lasting("this source has no row-level security".into()))
+    }
+
     async fn release(self: Box<Self>) -> Result<Box<dyn Snapshotter>>;
 }
 

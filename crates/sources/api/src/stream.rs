@@ -28,7 +28,8 @@ pub trait ChangeStream: Send {
 pub enum Event {
     /// Its position is no lower than the last end, and every transaction below it has been delivered.
     Begin(CommitId),
-    /// `end` is above the transaction's position. With the cursor, it is where to resume after it.
+    /// `end` is above the transaction's position. With the cursor, which a [`Connection`](crate::Connection) must give, it is
+    /// where to resume after it.
     Commit {
         end: Position,
         cursor: Option<Cursor>,
@@ -78,7 +79,7 @@ pub enum Event {
         reason: String,
     },
     /// Ingest describes the tables again before it goes on. One that has come, gone or got another id or revision is copied,
-    /// or has its rows removed. Only this event ties that to a place in the stream, so it must be in the DDL's transaction.
+    /// or has its rows removed. The description may be of a later time, so DDL that changes rows needs a `Recopy` too.
     SchemaChanged,
     /// From [`emit_marker`](crate::ControlStore::emit_marker), perhaps another leader's. Outside a transaction it has no
     /// position, and `time` moves the clock of the rules as a commit does.

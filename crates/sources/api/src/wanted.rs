@@ -11,16 +11,19 @@ pub struct Wanted {
     pub wildcards: BTreeSet<Pattern>,
 }
 
-/// The tables of one schema whose names start so.
+/// Either part may end in `%`, which stands for any text.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pattern {
     pub schema: String,
-    pub prefix: String,
+    pub table: String,
 }
 
 impl Wanted {
     pub fn contains(&self, name: &TableName) -> bool {
+        let fits = |pattern: &str, name: &str| {
+            pattern.strip_suffix('%').map_or(name == pattern, |prefix| name.starts_with(prefix))
+        };
         self.names.contains(name)
-            || self.wildcards.iter().any(|it| it.schema == name.schema && name.name.starts_with(&it.prefix))
+            || self.wildcards.iter().any(|it| fits(&it.schema, &name.schema) && fits(&it.table, &name.name))
     }
 }

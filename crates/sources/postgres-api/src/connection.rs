@@ -1,6 +1,7 @@
 //! Reaching the source, and all that is asked of it outside the stream and copies.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,17 @@ pub trait Connection: Send + Sync + 'static {
     /// Has later connections try the source's other hosts first.
     fn pass_over(&self) {}
 
+    /// Whether a new connection would try this one's host first.
+    fn is_preferred(&self) -> bool {
+        true
+    }
+
+    /// As [`Server::instance`](crate::Server::instance).
+    async fn instance(&self) -> Result<String>;
+
+    /// The server's clock, since 1970.
+    async fn clock(&self) -> Result<Duration>;
+
     /// Covers which tables exist and are published, and what `scope` adds. It is cheap, and waits for no lock on a table.
     /// From the first call on, this and `describe` fail if they have relied on dead rows after the slot was lost.
     ///
@@ -53,6 +65,9 @@ pub trait Connection: Send + Sync + 'static {
     /// connection of this incarnation whose rank is no higher and from a silent one, and by the owner from any other.
     /// The holder must make a call twice a second.
     async fn claim(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<Claim>;
+
+    /// Describes the live holder of the claim. It takes seconds to be sure that there is one.
+    async fn claimant(&self) -> Result<Option<String>>;
 
     /// This call and the next fail as [busy](crate::Error::Busy) while the record is locked, and hold up no other call.
     async fn record(&self) -> Result<Record>;

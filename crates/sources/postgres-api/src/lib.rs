@@ -21,6 +21,7 @@ mod catalog;
 mod connection;
 mod message;
 mod named_objects;
+mod neutral;
 mod snapshot;
 mod subscription;
 mod value;
@@ -36,8 +37,9 @@ pub use catalog::{
     Table, Unpublished, Unstreamed, Wanted,
 };
 pub use connection::{Connection, SlotStatus, Source};
-pub use message::{BARRIER_PREFIX, Message, Relation, RelationColumn};
+pub use message::{BARRIER_PREFIX, MARKER_PREFIX, Message, Relation, RelationColumn};
 pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
+pub use neutral::{Changes, Control, Snapshots, TextDecoder, class_of};
 pub use snapshot::{Copier, Selection, Snapshot};
 pub use subscription::{Continuity, Resumed, Server, Stream, Subscription, WalId};
 pub use value::{Precision, Type, ValueOptions};

@@ -7,6 +7,8 @@ use bytes::Bytes;
 
 use crate::{CommitId, ObjectId, OldTuple, Position, TableName, Tuple};
 
+/// Of the markers that ingest sends.
+pub const MARKER_PREFIX: &str = "bucketsync";
 /// Of the marker in a barrier: a commit that a cluster makes only to learn what the synchronous standbys have.
 pub const BARRIER_PREFIX: &str = "bucketsync_barrier";
 
@@ -72,13 +74,6 @@ impl Message {
             }
             _ => None,
         }
-    }
-
-    /// Whether these start with the whole of a barrier, which changes nothing.
-    pub fn starts_with_barrier<'a>(mut messages: impl Iterator<Item = &'a Self>) -> bool {
-        matches!(messages.next(), Some(Self::Begin { .. }))
-            && matches!(messages.next(), Some(Self::Marker { prefix, .. }) if prefix == BARRIER_PREFIX)
-            && matches!(messages.next(), Some(Self::Commit { .. }))
     }
 
     /// Whether the stream is between transactions after it.

@@ -59,6 +59,13 @@ pub struct Server {
     pub started_us: u64,
 }
 
+impl Server {
+    /// Differs in every copy of a database, be it a dump, a clone or a snapshot, and after each start of the server.
+    pub fn instance(database: ObjectId, started_us: u64) -> String {
+        format!("{database} at {started_us}")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Continuity {
     Proven,

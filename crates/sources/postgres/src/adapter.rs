@@ -137,6 +137,22 @@ impl source::Connection for Connection {
         self.database.connection.pass_over(self.sql.place);
     }
 
+    fn is_preferred(&self) -> bool {
+        self.sql.is_preferred(&self.database.connection)
+    }
+
+    async fn instance(&self) -> Result<String> {
+        Ok(self.sql.instance().await?)
+    }
+
+    async fn clock(&self) -> Result<Duration> {
+        Ok(self.sql.date().await?)
+    }
+
+    async fn claimant(&self) -> Result<Option<String>> {
+        Ok(self.sql.live_claimant(&self.database.slot_prefix).await?)
+    }
+
     async fn catalog_version(&self, scope: &CatalogScope, awaited: Option<Lsn>) -> Result<CatalogVersion> {
         let probe = self.probe.get_or_try_init(|| self.sql.catalog_probe().map_ok(Mutex::new)).await?;
         let (mut probe, mut standbys) = (probe.lock().await, self.standbys.lock().await);

@@ -41,8 +41,8 @@ pub use bucketsync_postgres_api::{
     Acknowledger, CatalogScope, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field,
     Fields, Finding, Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication,
     Relation, RelationColumn, ReplicaIdentity, RowScope, RowVersion, Selection, Server, Severity, SlotStatus,
-    StaleRoutes, Table, TableName, Tuple, Type, Unpublished, Unstreamed, ValueOptions, Visibility, WalId,
-    Wanted, WhenAwaited,
+    StaleRoutes, Table, TableName, TextDecoder, Tuple, Type, Unpublished, Unstreamed, ValueOptions,
+    Visibility, WalId, Wanted, WhenAwaited, class_of,
 };
 pub use catalog::{CatalogProbe, CatalogReader};
 pub use claim::Claimant;

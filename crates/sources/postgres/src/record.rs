@@ -142,12 +142,7 @@ impl Source {
                    FROM pg_database WHERE datname = current_database()";
         let rows = self.query(sql).await?;
         let row = Row::first(&rows)?;
-        Ok(Self::instance_of(row.get(0)?, row.get(1)?))
-    }
-
-    /// The [instance](Source::instance) of that database, on a server that started at that time.
-    pub fn instance_of(database: u32, started_us: u64) -> String {
-        format!("{database} at {started_us}")
+        Ok(crate::Server::instance(row.get(0)?, row.get(1)?))
     }
 
     /// The server's clock, since 1970.

@@ -54,11 +54,6 @@ impl Source {
         self.place == options.preferred_place()
     }
 
-    /// One round trip.
-    pub async fn ping(&self) -> Result<()> {
-        self.query("SELECT").await.map(drop)
-    }
-
     /// Commits a transaction that holds only this message. It arrives as [`Message::Marker`](crate::Message), after
     /// every transaction that had committed before this call. Match it by content.
     pub async fn emit_marker(&self, prefix: &str, content: &[u8]) -> Result<()> {

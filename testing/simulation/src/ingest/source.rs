@@ -276,6 +276,18 @@ impl Drop for Wire {
 
 #[async_trait]
 impl Connection for Wire {
+    async fn instance(&self) -> Result<String> {
+        Ok(Server::instance(SERVER.database, SERVER.started_us))
+    }
+
+    async fn clock(&self) -> Result<Duration> {
+        unreachable!("only the cluster's witness asks")
+    }
+
+    async fn claimant(&self) -> Result<Option<String>> {
+        unreachable!("only the cluster's witness asks")
+    }
+
     fn address(&self) -> String {
         "fake".into()
     }

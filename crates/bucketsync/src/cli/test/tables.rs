@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use bucketsync_ingest::FixtureTable;
-use bucketsync_postgres::Type;
+use bucketsync_postgres::{TextDecoder, Type, class_of};
 use bucketsync_rules::JsonObject;
 use itertools::Itertools;
 use jiff::civil::{Date, DateTime};
@@ -53,7 +53,13 @@ pub fn build<'r>(
         let columns: Vec<_> = columns.try_collect()?;
         let texts =
             rows.iter().map(|row| columns.iter().map(|(column, ty)| cell(row, column, ty)).try_collect());
-        Ok(FixtureTable { schema: name.0.into(), name: name.1.into(), rows: texts.try_collect()?, columns })
+        Ok(FixtureTable {
+            schema: name.0.into(),
+            name: name.1.into(),
+            rows: texts.try_collect()?,
+            columns: columns.iter().map(|(name, ty)| (name.clone(), class_of(ty, "", None))).collect(),
+            decoder: Box::new(TextDecoder(columns.into_iter().map(|(_, ty)| ty).collect())),
+        })
     };
     tables.into_iter().sorted_by_key(|(name, _)| *name).map(table).collect()
 }

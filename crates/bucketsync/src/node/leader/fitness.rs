@@ -1,6 +1,6 @@
 //! Passes the lead on while this node keeps tablets waiting, and another voter has shown that it would not.
 //!
-//! The leader and its followers take the same trial. So a fault that they share, such as an outage of Postgres, moves
+//! The leader and its followers take the same trial. So a fault that they share, such as an outage of the source, moves
 //! nothing.
 
 use std::convert::Infallible;
@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use bucketsync_cluster::{Role, Zone};
 use bucketsync_ingest::{Phase, Status, is_torn_down};
-use bucketsync_postgres::{Replication, Source};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use crate::node::peer::Trial;
 use crate::node::{Node, Question, blocking};
+use crate::sources;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// How many times in a row the leader must fail a trial that another voter passes. Once may be Postgres coming back.
+/// How many times in a row the leader must fail a trial that another voter passes. Once may be the source coming back.
 const ROUNDS: u32 = 2;
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const TRIAL_LIMIT: Duration = Duration::from_secs(4);
@@ -47,20 +47,18 @@ pub struct Outcome {
 
 impl Trial {
     pub async fn take(self, node: &Node) -> Outcome {
-        let options = &node.config.source.connection;
+        let source = sources::open(&node.config, None);
         let passed = match self {
             Self::ReachSource => {
-                let connect =
-                    async { tokio::try_join!(Source::connect(options), Replication::connect(options, 0)) };
-                timeout(CONNECT_LIMIT, connect).await.is_ok_and(|connected| connected.is_ok())
+                timeout(CONNECT_LIMIT, sources::is_reachable(&node.config)).await == Ok(true)
             }
             Self::KeepTime => blocking(keeps_time).await,
             Self::BeNearSource => {
                 let is_near = async {
-                    let source = Source::connect(options).await.ok()?;
+                    let connection = source.connect(0).await.ok()?;
                     for _ in 0..PINGS {
                         let began = Instant::now();
-                        source.ping().await.ok()?;
+                        connection.control().clock().await.ok()?;
                         if began.elapsed() < NEAR {
                             return Some(());
                         }
@@ -73,7 +71,7 @@ impl Trial {
         let status = node.cluster.status();
         let is_ready_to_lead =
             status.role == Role::Follower && status.in_sync && !node.draining.is_cancelled();
-        Outcome { passed, source: options.label(), is_ready_to_lead }
+        Outcome { passed, source: source.address(), is_ready_to_lead }
     }
 
     /// The trial that could explain what is wrong with ingest, given its status at the last check.

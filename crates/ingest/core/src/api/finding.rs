@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use bucketsync_postgres_api::Severity;
 use bucketsync_rules::{Diagnostic, Place};
+use bucketsync_source_api::Severity;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finding {

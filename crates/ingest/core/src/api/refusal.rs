@@ -27,10 +27,10 @@ impl From<IndexError> for Refusal {
     }
 }
 
-impl From<bucketsync_postgres_api::Error> for Refusal {
-    fn from(error: bucketsync_postgres_api::Error) -> Self {
+impl From<bucketsync_source_api::Error> for Refusal {
+    fn from(error: bucketsync_source_api::Error) -> Self {
         match error {
-            bucketsync_postgres_api::Error::InvalidValue(why) => Self::Invalid(why),
+            bucketsync_source_api::Error::InvalidValue(why) => Self::Invalid(why),
             other => Self::Unavailable(other.to_string()),
         }
     }

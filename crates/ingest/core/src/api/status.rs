@@ -70,10 +70,10 @@ pub struct Status {
 }
 
 /// One run of one database, which the leader takes for its source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
-    pub database: u32,
-    pub started_us: u64,
+    /// As [`SourceConnection::instance`](crate::SourceConnection::instance).
+    pub instance: String,
     /// An operator has adopted it, and the leader has yet to claim it.
     pub is_adopted: bool,
 }

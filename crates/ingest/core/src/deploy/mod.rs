@@ -22,7 +22,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{Catalog, Event};
-use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
 use rand::rngs::StdRng;
@@ -36,6 +35,7 @@ use crate::config::files::Offer;
 use crate::recorder::Recorder;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::rules::{ReaderIndex, Rules};
+use crate::schema::SourceSchema;
 use crate::shared_status::SharedStatus;
 use crate::state::State;
 use crate::stop::{self, Stop};
@@ -71,7 +71,7 @@ pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
     rules: Arc<Rules>,
     /// The description that the tables were last reviewed against, while there is a session.
-    publication: Option<Arc<Publication>>,
+    schema: Option<Arc<SourceSchema>>,
     incarnation: u64,
     standby_time: Duration,
     status: Arc<SharedStatus>,
@@ -109,7 +109,7 @@ impl Deploys {
         let mut deploys = Self {
             broken_config: rules.as_ref().err().cloned(),
             rules: Arc::new(rules.unwrap_or_default()),
-            publication: None,
+            schema: None,
             incarnation,
             standby_time,
             status,
@@ -174,24 +174,22 @@ impl Deploys {
     }
 
     pub fn end_session(&mut self) {
-        self.publication = None;
+        self.schema = None;
         self.takeovers.end_session();
     }
 
     /// The tables have been reviewed against this description, under the present rules.
-    pub fn note_review(&mut self, writer: &mut Writer, publication: Arc<Publication>) {
-        let find_obstacle =
-            |plan| admission::find_obstacle(&writer.state().configs, Some(&publication), plan);
+    pub fn note_review(&mut self, writer: &mut Writer, schema: Arc<SourceSchema>) {
+        let find_obstacle = |plan| admission::find_obstacle(&writer.state().configs, Some(&schema), plan);
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
         let configs = &writer.state().configs;
-        self.better_plan =
-            self.rules.pending_plan().and_then(|it| admission::replan(configs, &publication, it));
+        self.better_plan = self.rules.pending_plan().and_then(|it| admission::replan(configs, &schema, it));
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
             writer.state_mut().configs.files.note_wait();
         }
         self.takeovers.note_review(writer, &self.rules);
-        self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &publication);
-        self.publication = Some(publication);
+        self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &schema);
+        self.schema = Some(schema);
         if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
             self.reviewed = (self.rules.clone(), writer.now.instant);
         }
@@ -228,8 +226,8 @@ impl Deploys {
             self.recompile(writer);
             return Ok(());
         }
-        let publication = self.publication.as_ref().expect("the tables have been reviewed");
-        let is_activating = self.takeovers.tend(writer, publication, self.obstacle.is_some());
+        let schema = self.schema.as_ref().expect("the tables have been reviewed");
+        let is_activating = self.takeovers.tend(writer, schema, self.obstacle.is_some());
         if recorder.record_configs(writer, is_activating)? && is_activating {
             self.activate(writer);
             return Ok(());
@@ -337,7 +335,7 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
-        let mut warnings = admit(&writer.state().configs, self.publication.as_deref(), &plan, if_missing)?;
+        let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && newest.config == config
             && newest.language_revision == plan.revision() as u32
@@ -358,7 +356,7 @@ impl Deploys {
         }
         let displaced = state.configs.pending.as_ref().map(|pending| pending.config.clone());
         let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
-        if self.publication.is_none() && state.configs.active.is_some() {
+        if self.schema.is_none() && state.configs.active.is_some() {
             unchecked::note(&mut state.configs, version, if_missing, displaced);
             warnings.push(UNCHECKED.into());
         } else {

@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::{Definition, Plan, Revision};
 use rand::rngs::StdRng;
 
 use super::{rebuild, upgrade};
 use crate::rows::rules::{Rules, reads};
+use crate::schema::SourceSchema;
 use crate::schema::names::unresolved;
 use crate::state::State;
 use crate::writer::Writer;
@@ -47,12 +47,12 @@ pub fn make_way_for(writer: &mut Writer, rules: &Rules, plan: &Plan) -> Vec<usiz
 }
 
 /// Whether the source, as last described, lacks a table or column that a standby reads and the active config does not.
-pub fn has_lost_a_name(state: &State, rules: &Rules, publication: &Publication) -> bool {
+pub fn has_lost_a_name(state: &State, rules: &Rules, schema: &SourceSchema) -> bool {
     let lapsed = rules.standby_plans().next().map(|_| state.tables.lapsed_definitions(rules));
     let has_lapsed = |id| lapsed.as_ref().is_some_and(|lapsed| lapsed.contains(id));
     rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
         || rules.standby_plans().any(|plan| {
-            unresolved(plan, publication).iter().any(|name| {
+            unresolved(plan, schema).iter().any(|name| {
                 let mut definitions = rules.standby_definitions();
                 definitions.any(|(of, index, _)| std::ptr::eq(of, plan) && index == name.definition)
             })

@@ -12,7 +12,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
 use itertools::Itertools;
@@ -20,6 +19,7 @@ use itertools::Itertools;
 use crate::config::deployed::{Configs, Takeover};
 use crate::rows::definition_diff::{Count, DefinitionDiff, MAX_EDITED_ROWS, Question, Watch};
 use crate::rows::rules::Rules;
+use crate::schema::SourceSchema;
 use crate::state::State;
 use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
@@ -63,11 +63,11 @@ impl Candidate {
         MAX_EDITED_ROWS << u32::from(self.is_rollback)
     }
 
-    fn is_possible(&self, state: &State, publication: &Publication) -> bool {
+    fn is_possible(&self, state: &State, schema: &SourceSchema) -> bool {
         let predecessor = self.takeover.predecessor;
         let differing = self.differing.iter().flat_map(|id| state.tables.get(id)).filter(|it| self.edits(it));
         let edited = differing.flat_map(|it| &it.description);
-        let rows = edited.flat_map(|table| publication.estimated_rows.get(&table.oid));
+        let rows = edited.flat_map(|table| schema.estimated_rows.get(&table.id));
         rows.sum::<u64>() <= self.max_edited_rows() && !state.suspended.contains_key(&predecessor)
     }
 
@@ -102,7 +102,7 @@ impl Takeovers {
     }
 
     /// Returns whether there is a pending config, and it is ready to become active.
-    pub fn tend(&mut self, writer: &mut Writer, publication: &Publication, has_obstacle: bool) -> bool {
+    pub fn tend(&mut self, writer: &mut Writer, schema: &SourceSchema, has_obstacle: bool) -> bool {
         // A migration may take any time to come, and `verify` waits for every table that is due to be copied.
         if has_obstacle || writer.state().configs.pending.is_none() {
             self.postponed.clear();
@@ -110,7 +110,7 @@ impl Takeovers {
         }
         self.candidates.retain_mut(|candidate| {
             candidate.differing.extend(writer.takeover_watch.differing(candidate.takeover));
-            candidate.is_possible(writer.state(), publication)
+            candidate.is_possible(writer.state(), schema)
         });
         let needy = writer.tables_in_need();
         let postponed = needy.clone().filter(|(_, table)| self.may_postpone(table)).map(|(id, _)| id);

@@ -49,16 +49,16 @@ impl Deploys {
             state.configs.active.as_ref().filter(|_| is_pending && !state.identity.recorded.awaits_config());
         let Some((active, plan)) = active.zip(self.rules.pending_plan()) else { return false };
         let if_missing = if may_wait { IfMissing::Wait } else { IfMissing::Refuse };
-        let Err(why) = admit(&state.configs, self.publication.as_deref(), plan, if_missing) else {
+        let Err(why) = admit(&state.configs, self.schema.as_deref(), plan, if_missing) else {
             return false;
         };
         tracing::warn!(version, "a sync config was not deployed: {why}");
 
         let config = displaced.unwrap_or_else(|| active.config.clone());
         // The description does not cover its tables. It was admitted before, or is checked next.
-        let publication = self.publication.take();
+        let schema = self.schema.take();
         let outcome = self.start_deploy(writer, &config, IfMissing::Wait);
-        self.publication = publication;
+        self.schema = schema;
         let configs = &mut writer.state_mut().configs;
         configs.unchecked_deploys.clear();
         let Some(reply) = outcome.ok().filter(|reply| reply.started) else { return false };

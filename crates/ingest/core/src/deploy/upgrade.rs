@@ -16,7 +16,7 @@ use crate::writer::Writer;
 const FIX: &str = "Fix: check the sync config with `bucketsync validate`, and deploy it again";
 
 pub fn tracked_tables(state: &State) -> Vec<SourceTable> {
-    source_tables(state.tables.values().filter_map(|table| table.description.as_ref()))
+    source_tables(state.tables.values().filter_map(|table| table.description.as_deref()))
 }
 
 /// Holds the active definitions whose meaning has changed, and releases any that a deploy has replaced. Returns whether

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bucketsync_postgres_api::Position;
+use bucketsync_source_api::Position;
 
 /// A quarter of an hour of entries, 5 ms apart. Later ones share the last place.
 const MAX_WAITING: usize = 180_000;

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Message, Stream, Tuple};
+use bucketsync_source_api::{ChangeStream, Event, Tuple};
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::host::{Host, blocking};
@@ -20,17 +21,17 @@ pub type Queued = (Result<Changes>, OwnedSemaphorePermit);
 
 /// An error comes last, in its place in the stream.
 pub async fn run(
-    stream: Box<dyn Stream>,
+    stream: Box<dyn ChangeStream>,
     host: Arc<dyn Host>,
     preparer: Preparer,
     layouts: watch::Receiver<Arc<Layouts>>,
     workers: usize,
     out: mpsc::UnboundedSender<Queued>,
 ) {
-    let chunks =
-        futures::stream::try_unfold(Chunks { stream, arrived: VecDeque::new() }, |mut chunks| async {
-            Ok::<_, Stop>(Some((chunks.next().await?, chunks)))
-        });
+    let chunks = futures::stream::try_unfold(
+        Chunks { stream, arrived: VecDeque::new(), is_within: false },
+        |mut chunks| async { Ok::<_, Stop>(Some((chunks.next().await?, chunks))) },
+    );
     let prepared = chunks.map_ok(move |messages| {
         let (preparer, layouts) = (preparer.clone(), layouts.clone());
         blocking(&*host, move || {
@@ -55,29 +56,39 @@ fn weight(changes: &Changes) -> u32 {
 }
 
 struct Chunks {
-    stream: Box<dyn Stream>,
-    arrived: VecDeque<Message>,
+    stream: Box<dyn ChangeStream>,
+    arrived: VecDeque<Event>,
+    /// Whether the last chunk ended within a transaction.
+    is_within: bool,
 }
 
 impl Chunks {
     /// A chunk ends between transactions, where a checkpoint can go, or else has no commit in it at all. The
     /// rest of an unfinished transaction is sure to follow, so waiting for one more batch delays nothing.
-    async fn next(&mut self) -> bucketsync_postgres_api::Result<Vec<Message>> {
-        if self.arrived.len() < CHUNK_MESSAGES && !self.arrived.iter().any(Message::ends_transaction) {
+    async fn next(&mut self) -> bucketsync_source_api::Result<Vec<Event>> {
+        if self.arrived.len() < CHUNK_MESSAGES && self.within().all(|is_within| is_within) {
             self.arrived.extend(self.stream.next().await?);
         }
-        // A barrier is known only if it is whole.
+        // A tracker may need to see that a transaction has only a marker.
         while self.arrived.len() <= 2
             && matches!(
                 self.arrived.make_contiguous(),
-                [Message::Begin { .. }] | [Message::Begin { .. }, Message::Marker { .. }]
+                [Event::Begin(_)] | [Event::Begin(_), Event::Marker { .. }]
             )
         {
             self.arrived.extend(self.stream.next().await?);
         }
-        let most = self.arrived.len().min(CHUNK_MESSAGES);
-        let len =
-            self.arrived.range(..most).rposition(Message::ends_transaction).map_or(most, |last| last + 1);
+        let last_end = self.within().take(CHUNK_MESSAGES).positions(|is_within| !is_within).last();
+        self.is_within = last_end.is_none();
+        let len = last_end.map_or(self.arrived.len().min(CHUNK_MESSAGES), |last| last + 1);
         Ok(self.arrived.drain(..len).collect())
+    }
+
+    /// For each event that has arrived, whether the stream is within a transaction after it.
+    fn within(&self) -> impl Iterator<Item = bool> {
+        self.arrived.iter().scan(self.is_within, |is_within, event| {
+            *is_within = matches!(event, Event::Begin(_)) || *is_within && !event.ends_transaction();
+            Some(*is_within)
+        })
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_postgres_api::{Acknowledger, Connection, Copier, Error, Resumed, Source, Stream};
 use bucketsync_row_index::Key;
+use bucketsync_source_api::{Acknowledger, ChangeStream, Snapshotter};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
@@ -14,13 +14,14 @@ use tokio::time::Instant;
 
 use super::host::{Host, blocking, blocking_chunks};
 use super::reconciliation::Task;
-use super::{Driver, feed, joined, monitor, record};
+use super::{Driver, Monitor, feed, joined, record};
 use crate::index::record::RowRecord;
 use crate::index_gc::Scan;
-use crate::pipeline::{Action, Event, MARKER_PREFIX};
+use crate::pipeline::{Action, Event};
 use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::rows::prepare::{Layouts, Preparer};
 use crate::rows::rules::Rules;
+use crate::source::{Session, Source, SourceConnection};
 use crate::stop::Result;
 
 const KEYS_PER_SCAN: usize = 2048;
@@ -33,11 +34,11 @@ pub struct SourceLink {
     incarnation: u64,
     workers: usize,
     preparer: Preparer,
-    /// It holds the claim. So once another leader has that, no further transaction is let in.
-    connection: Arc<dyn Connection>,
+    session: Arc<dyn Session>,
+    connection: Arc<dyn SourceConnection>,
     /// Markers have their own, so that a write checkpoint does not wait behind a description of the catalog.
-    marker_connection: Arc<OnceCell<Arc<dyn Connection>>>,
-    rank: u64,
+    marker_connection: Arc<OnceCell<Arc<dyn SourceConnection>>>,
+
     /// Of the stream that is being read. A new one has it only once it has started.
     acknowledger: Arc<OnceLock<Acknowledger>>,
     feed: Option<AbortHandle>,
@@ -48,16 +49,21 @@ pub struct SourceLink {
     stream_credit: usize,
     /// Each ends with an event, if it has one to give, or with an error that ends the session.
     calls: JoinSet<Result<Option<Event>>>,
-    reconciliations: JoinSet<Option<Box<dyn Copier>>>,
+    reconciliations: JoinSet<Option<Box<dyn Snapshotter>>>,
     step_sender: mpsc::Sender<(ReconciliationId, Step)>,
     steps: mpsc::Receiver<(ReconciliationId, Step)>,
     /// The connections of the last reconciliation, and when it ended.
-    spare: Option<(Box<dyn Copier>, Instant)>,
+    spare: Option<(Box<dyn Snapshotter>, Instant)>,
     scan: Option<BoxStream<'static, Result<Vec<Key>>>>,
 }
 
 impl SourceLink {
-    pub fn start(driver: &Driver, connection: Arc<dyn Connection>, stream: Box<dyn Stream>) -> Self {
+    pub fn start(
+        driver: &Driver,
+        connection: Arc<dyn SourceConnection>,
+        session: Arc<dyn Session>,
+        stream: Box<dyn ChangeStream>,
+    ) -> Self {
         let (step_sender, steps) = mpsc::channel(1);
         let mut link = Self {
             source: driver.source.clone(),
@@ -68,7 +74,7 @@ impl SourceLink {
             preparer: Preparer { index: driver.index.clone(), applied: driver.applied.clone() },
             connection: connection.clone(),
             marker_connection: Arc::default(),
-            rank: driver.connection_rank(),
+            session: session.clone(),
             acknowledger: Arc::default(),
             feed: None,
             layouts: watch::Sender::default(),
@@ -83,19 +89,14 @@ impl SourceLink {
             scan: None,
         };
         link.follow(async { Ok(stream) });
-        let monitor = monitor::run(
-            link.source.clone(),
-            connection,
-            driver.incarnation,
-            link.rules.subscribe(),
-            driver.status.clone(),
-        );
-        link.calls.spawn(monitor.map_ok(|never| match never {}));
+        let (source, rules, status) = (link.source.clone(), link.rules.subscribe(), driver.status.clone());
+        let monitor = Monitor { source, connection, incarnation: driver.incarnation, rules, status };
+        link.calls.spawn(async move { session.watch(monitor).await.map(|never| match never {}) });
         link
     }
 
     /// Reads this stream in place of any other.
-    fn follow(&mut self, stream: impl Future<Output = Result<Box<dyn Stream>>> + Send + 'static) {
+    fn follow(&mut self, stream: impl Future<Output = Result<Box<dyn ChangeStream>>> + Send + 'static) {
         let (prepared, changes) = mpsc::unbounded_channel();
         (self.changes, self.acknowledger) = (changes, Arc::default());
         let (host, preparer, layouts) = (self.host.clone(), self.preparer.clone(), self.layouts.subscribe());
@@ -152,60 +153,58 @@ impl SourceLink {
     }
 
     pub fn perform(&mut self, action: Action) {
-        let (connection, incarnation) = (self.connection.clone(), self.incarnation);
+        let (connection, session, incarnation) =
+            (self.connection.clone(), self.session.clone(), self.incarnation);
         match action {
             Action::Append { .. } => unreachable!("the driver appends"),
             Action::Acknowledge(position) => {
                 _ = self.acknowledger.get().inspect(|it| it.acknowledge(position))
             }
             Action::RestartStream { position, last } => {
-                let rank = self.rank;
-                self.follow(async move {
-                    let mut subscription = connection.subscribe(rank).await?;
-                    subscription.server().await?;
-                    match subscription.resume(position, last).await? {
-                        Resumed::Stream(stream) => Ok(stream),
-                        // The next session deals with that.
-                        Resumed::Diverged(why) => Err(Error::Transient(why).into()),
-                    }
-                });
+                self.follow(async move { Ok(session.restart(position, last).await?) });
             }
             Action::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
-            Action::UseRules(rules) => _ = self.rules.send_replace(rules),
-            Action::ReadCatalog { scope, awaited, unless, wanted } => self.call(async move {
-                let version = connection.catalog_version(&scope, awaited).await?;
-                if unless == Some(version.fingerprint) {
-                    return Ok(Event::Catalog(version, None));
-                }
-                let publication = connection.describe(&|name| wanted.contains(name)).await?;
-                Ok(Event::Catalog(version, Some(publication.into())))
-            }),
+            Action::UseRules(rules) => {
+                session.want(rules.wanted());
+                self.rules.send_replace(rules);
+            }
+            Action::ReadCatalog { probe, wanted } => {
+                self.call(async move { Ok(Event::Catalog(session.read_catalog(probe, &wanted).await?)) })
+            }
             Action::SendMarker(content) => {
                 let (source, history, own) =
                     (self.source.clone(), self.history, self.marker_connection.clone());
                 self.call(async move {
                     own.get_or_try_init(|| source.connect(history))
                         .await?
-                        .emit_marker(MARKER_PREFIX, &content)
+                        .control()
+                        .emit_marker(&content)
                         .await?;
                     Ok(Event::MarkerSent)
                 });
             }
             Action::WriteReservations(write) => self.call(async move {
-                record::write_reservations(&*connection, incarnation, Some(&write.expected), write.marks)
-                    .await
-                    .map(Event::ReservationsWritten)
+                record::write_reservations(
+                    connection.control(),
+                    incarnation,
+                    Some(&write.expected),
+                    write.marks,
+                )
+                .await
+                .map(Event::ReservationsWritten)
             }),
             Action::RaiseWriteCeiling(ceiling) => self.call(async move {
-                record::raise_write_ceiling(&*connection, incarnation, ceiling)
+                record::raise_write_ceiling(connection.control(), incarnation, ceiling)
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
             Action::WriteSchema(schema) => self.call(async move {
-                record::write_schema(&*connection, incarnation, &schema).await.map(|()| Event::SchemaWritten)
+                record::write_schema(connection.control(), incarnation, &schema)
+                    .await
+                    .map(|()| Event::SchemaWritten)
             }),
-            Action::FindChangedTables { commit, xid, delivered } => self.call(async move {
-                Ok(Event::ChangedTables(connection.tables_changed(commit, xid, delivered).await?))
+            Action::FindChangedTables { transaction, delivered } => self.call(async move {
+                Ok(Event::ChangedTables(session.tables_changed(transaction, delivered).await?))
             }),
             Action::StartReconciliation(Start { id: reconciliation, connections, when_awaited }) => {
                 let (host, preparer, steps) =
@@ -219,7 +218,7 @@ impl SourceLink {
                     preparer,
                     steps,
                 };
-                self.reconciliations.spawn(task.run(connection, self.spare.take().map(|(copier, _)| copier)));
+                self.reconciliations.spawn(task.run(connection, self.spare.take().map(|(spare, _)| spare)));
             }
             Action::DiffDefinitions(diff) => {
                 let index = self.preparer.index.clone();

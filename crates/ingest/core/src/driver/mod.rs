@@ -2,7 +2,7 @@
 //!
 //! | File | Job |
 //! | --- | --- |
-//! | `connect` | From a stored position to a stream that is proven to continue it |
+//! | `connect` | The steps of connecting that every source takes |
 //! | `link` | The tasks of one session, and the actions that they carry out |
 //! | `feed`, `reconciliation` | The stream and copies, through the workers |
 //! | `record` | Reads and writes of our record in the source |
@@ -21,7 +21,7 @@ mod host;
 mod link;
 mod monitor;
 mod reconciliation;
-mod record;
+pub mod record;
 mod seen;
 mod teardown;
 mod unchanged;
@@ -30,7 +30,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_postgres_api::Source;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,6 +38,7 @@ use self::acknowledgement::Acknowledgements;
 use self::appender::Oversized;
 pub use self::host::{Host, System};
 use self::link::SourceLink;
+pub use self::monitor::Monitor;
 pub use self::teardown::release_record;
 use crate::api::log::Sealed;
 use crate::api::request::Responder;
@@ -46,6 +46,7 @@ use crate::clock::Now;
 use crate::index::overlay::EntryNumber;
 use crate::pipeline::{Action, Event, Pipeline};
 use crate::shared_status::SharedStatus;
+use crate::source::{Following, Source};
 use crate::stop::{Result, Stop};
 use crate::{Deposed, Log, Options, Request, RowIndex};
 
@@ -64,13 +65,14 @@ pub struct Surroundings {
 }
 
 pub struct Driver {
-    pipeline: Pipeline,
+    pub pipeline: Pipeline,
+    pub catalog_interval: Duration,
     source: Arc<dyn Source>,
     log: Arc<dyn Log>,
-    acknowledgements: Acknowledgements,
+    pub acknowledgements: Acknowledgements,
     host: Arc<dyn Host>,
-    index: Arc<RowIndex>,
-    status: Arc<SharedStatus>,
+    pub index: Arc<RowIndex>,
+    pub status: Arc<SharedStatus>,
     workers: usize,
     term: u64,
     incarnation: u64,
@@ -120,6 +122,7 @@ impl Driver {
         let appender = appender::append(log.clone(), options.largest_entry_bytes, to_append, report);
         Ok(Self {
             pipeline,
+            catalog_interval: options.catalog_interval,
             source: source.clone(),
             log: log.clone(),
             acknowledgements: Acknowledgements::new(options.archive_wal_bytes.unwrap_or(0)),
@@ -164,9 +167,10 @@ impl Driver {
         while !self.pipeline.is_ready_to_connect()? {
             self.serve_during(sleep(FIRST_RETRY)).await?;
         }
-        let (connection, stream) = self.connect().await?;
-        let mut link = SourceLink::start(self, connection, stream);
-        let mut event = Event::Connected;
+        let Following { connection, session, stream, tracker } = self.source.clone().follow(self).await?;
+        self.pipeline.note_continuity();
+        let mut link = SourceLink::start(self, connection, session, stream);
+        let mut event = Event::Connected(tracker);
         loop {
             self.step(event, Some(&mut link))?;
             let (wants_changes, wants_rows) = (self.pipeline.wants_changes(), self.pipeline.wants_rows());
@@ -218,7 +222,7 @@ impl Driver {
     }
 
     /// Awaits a future between sessions, and meanwhile takes requests.
-    async fn serve_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+    pub async fn serve_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
         let (mut future, mut event) = (std::pin::pin!(future), Event::Alarm);
         loop {
             self.step(event, None)?;

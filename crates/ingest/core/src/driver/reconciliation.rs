@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketsync_postgres_api::{
-    Connection, Copier, Position, RowScope, Selection, Snapshot, Tuple, WhenAwaited,
-};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::{Position, RowScope, Selection, Snapshot, Snapshotter, Tuple, WhenAwaited};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -26,6 +24,7 @@ use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Preparer;
 use crate::shared_status::PATIENCE;
+use crate::source::SourceConnection;
 use crate::stop::{Result, Stop};
 
 const KEYS_PER_STEP: usize = 2048;
@@ -52,9 +51,9 @@ impl Task {
     /// Returns its connections, if they are fit for another reconciliation.
     pub async fn run(
         self,
-        connection: Arc<dyn Connection>,
-        spare: Option<Box<dyn Copier>>,
-    ) -> Option<Box<dyn Copier>> {
+        connection: Arc<dyn SourceConnection>,
+        spare: Option<Box<dyn Snapshotter>>,
+    ) -> Option<Box<dyn Snapshotter>> {
         match self.read_all(connection, spare).await {
             Ok(snapshot) => snapshot.release().await.ok(),
             Err(stop) => {
@@ -66,17 +65,17 @@ impl Task {
 
     async fn read_all(
         &self,
-        connection: Arc<dyn Connection>,
-        spare: Option<Box<dyn Copier>>,
+        connection: Arc<dyn SourceConnection>,
+        spare: Option<Box<dyn Snapshotter>>,
     ) -> Result<Box<dyn Snapshot>> {
-        let copier = match spare {
-            Some(copier) => copier,
-            None => connection.copier().await?,
+        let snapshotter = match spare {
+            Some(snapshotter) => snapshotter,
+            None => connection.snapshotter().await?,
         };
         self.ask(Step::Connected).await?;
-        let snapshot = copier.snapshot(self.when_awaited).await?;
-        let (visibility, end) = (snapshot.visibility().clone(), snapshot.end());
-        let jobs = self.ask(|arrival| Step::Snapshot { visibility, end, arrival }).await?;
+        let snapshot = snapshotter.snapshot(self.when_awaited).await?;
+        let (contents, end) = (snapshot.contents(), snapshot.end());
+        let jobs = self.ask(|arrival| Step::Snapshot { contents, end, arrival }).await?;
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
@@ -106,7 +105,7 @@ impl Task {
         let mut seen = (is_whole && has_records || job.is_counted)
             .then(|| Seen::new(self.preparer.index.directory(), RUN_KEYS));
         if let Some(Readable { description, layout, extent }) = &job.readable {
-            let selection = Selection { table: description, needed: &layout.needed_columns(), extent };
+            let selection = Selection { table: description, needed: layout.needed_columns(), extent };
             let mut copy = reading.snapshot.read(&selection, self.connections).await?;
             if let RowScope::Keys(_) = extent {
                 while let Some(tuples) = copy.try_next().await? {
@@ -139,7 +138,7 @@ impl Task {
     async fn compare(
         &self,
         reading: &mut Reading<'_>,
-        copy: BoxStream<'static, bucketsync_postgres_api::Result<Vec<Tuple>>>,
+        copy: BoxStream<'static, bucketsync_source_api::Result<Vec<Tuple>>>,
         (job, layout): (&Job, &Arc<Layout>),
         are_new: bool,
         seen: &mut Option<Seen>,

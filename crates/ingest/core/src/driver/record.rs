@@ -1,8 +1,10 @@
 //! Reads and writes our fields of the source's record. No write is made once another incarnation owns the source.
+//!
+//! A source that keeps no record has an empty one, and what is written to it is forgotten.
 
 use std::time::Duration;
 
-use bucketsync_postgres_api::{Connection, Error, Record};
+use bucketsync_source_api::{ControlRecord, ControlStore, Error};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Reservations;
@@ -21,8 +23,12 @@ struct Owner {
     incarnation: u64,
 }
 
+pub async fn read(control: &dyn ControlStore) -> Result<ControlRecord, Error> {
+    if control.keeps_record() { control.record().await } else { Ok(ControlRecord::default()) }
+}
+
 /// False if the record names no owner, which the leader of a cluster soon mends. Fails if it names another.
-pub fn is_owner(record: &Record, incarnation: u64) -> Result<bool> {
+pub fn is_owner(record: &ControlRecord, incarnation: u64) -> Result<bool> {
     match record.get::<Owner>(OWNER_FIELD)? {
         Some(owner) if owner.incarnation != incarnation => Err(Stop::Blocked(
             "the source's record names another cluster as its owner, or another start of this one".into(),
@@ -31,16 +37,16 @@ pub fn is_owner(record: &Record, incarnation: u64) -> Result<bool> {
     }
 }
 
-pub fn reservations(record: &Record) -> Result<Option<Reservations>> {
+pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
     Ok(record.get(RESERVATIONS_FIELD)?.map(Reservations::from_record))
 }
 
-pub fn write_ceiling(record: &Record) -> Result<u64> {
+pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
 }
 
 /// A record travels with a dump, so its masks are of the database that its reservations name.
-pub fn schema(record: &Record) -> Result<(SchemaRecord, Vec<MaskedColumn>)> {
+pub fn schema(record: &ControlRecord) -> Result<(SchemaRecord, Vec<MaskedColumn>)> {
     let mut masks: Vec<MaskedColumn> = record.get(MASKS_FIELD)?.unwrap_or_default();
     if let Some(found) = reservations(record)? {
         masks.iter_mut().for_each(|mask| mask.locate(found.origin.database));
@@ -48,44 +54,44 @@ pub fn schema(record: &Record) -> Result<(SchemaRecord, Vec<MaskedColumn>)> {
     Ok((record.get(SCHEMA_FIELD)?.unwrap_or_default(), masks))
 }
 
-pub async fn write_schema(connection: &dyn Connection, incarnation: u64, schema: &SchemaRecord) -> Result {
-    update(connection, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
+pub async fn write_schema(control: &dyn ControlStore, incarnation: u64, schema: &SchemaRecord) -> Result {
+    update(control, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
 }
 
 /// Fails if the reservations are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
-pub async fn check(connection: &dyn Connection, incarnation: u64) -> Result {
-    match reservations(&connection.record().await?)? {
+pub async fn check(control: &dyn ControlStore, incarnation: u64) -> Result {
+    match reservations(&read(control).await?)? {
         Some(found) if found.incarnation == incarnation => Ok(()),
+        None if !control.keeps_record() => Ok(()),
         _ => Err(changed()),
     }
 }
 
 /// Returns them as they were written.
 pub async fn write_reservations(
-    connection: &dyn Connection,
+    control: &dyn ControlStore,
     incarnation: u64,
     expected: Option<&Reservations>,
     mut marks: Reservations,
 ) -> Result<Reservations> {
     marks.serial += 1;
-    let replace = |record: &Record| match reservations(record)?.as_ref() == expected {
+    let replace = |record: &ControlRecord| match reservations(record)?.as_ref() == expected {
         true => Ok(marks.to_record()),
         false => Err(changed()),
     };
-    update(connection, incarnation, RESERVATIONS_FIELD, replace).await.map(Reservations::from_record)
+    update(control, incarnation, RESERVATIONS_FIELD, replace).await.map(Reservations::from_record)
 }
 
 /// Returns the new ceiling, which is at least `wanted`.
-pub async fn raise_write_ceiling(connection: &dyn Connection, incarnation: u64, wanted: u64) -> Result<u64> {
-    update(connection, incarnation, WRITE_CEILING_FIELD, |record| Ok(wanted.max(write_ceiling(record)?)))
-        .await
+pub async fn raise_write_ceiling(control: &dyn ControlStore, incarnation: u64, wanted: u64) -> Result<u64> {
+    update(control, incarnation, WRITE_CEILING_FIELD, |record| Ok(wanted.max(write_ceiling(record)?))).await
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.
-pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Result {
-    loop {
-        let record = connection.record().await?;
-        let Some(found) = reservations(&record)? else { return Ok(connection.drop_record().await?) };
+pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result {
+    while control.keeps_record() {
+        let record = read(control).await?;
+        let Some(found) = reservations(&record)? else { return Ok(control.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
         schema(&record).and(write_ceiling(&record))?;
         let (field, value) = match found.with_ids_renewed() {
@@ -94,22 +100,23 @@ pub async fn release(connection: &dyn Connection, history: Option<u64>) -> Resul
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
             None => return Ok(()),
         };
-        connection.update_record(&record, field, value).await?;
+        control.update_record(&record, field, value).await?;
     }
+    Ok(())
 }
 
 async fn update<T: Serialize>(
-    connection: &dyn Connection,
+    control: &dyn ControlStore,
     incarnation: u64,
     field: &str,
-    new_value: impl Fn(&Record) -> Result<T>,
+    new_value: impl Fn(&ControlRecord) -> Result<T>,
 ) -> Result<T> {
     let attempt = async || {
-        let record = connection.record().await?;
+        let record = read(control).await?;
         is_owner(&record, incarnation)?;
         let value = new_value(&record)?;
         let json = serde_json::to_value(&value).expect("the record holds plain data");
-        Ok(connection.update_record(&record, field, json).await?.then_some(value))
+        Ok((!control.keeps_record() || control.update_record(&record, field, json).await?).then_some(value))
     };
     loop {
         match attempt().await {

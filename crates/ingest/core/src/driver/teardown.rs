@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Claim, Connection, Error, Record, Source};
+use bucketsync_source_api::{ControlRecord, Error, ReaderLock};
 
 use super::{Driver, record};
 use crate::api::request::Responder;
+use crate::source::{Source, SourceConnection};
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply};
 
@@ -22,44 +23,44 @@ impl Driver {
         };
         self.pipeline.note_teardown();
         self.commit().await?;
-        self.status.slot(None);
+        self.status.retention(None);
         self.status.update(|status| status.slot = None);
         let history = self.pipeline.history();
-        let release = async {
-            connection.drop_era_marks().await?;
-            record::release(&*connection, Some(history)).await
-        };
-        let outcome = release.await.map(|()| Reply::TornDown { dropped_slots });
+        let outcome = record::release(connection.control(), Some(history))
+            .await
+            .map(|()| Reply::TornDown { dropped_slots });
         let unfinished = |stop| refusal("replication has stopped, but `teardown` must be run again", stop);
         Ok(_ = responder.send(outcome.map_err(unfinished)))
     }
 
-    /// Returns the connection that has the claim, and the names of what was dropped.
-    async fn drop_slot(&mut self, responder: &Responder) -> Result<(Arc<dyn Connection>, Vec<String>)> {
+    /// Returns the connection that has the lock, and the names of what was dropped.
+    async fn drop_slot(&mut self, responder: &Responder) -> Result<(Arc<dyn SourceConnection>, Vec<String>)> {
         let history = self.pipeline.history();
         let connection = self.source.connect(history).await?;
         // A cluster on copies of our disks has our slot's name too.
-        let is_owner = record::is_owner(&connection.record().await?, self.incarnation)?;
-        match connection.claim(self.incarnation, self.connection_rank(), is_owner).await? {
-            Claim::Held if responder.is_closed() => return Err(Stop::Blocked("it took too long".into())),
-            Claim::Held => {}
-            Claim::Busy | Claim::Taken(_) => {
+        let is_owner = record::is_owner(&record::read(connection.control()).await?, self.incarnation)?;
+        match connection.control().lock(self.incarnation, self.connection_rank(), is_owner).await? {
+            ReaderLock::Held if responder.is_closed() => {
+                return Err(Stop::Blocked("it took too long".into()));
+            }
+            ReaderLock::Held => {}
+            ReaderLock::Busy | ReaderLock::Taken(_) => {
                 return Err(Stop::Blocked("another leader is reading the source".into()));
             }
         }
-        let existed = connection.slot().await?.is_some();
-        connection.drop_slot(history).await?;
-        let is_dropped = existed && connection.slot().await.is_ok_and(|slot| slot.is_none());
-        Ok((connection, Vec::from_iter(is_dropped.then_some(self.source.slot_name(history)?))))
+        let dropped = connection.drop_slots().await?;
+        Ok((connection, dropped))
     }
 }
 
 /// Takes the owner out of the record, for a cluster that has stopped. A record that cannot be read is removed.
 pub async fn release_record(source: &dyn Source) -> Result<(), Error> {
     let connection = source.connect(0).await?;
-    match record::release(&*connection, None).await {
+    match record::release(connection.control(), None).await {
         Ok(()) => Ok(()),
-        Err(Stop::Source(error)) if Record::is_unreadable(&error) => connection.drop_record().await,
+        Err(Stop::Source(error)) if ControlRecord::is_unreadable(&error) => {
+            connection.control().drop_record().await
+        }
         Err(stop) => Err(Error::Lasting(stop.to_string())),
     }
 }

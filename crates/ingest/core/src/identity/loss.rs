@@ -14,7 +14,7 @@
 //!
 //! Markers cover what acknowledgements cannot. A slot goes back when Postgres crashes, and a repair's ops are in no
 //! commit. So a repair ends only once it has left a trace: a marker that names its ops. A change that comes again and
-//! can no longer be applied still supersedes its row: see `pipeline::replay`.
+//! can no longer be applied still supersedes its row, or counts as a loss.
 
 use bucketsync_model::{Era, OpId};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! Whose source this is, and what the log may have forgotten about it.
 //!
-//! Disks can be emptied or restored, and so can Postgres. So the leader keeps [`Reservations`] in both, and compares the
+//! Disks can be emptied or restored, and so can the source. So the leader keeps [`Reservations`] in both, and compares the
 //! two at each connect, before it touches a slot:
 //!
 //! | Question | Decided in | If in doubt |
@@ -20,22 +20,22 @@ mod replay;
 mod reservations;
 mod source;
 
-use bucketsync_postgres_api::{ObjectId, Publication, WalId};
+use bucketsync_source_api::ObjectId;
 use serde::{Deserialize, Serialize};
 
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
 pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
-pub use self::source::{Database, Found, Known, Origin, judge};
-use crate::stop::{Result, Stop};
+pub use self::source::{ABANDONED, Database, DatabaseId, Evidence, Origin, Timeline};
 
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     /// Names our replication slot.
     pub history: u64,
-    /// What our slot was made for. It is `None` until the slot exists, and while an unusable one is being replaced.
+    /// What our slot was made for. It is `None` until the slot exists, while an unusable one is being replaced,
+    /// and for a source that is resumed by a cursor.
     pub slot: Option<SlotOrigin>,
     /// The last incarnation that has caught up with the source. Nodes serve only in that one.
     #[serde(rename = "vouched")] // Its stored name.
@@ -53,7 +53,7 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotOrigin {
     #[serde(rename = "lineage")]
-    pub wal_id: WalId,
+    pub timeline: Timeline,
     pub publication: ObjectId,
 }
 
@@ -82,6 +82,13 @@ pub struct Recorded {
     /// When the server at those addresses had started. After another start, some of them may lead to a copy that we have left.
     pub addressed_start_us: u64,
     pub settings: Option<Settings>,
+    /// What a connector calls the database.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub database_name: Option<String>,
+    /// Stands in for the source's copy, where that keeps no record. It is committed before it is acted on, so that every later
+    /// leader knows of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub promised: Option<Reservations>,
 }
 
 /// The settings under which the source is read. One voter's file must not change them for all.
@@ -98,16 +105,6 @@ pub struct Settings {
 pub struct EarlyDeploy {
     pub incarnation: u64,
     pub hash: u64,
-}
-
-impl Identity {
-    /// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
-    pub fn check_origin(&self, publication: &Publication) -> Result<SlotOrigin> {
-        let origin = self.slot.filter(|origin| origin.publication == publication.oid);
-        origin.ok_or_else(|| {
-            Stop::Gap(format!("publication {} was dropped and created again", publication.name))
-        })
-    }
 }
 
 impl Recorded {

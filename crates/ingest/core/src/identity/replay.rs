@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use bucketsync_model::{OpId, Replay};
-use bucketsync_postgres_api::Position;
+use bucketsync_source_api::Position;
 use serde::{Deserialize, Serialize};
 
 /// How many cold starts in a row may fail to catch up, before the oldest proof is given up.

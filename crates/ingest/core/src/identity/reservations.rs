@@ -113,7 +113,8 @@ pub struct Successor<'a> {
     pub history: u64,
     pub incarnation: u64,
     pub origin: Origin,
-    pub server_started_us: u64,
+    /// `None` if nothing tells one run of the server from another.
+    pub server_started_us: Option<u64>,
     pub logged: Option<&'a Reservations>,
     pub configs: &'a Configs,
     /// The config marks, as in [`Recorded`](super::Recorded).
@@ -185,7 +186,7 @@ impl Successor<'_> {
             history: self.history,
             incarnation: self.incarnation,
             origin: self.origin,
-            server_started_us: self.server_started_us,
+            server_started_us: self.server_started_us.unwrap_or(0),
             id_ceiling: copies().map(|it| it.id_ceiling).fold(next_id.next_block(), OpId::max),
             era_opened_ms,
             renamings,
@@ -209,7 +210,8 @@ impl Successor<'_> {
     /// have been restored, and if the log was restored to the same moment, the two agree in every way.
     fn proves_ids(&self, found: Option<&Reservations>) -> bool {
         let Some(found) = found else { return self.logged.is_none() && self.era_mark.is_some() };
-        (found.origin.database, found.server_started_us) == (self.origin.database, self.server_started_us)
+        (found.origin.database, Some(found.server_started_us))
+            == (self.origin.database, self.server_started_us)
             && self.logged.is_none_or(|logged| found.serial >= logged.serial)
     }
 

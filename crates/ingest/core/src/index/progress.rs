@@ -1,12 +1,12 @@
 //! The log's place in the source, and in the op ids.
 
 use bucketsync_model::{Era, OpId};
-use bucketsync_postgres_api::{CommitId, Position};
 use bucketsync_row_index::Key;
+use bucketsync_source_api::{CommitId, Cursor, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Trail;
-use crate::index::json::load;
+use crate::index::json::{encode, load};
 use crate::{IndexError, RowIndex};
 
 /// How far the log has got. Every entry carries it.
@@ -32,7 +32,8 @@ pub struct Progress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
-    pub commit_lsn: Position,
+    #[serde(rename = "commit_lsn")] // Its stored name.
+    pub position: Position,
     /// Counts inserts, updates, deletes and truncations, of any table.
     pub changes_done: u64,
     /// A hash of their tables, in order. A sender with a stale route sends other changes than a fresh one does, so the
@@ -41,7 +42,27 @@ pub struct Transaction {
     pub tables_done: Option<u64>,
 }
 
+/// A progress as it is stored, beside the cursor of its position.
+#[derive(Serialize)]
+struct Stored<'a> {
+    #[serde(flatten)]
+    progress: &'a Progress,
+    cursor: String,
+}
+
+pub fn load_cursor(index: &RowIndex) -> Result<Option<Cursor>, IndexError> {
+    #[derive(Deserialize)]
+    struct Stored {
+        cursor: Option<String>,
+    }
+    Ok(load::<Stored>(index, Key::PROGRESS)?.and_then(|it| it.cursor).map(Cursor::new))
+}
+
 impl Progress {
+    pub fn encode(&self, cursor: Option<&Cursor>) -> Vec<u8> {
+        cursor.map_or_else(|| encode(self), |it| encode(&Stored { progress: self, cursor: it.to_string() }))
+    }
+
     pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
         Ok(load(index, Key::PROGRESS)?.unwrap_or(Self {
             last_id: Era::FIRST.start(),

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use bucketsync_postgres_api::{Source, Table};
 use bucketsync_rules::{ClientType, ParameterType, Plan};
+use bucketsync_source_api::Table;
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, active_plan, describe};
 use crate::Refusal;
 use crate::rows::rules::ReaderIndex;
 use crate::schema::source_tables::source_tables;
+use crate::source::Source;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientSchema {
@@ -23,7 +24,7 @@ pub struct ClientSchema {
 impl ClientSchema {
     /// Needs no node.
     pub async fn read(source: &dyn Source, plan: &Plan) -> Result<Self, Refusal> {
-        Ok(Self::of(plan, &describe(&*source.connect(0).await?, plan).await?.tables))
+        Ok(Self::of(plan, describe(&*source.connect(0).await?, plan).await?.tables()))
     }
 
     pub(super) fn of<'a>(plan: &Plan, tables: impl IntoIterator<Item = &'a Table>) -> Self {
@@ -65,7 +66,7 @@ impl Inspector {
     /// Of the active config, and of the source's tables as ingest last saw them.
     pub async fn client_schema(&self) -> Result<ClientSchema, Refusal> {
         let state = self.state().await?;
-        let tables = state.tables.values().filter_map(|tracked| tracked.description.as_ref());
+        let tables = state.tables.values().filter_map(|tracked| tracked.description.as_deref());
         Ok(ClientSchema::of(&active_plan(&state)?.0, tables))
     }
 }

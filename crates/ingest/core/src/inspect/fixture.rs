@@ -1,17 +1,18 @@
 //! A sync config run on given rows, with no source and no store.
 
-use bucketsync_postgres_api::Type;
 use bucketsync_rules::{Asker, DefinitionKind, Limits, Plan, Scratch, Star, View};
+use bucketsync_source_api::{ColumnType, RowDecoder};
 use foldhash::HashMap;
 use itertools::Itertools;
 
-use crate::rows::rules::{decode_row, is_zoned, value_options};
+use crate::rows::rules::is_zoned;
 
 pub struct FixtureTable {
     pub schema: String,
     pub name: String,
-    pub columns: Vec<(String, Type)>,
-    /// Each value as Postgres prints it.
+    pub columns: Vec<(String, ColumnType)>,
+    pub decoder: Box<dyn RowDecoder>,
+    /// Each value as the decoder takes it.
     pub rows: Vec<Vec<Option<String>>>,
 }
 
@@ -37,7 +38,9 @@ impl<'p> Fixture<'p> {
     /// `plan` must be [unjoined](Plan::unjoined), and `now` is in microseconds since 1970.
     pub fn new(plan: &'p Plan, tables: &[FixtureTable], now: i64) -> Result<Self, String> {
         let mut buckets = plan.definitions().iter().map(|_| HashMap::<_, Vec<_>>::default()).collect_vec();
-        for FixtureTable { schema, name, columns, rows } in tables.iter().filter(|it| !it.rows.is_empty()) {
+        for FixtureTable { schema, name, columns, decoder, rows } in
+            tables.iter().filter(|it| !it.rows.is_empty())
+        {
             let view = View {
                 schema,
                 table: name,
@@ -57,18 +60,16 @@ impl<'p> Fixture<'p> {
             }
             let mut scratch = Scratch::at(now);
             for (row, number) in rows.iter().zip(1..) {
-                let texts = columns.iter().zip(row).map(|((_, ty), text)| (ty, text.as_deref()));
-                let outcome =
-                    bound.evaluate(&decode_row(texts, value_options(plan)), &mut scratch, |output| {
-                        let mut queries = plan.definitions()[output.definition].synced_queries();
-                        let query = queries.find(|it| it.query == output.query);
-                        let (line, order) =
-                            query.map(|it| (it.table.place.line, it.order)).unwrap_or_default();
-                        let (table, id, data) =
-                            (output.object_type.into(), output.object_id.into(), output.data.into());
-                        let bucket = buckets[output.definition].entry(output.parameters.into()).or_default();
-                        bucket.push(FixtureRow { table, id, data, line, order });
-                    });
+                let row = decoder.row(&row.iter().map(Option::as_deref).collect_vec(), plan.value_options());
+                let outcome = bound.evaluate(&row, &mut scratch, |output| {
+                    let mut queries = plan.definitions()[output.definition].synced_queries();
+                    let query = queries.find(|it| it.query == output.query);
+                    let (line, order) = query.map(|it| (it.table.place.line, it.order)).unwrap_or_default();
+                    let (table, id, data) =
+                        (output.object_type.into(), output.object_id.into(), output.data.into());
+                    let bucket = buckets[output.definition].entry(output.parameters.into()).or_default();
+                    bucket.push(FixtureRow { table, id, data, line, order });
+                });
                 outcome.map_err(|error| format!("row {number} of `{name}`: {error}"))?;
             }
         }

@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{Catalog, Value};
-use bucketsync_postgres_api::{Connection, Field, Publication, Severity, Source, Table, Tuple, ValueOptions};
 use bucketsync_rules::{BoundTable, Plan, Star};
+use bucketsync_source_api::{Field, Severity, Snapshot, Table, Tuple, ValueOptions, Wanted, WhenAwaited};
 use tokio::sync::Mutex;
 
 pub use self::client_schema::ClientSchema;
@@ -31,7 +31,10 @@ pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::row_security::{Exposure, SecurityReport, compare_with_row_security};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
 use crate::index::progress::Progress;
-use crate::rows::rules::{ReaderIndex, decode_row, value_options, views};
+use crate::rows::decode::decode_row;
+use crate::rows::rules::{ReaderIndex, views, wanted_by};
+use crate::schema::SourceSchema;
+use crate::source::{Source, SourceConnection};
 use crate::state::State;
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 
@@ -69,6 +72,22 @@ impl Inspector {
         Ok(self.read(Progress::load).await?.clock)
     }
 
+    /// Gives the stored `tables` in a form that can be read from it.
+    async fn snapshot<'t>(
+        &self,
+        state: &State,
+        tables: impl Iterator<Item = &'t Table>,
+    ) -> Result<(Box<dyn Snapshot>, Vec<Table>), Refusal> {
+        let (connection, mut tables) =
+            (self.source.connect(state.identity.history).await?, Vec::from_iter(tables.cloned()));
+        if tables.iter().any(|it| it.decoder.is_none()) {
+            let wanted =
+                Wanted { names: tables.iter().map(|it| it.name.clone()).collect(), ..Wanted::default() };
+            tables = connection.describe(&wanted).await?.tables.into_iter().map(|it| it.0).collect();
+        }
+        Ok((connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?, tables))
+    }
+
     async fn state(&self) -> Result<State, Refusal> {
         Ok(self.read(State::load).await?.unwrap_or_default())
     }
@@ -82,13 +101,12 @@ fn active_plan(state: &State) -> Result<(Plan, &Catalog), Refusal> {
 }
 
 /// The tables that a plan reads. It fails if a deploy would refuse the plan.
-async fn describe(connection: &dyn Connection, plan: &Plan) -> Result<Publication, Refusal> {
-    let readers = ReaderIndex::new(plan);
-    let publication = connection.describe(&|name| !readers.of([name].into_iter()).is_empty()).await?;
-    let findings = crate::validate::check_plan(plan, &publication);
+async fn describe(connection: &dyn SourceConnection, plan: &Plan) -> Result<SourceSchema, Refusal> {
+    let schema = connection.describe(&wanted_by(plan.definitions())).await?;
+    let findings = crate::validate::check_plan(plan, &schema);
     match findings.iter().find(|it| it.severity == Severity::Error || it.is_missing_table) {
         Some(error) => Err(Refusal::Invalid(error.to_string())),
-        None => Ok(publication),
+        None => Ok(schema),
     }
 }
 
@@ -107,7 +125,7 @@ impl Queries {
     fn new(plan: &Plan, readers: &ReaderIndex, table: &Table, is_wanted: impl Fn(usize) -> bool) -> Self {
         let wanted = readers.of(table.names()).into_iter().filter(|&it| is_wanted(it));
         let bound = Some(plan.bind_views(&views(table, |_| Star::Always), &[], &[], wanted));
-        Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: value_options(plan) }
+        Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: plan.value_options() }
     }
 
     fn reads(&self, column: usize) -> bool {
@@ -115,15 +133,17 @@ impl Queries {
     }
 
     fn decode<'a>(&self, table: &'a Table, tuple: &'a Tuple) -> Result<Vec<Value<'a>>, Refusal> {
-        let fields = tuple.fields().collect::<Result<Vec<_>, _>>()?;
-        if fields.len() != table.columns.len() {
+        let mut given = tuple.fields();
+        let fields = given.by_ref().collect::<Result<Vec<_>, _>>()?;
+        let Some(decoder) = table.decoder.as_deref().filter(|_| fields.len() == table.columns.len()) else {
             return Err(Refusal::Unavailable(format!("{} changed while it was being read", table.name)));
-        }
-        let columns =
-            table.columns.iter().zip(&fields).enumerate().map(|(index, (column, field))| match *field {
-                Field::Text(text) if self.reads(index) => (&column.ty, Some(text)),
-                _ => (&column.ty, None),
-            });
-        Ok(decode_row(columns, self.values))
+        };
+        let texts = fields.iter().enumerate().map(|(index, field)| match *field {
+            Field::Text(text) if self.reads(index) => Some(text),
+            _ => None,
+        });
+        let unreadable = |why| Refusal::Unavailable(format!("a row of {} cannot be read: {why}", table.name));
+        decode_row(decoder, texts, table.has_documents.then(|| given.document()), self.values)
+            .map_err(unreadable)
     }
 }

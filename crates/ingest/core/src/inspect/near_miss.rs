@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::bucket_prefix;
-use bucketsync_postgres_api::{Field, RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
 use bucketsync_rules::{Asker, BoundTable, Explanation, Limits, LookupRow, Plan, Scratch};
+use bucketsync_source_api::{Field, RowScope, Selection, Snapshot, Table, Tuple};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -89,18 +89,12 @@ impl Inspector {
             return Ok(Vec::new());
         }
         let (_turn, readers) = (self.reading_row.lock().await, ReaderIndex::new(&plan));
-        let snapshot = self
-            .source
-            .connect(state.identity.history)
-            .await?
-            .copier()
-            .await?
-            .snapshot(WhenAwaited::GiveUp)
-            .await?;
+        let tables = state.tables.values().filter_map(|tracked| tracked.description.as_deref());
+        let (snapshot, tables) = self.snapshot(state, tables).await?;
         while !missed.is_empty() {
             for (lookup, keys) in missed.into_iter().into_group_map() {
                 search.known.extend(keys.iter().map(|key| ((lookup, key.clone()), BTreeMap::new())));
-                for table in state.tables.values().filter_map(|tracked| tracked.description.as_ref()) {
+                for table in &tables {
                     search.read(&*snapshot, &readers, table, lookup, &keys).await?;
                 }
             }

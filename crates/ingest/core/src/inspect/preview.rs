@@ -6,10 +6,8 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Fingerprint, Value};
-use bucketsync_postgres_api::{
-    Publication, RowScope, Selection, Snapshot, Table, TableName, Tuple, WhenAwaited,
-};
 use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, Scratch, StarLimit};
+use bucketsync_source_api::{RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -21,7 +19,8 @@ use super::regrouping::Regrouping;
 use super::tally::{Preview, Readers, STRANGER, Side, Tablets, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::rows::rules::{ReaderIndex, Rules};
+use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
+use crate::schema::SourceSchema;
 use crate::schema::source_tables::source_tables;
 use crate::state::State;
 use crate::validate::admission::{self, IfMissing};
@@ -61,7 +60,7 @@ struct Pass {
 /// The configs that are compared, the active one first if there is one.
 pub(super) struct Comparison<'a> {
     pub plans: Sides<'a>,
-    pub publication: Publication,
+    pub schema: SourceSchema,
     pub snapshot: Box<dyn Snapshot>,
     pub now: i64,
 }
@@ -85,10 +84,9 @@ impl Inspector {
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
         let connection = self.source.connect(state.identity.history).await?;
-        let readers = Vec::from_iter(old.iter().chain([&new]).map(ReaderIndex::new));
-        let is_read = |name: &TableName| readers.iter().any(|it| !it.of([name].into_iter()).is_empty());
-        let publication = connection.describe(&is_read).await?;
-        let new = admission::replan(&state.configs, &publication, &new).unwrap_or(new);
+        let schema =
+            connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
+        let new = admission::replan(&state.configs, &schema, &new).unwrap_or(new);
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
         let joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
@@ -98,19 +96,19 @@ impl Inspector {
         let plans = sides(old, new);
 
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let warnings = admission::admit(&state.configs, Some(&publication), new, if_missing)?;
-        let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let mut comparison = Comparison { plans, publication, snapshot, now: self.now().await? };
+        let warnings = admission::admit(&state.configs, Some(&schema), new, if_missing)?;
+        let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
+        let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await? };
 
         let (readers, refused) = match joined {
             None => comparison.resolve(&request).await?,
             Some(joined) => comparison.resolve_unjoined(&request, joined).await?,
         };
         let limits = star_limits(&state, &comparison)?;
-        let tables = source_tables(&comparison.publication.tables);
+        let tables = source_tables(comparison.schema.tables());
         let mut tally = Tally::new(old, new, readers, Schema { tables: &tables, limits: &limits });
         tally.regrouping = regrouping.unwrap_or_default();
-        for table in &comparison.publication.tables {
+        for table in comparison.schema.tables() {
             let differs = comparison.plans.iter().any(|(_, plan, readers)| {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
             });
@@ -119,7 +117,7 @@ impl Inspector {
                 tally.end_table();
             }
         }
-        let schema = |plan| ClientSchema::of(plan, &comparison.publication.tables);
+        let schema = |plan| ClientSchema::of(plan, comparison.schema.tables());
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
         Ok(tally.finish(&request, refused, new_columns, warnings))
     }
@@ -133,7 +131,7 @@ fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>,
     let limits = state.schema.masks.clone().limits(
         definitions,
         served,
-        &comparison.publication,
+        &comparison.schema,
         reservations.origin.database,
     );
     Ok(limits.into_iter().map(|(_, limit)| limit).dedup().collect())
@@ -228,7 +226,7 @@ impl<'a> Comparison<'a> {
                     rows.insert(output.data.to_owned());
                 }
             };
-            for table in &self.publication.tables {
+            for table in self.schema.tables() {
                 self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_, _| {})
                     .await?;
             }

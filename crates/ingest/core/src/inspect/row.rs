@@ -1,9 +1,9 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
 use bucketsync_model::{OpId, bucket_prefix};
-use bucketsync_postgres_api::{Field, RowScope, Selection, Table, TableName, Tuple, WhenAwaited};
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::{Hop, Output, Role, Scratch};
+use bucketsync_source_api::{Field, RowScope, Selection, TableName, Tuple};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,9 @@ use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
 use crate::index::record::{Live, RowRecord};
 use crate::rows::rules::ReaderIndex;
+use crate::schema::UNQUALIFIED;
 use crate::state::State;
+use crate::table::Description;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowReport {
@@ -21,7 +23,7 @@ pub struct RowReport {
     pub key_columns: Vec<String>,
     /// Empty if there is no such row, or if no query puts it in a bucket.
     pub buckets: Vec<RowInBucket>,
-    /// As Postgres prints it, if it has the row, and otherwise as it was given.
+    /// As the source prints it, if it has the row, and otherwise as it was given.
     pub key: Vec<String>,
     pub source: SourceRow,
 }
@@ -116,22 +118,15 @@ impl Inspector {
     async fn ask_source(
         &self,
         state: &State,
-        parts: &[(TableId, &Table)],
+        parts: &[(TableId, &Description)],
         key: &[String],
     ) -> Result<(Vec<String>, SourceRow), Refusal> {
         let unavailable = |why: &str| Refusal::Unavailable(why.into());
         let (plan, catalog) = active_plan(state)?;
         let (readers, extent) = (ReaderIndex::new(&plan), RowScope::Keys(vec![key.to_vec()]));
         let (_turn, now) = (self.reading_row.lock().await, self.now().await?);
-        let snapshot = self
-            .source
-            .connect(state.identity.history)
-            .await?
-            .copier()
-            .await?
-            .snapshot(WhenAwaited::GiveUp)
-            .await?;
-        for &(_, table) in parts {
+        let (snapshot, tables) = self.snapshot(state, parts.iter().map(|(_, table)| &table.0)).await?;
+        for table in &tables {
             let key_columns = table.identity.key().ok_or_else(|| unavailable("the table has no key"))?;
             let queries = Queries::new(&plan, &readers, table, |_| true);
             let needed = (0..table.columns.len()).map(|it| queries.reads(it) || key_columns.contains(&it));
@@ -170,17 +165,17 @@ impl Inspector {
             }
             return Ok((printed.collect(), SourceRow::Present { buckets, rejections, joined }));
         }
-        let is_filtered = parts.iter().any(|(_, table)| table.filtered_by.is_some());
+        let is_filtered = parts.iter().any(|(_, table)| table.is_filtered());
         Ok((key.to_vec(), if is_filtered { SourceRow::MissingOrUnpublished } else { SourceRow::Missing }))
     }
 }
 
-type Parts<'a> = Vec<(TableId, &'a Table)>;
+type Parts<'a> = Vec<(TableId, &'a Description)>;
 
 /// A partitioned table may be followed as several, any of which may hold the row. There is at least one.
 fn find_table<'a>(state: &'a State, table: &str) -> Result<(&'a TableName, Parts<'a>), Refusal> {
     let is_meant =
-        |name: &&TableName| name.to_string() == table || (name.schema == "public" && name.name == table);
+        |name: &&TableName| name.to_string() == table || (name.schema == UNQUALIFIED && name.name == table);
     let found = state.tables.iter().filter_map(|(&id, tracked)| {
         Some((tracked.names().find(is_meant)?, (id, tracked.description.as_ref()?)))
     });

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{Source, Tuple, WhenAwaited};
 use bucketsync_rules::{Asker, Limits, Output, Plan};
+use bucketsync_source_api::{Tuple, WhenAwaited};
 use foldhash::HashMap;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -12,6 +12,7 @@ use super::describe;
 use super::preview::{Comparison, MAX_PARENTS, PreviewRequest, SAMPLED_TABLETS, sides};
 use super::tally::{STRANGER, Side, Tablets};
 use crate::Refusal;
+use crate::source::Source;
 
 #[derive(Debug, Default)]
 pub struct SecurityReport {
@@ -50,9 +51,9 @@ pub async fn compare_with_row_security(
     assert!(users.len() <= SAMPLED_TABLETS);
     let (unjoined, connection) = (plan.unjoined(), source.connect(0).await?);
     let plan = unjoined.as_ref().unwrap_or(plan);
-    let publication = describe(&*connection, plan).await?;
-    let snapshot = connection.copier().await?.snapshot(WhenAwaited::GiveUp).await?;
-    let comparison = Comparison { plans: sides(None, plan), publication, snapshot, now };
+    let schema = describe(&*connection, plan).await?;
+    let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
+    let comparison = Comparison { plans: sides(None, plan), schema, snapshot, now };
     let limits = Limits { buckets: MAX_PARENTS, lookup_results: MAX_PARENTS };
     let request = PreviewRequest {
         config: String::new(),
@@ -72,7 +73,7 @@ pub async fn compare_with_row_security(
     let lines = HashMap::from_iter(lines);
     let claims = users.iter().map(|it| serde_json::Value::from(it.claims.clone()).to_string()).collect_vec();
     let mut report = SecurityReport { unchecked: lines.values().copied().collect(), ..Default::default() };
-    for table in &comparison.publication.tables {
+    for table in comparison.schema.tables() {
         let mut queries = plan.definitions().iter().flat_map(|it| it.synced_queries());
         if !queries.any(|query| table.names().any(|it| query.table.matches(&it.schema, &it.name))) {
             continue;

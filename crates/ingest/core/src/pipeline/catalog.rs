@@ -1,126 +1,52 @@
-//! Keeps the stream from getting ahead of what we know of the catalog.
-//!
-//! A transaction is applied only once a read of the catalog's version has seen it, and any change of that version has
-//! been reviewed. So no checkpoint holds a commit without the DDL that came before it, or in it. One read sees all that
-//! had committed by then, so a backlog needs none, and a stream that keeps up waits for one round trip.
-//!
-//! The same read says how far the synchronous standbys have got. No commit beyond that is applied, and no snapshot is read.
+//! Reads of the source's catalog, and the deploys and copies that wait for one. The source's tracker says when they are due.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bucketsync_postgres_api::{CatalogScope, CatalogVersion, ObjectId, Position, Publication};
 use bucketsync_rules::Plan;
+use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
-use super::event::{Action, WantedTables};
+use super::event::Action;
+use super::tracker::{Probe, SchemaTracker};
 use crate::deploy::Proposal;
-use crate::reconcile::{Copies, choose_presumed_keys};
-use crate::rows::rules::{ReaderIndex, Rules};
-use crate::schema::{Review, has_open_names};
+use crate::reconcile::Copies;
+use crate::rows::rules::{Rules, wanted_by};
+use crate::schema::{Judge, Review, SourceSchema};
 use crate::stop::Result;
-use crate::table::OlderWriters;
 use crate::writer::Writer;
 use crate::{ProblemKind, Refusal};
 
-/// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
-const SPACING: Duration = Duration::from_millis(2);
-const COSTS_APART: u32 = 4;
-/// While a commit stays invisible, reads are further apart by this fraction of its wait, up to [`POLL_INTERVAL`].
-const BACKOFF_DIVISOR: u32 = 8;
-/// A commit that has waited this long is shown in `status`. A slow standby takes less.
-const STALL: Duration = Duration::from_secs(2);
-/// A read that is this much later than it was due may have missed a table's whole life.
-const MAX_LATENESS: Duration = Duration::from_secs(4);
-/// How soon to read for what no commit in the stream will ask about: an idle position, or the end of the writers that a
-/// copy waits for.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Every node of a large cluster may offer its file at once, and those that are refused ask again.
 const QUEUED_PROPOSALS: usize = 64;
 
+#[derive(Default)]
 pub struct CatalogWatch {
     rules: Arc<Rules>,
-    /// The description that the tables were last reviewed against.
-    publication: Option<Arc<Publication>>,
-    /// The time between reads, while nothing waits for one.
-    interval: Duration,
-    scope: Arc<CatalogScope>,
-    last: Option<CatalogVersion>,
-    last_began: Instant,
-    /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
-    reviewed: Option<i64>,
-    /// Whether every read since the last description has been on time, and has found that no table passed.
-    is_continuous: bool,
-    passing_tables: u64,
-    /// An idle position of the stream that waits for the next read.
-    idle: Option<Position>,
-    older_writers: OlderWriters,
-    /// The writers of each table's changeover. When one set has ended, the catalog is described again.
-    awaited: BTreeSet<BTreeSet<u32>>,
-    answered_at: Instant,
     /// The read that is on its way. There is never more than one, so reads are accepted in order.
-    reading: Option<Reading>,
-    /// When the next read may begin, and when it must.
-    earliest: Instant,
-    latest: Instant,
+    reading: Option<Read>,
     /// Configs that wait for their tables to be described.
-    proposals: Vec<(Proposal, Option<Arc<ReaderIndex>>)>,
-    waiting: Option<WaitingCommit>,
+    proposals: Vec<(Proposal, Wanted)>,
 }
 
-/// The transaction that the stream waits at.
-struct WaitingCommit {
-    xid: u32,
-    position: Position,
-    is_barrier: bool,
-    since: Instant,
-}
-
-struct Reading {
-    began: Instant,
-    rules: Arc<Rules>,
+struct Read {
     /// How many of the proposals it is for.
     proposals: usize,
-    /// An idle position that the stream had reached before it began.
-    idle: Option<Position>,
+    is_outdated: bool,
 }
 
 impl CatalogWatch {
-    pub fn new(interval: Duration, now: Instant) -> Self {
-        Self {
-            rules: Arc::default(),
-            publication: None,
-            interval,
-            scope: Arc::default(),
-            last: None,
-            last_began: now,
-            reviewed: None,
-            is_continuous: false,
-            passing_tables: 0,
-            idle: None,
-            older_writers: OlderWriters::default(),
-            awaited: BTreeSet::new(),
-            answered_at: now,
-            reading: None,
-            earliest: now,
-            latest: now,
-            proposals: Vec::new(),
-            waiting: None,
-        }
-    }
-
-    /// A read that is on its way for the earlier rules will be ignored.
     pub fn use_rules(&mut self, rules: Arc<Rules>) {
         self.rules = rules;
+        self.outdate();
     }
 
-    pub fn publication(&self) -> Option<&Arc<Publication>> {
-        self.publication.as_ref()
+    /// A read that is on its way will be ignored.
+    pub fn outdate(&mut self) {
+        self.reading.iter_mut().for_each(|it| it.is_outdated = true);
     }
 
-    pub fn alarm(&self) -> Option<Instant> {
-        self.reading.is_none().then_some(self.latest)
+    pub fn alarm(&self, tracker: &dyn SchemaTracker) -> Option<Instant> {
+        self.reading.is_none().then(|| tracker.alarm())
     }
 
     /// The proposal comes back from [`Self::accept`], or else from [`Self::into_proposals`].
@@ -128,8 +54,8 @@ impl CatalogWatch {
         if self.proposals.len() >= QUEUED_PROPOSALS {
             _ = proposal.responder.send(Err(Refusal::busy()));
         } else {
-            let readers = Plan::compile(proposal.config()).ok().map(|plan| ReaderIndex::new(&plan).into());
-            self.proposals.push((proposal, readers));
+            let wanted = Plan::compile(proposal.config()).map(|plan| wanted_by(plan.definitions()));
+            self.proposals.push((proposal, wanted.unwrap_or_default()));
         }
     }
 
@@ -137,193 +63,61 @@ impl CatalogWatch {
         self.proposals.into_iter().map(|(proposal, _)| proposal)
     }
 
-    /// Whether the stream may go on into this transaction. If not, a read is on its way.
-    pub fn admits(&mut self, writer: &Writer, xid: u32, position: Position, is_barrier: bool) -> bool {
-        let is_ready = self.has_seen(xid, position) || is_barrier && self.may_pass_barrier();
-        let is_resumed = writer.progress.transaction.is_some();
-        if is_resumed || is_ready && writer.state().schema.unseen().is_empty() {
-            self.waiting = None;
-            return true;
-        }
-        let now = writer.now.instant;
-        let waited =
-            now - self.waiting.get_or_insert(WaitingCommit { xid, position, is_barrier, since: now }).since;
-        self.latest = self.latest.min(self.earliest + POLL_INTERVAL.min(waited / BACKOFF_DIVISOR));
-        false
-    }
-
-    /// A barrier is like an [idle position](Self::reach_idle). It needs no standby, or each would call for the next, from
-    /// this cluster or another.
-    fn may_pass_barrier(&self) -> bool {
-        !self.needs_dead_rows() || self.waiting.as_ref().is_some_and(|it| it.since <= self.last_began)
-    }
-
-    fn needs_dead_rows(&self) -> bool {
-        self.publication.as_ref().is_some_and(|it| it.needs_dead_rows)
-    }
-
-    /// As [`CatalogVersion::replicated`].
-    pub fn replicated(&self) -> Position {
-        self.last.as_ref().map_or(Position(0), |version| version.replicated)
-    }
-
-    /// The transaction that the stream has long been waiting at.
-    pub fn stalled_at(&self) -> Option<u32> {
-        let &WaitingCommit { xid, position, since, .. } = self.waiting.as_ref()?;
-        (!self.has_seen(xid, position) && self.answered_at >= since + STALL).then_some(xid)
-    }
-
-    fn has_seen(&self, xid: u32, position: Position) -> bool {
-        self.last
-            .as_ref()
-            .is_some_and(|version| version.visibility.sees(xid) && position < version.replicated)
-    }
-
-    /// The stream has no more transactions below `position`. The progress moves there at once or, if acknowledging it could
-    /// let the source discard the only trace of some DDL, after the next read.
-    pub fn reach_idle(&mut self, writer: &mut Writer, position: Position) {
-        if self.needs_dead_rows() {
-            self.idle = Some(position);
-            self.latest = self.latest.min(self.earliest.max(writer.now.instant + POLL_INTERVAL));
-        } else {
-            writer.progress.position = position;
-        }
-    }
-
-    /// Asks for a read if one is due, or if a copy waits for one.
-    pub fn tend(&mut self, writer: &Writer, copies: &mut Copies, actions: &mut Vec<Action>) {
-        let has_unseen = !writer.state().schema.unseen().is_empty();
-        if copies.awaits_catalog() || has_unseen {
-            self.latest = self.earliest;
+    /// Asks for a read if one is due, or if a copy or a proposal waits for one.
+    pub fn tend(
+        &mut self,
+        tracker: &mut dyn SchemaTracker,
+        writer: &Writer,
+        copies: &mut Copies,
+    ) -> Option<Action> {
+        if self.reading.is_some() {
+            return None;
         }
         let must_describe = !writer.is_reviewed || !self.proposals.is_empty();
-        if self.reading.is_none() && (must_describe || writer.now.instant >= self.latest) {
-            self.reading = Some(Reading {
-                began: writer.now.instant,
-                rules: self.rules.clone(),
-                proposals: self.proposals.len(),
-                idle: self.idle.take(),
-            });
-            let proposed = self.proposals.iter().flat_map(|(_, readers)| readers.clone()).collect();
-            let awaited = self.waiting.as_ref().filter(|it| !it.is_barrier).map(|it| it.position);
-            copies.note_catalog_read_begun();
-            actions.push(Action::ReadCatalog {
-                scope: self.scope.clone(),
-                awaited: awaited.or(has_unseen.then(|| logged_through(writer))),
-                unless: self.reviewed.filter(|_| !must_describe),
-                wanted: WantedTables { rules: self.rules.clone(), proposed },
-            });
+        let probe = tracker.probe(writer, must_describe, copies.awaits_catalog())?;
+        self.reading = Some(Read { proposals: self.proposals.len(), is_outdated: false });
+        copies.note_catalog_read_begun();
+        let mut wanted = self.rules.wanted().clone();
+        for (_, proposed) in &self.proposals {
+            let Wanted { names, wildcards } = Arc::make_mut(&mut wanted);
+            names.extend(proposed.names.iter().cloned());
+            wildcards.extend(proposed.wildcards.iter().cloned());
         }
+        Some(Action::ReadCatalog { probe, wanted })
     }
 
-    /// Returns the proposals whose tables are now described. `is_announced` tells whether the stream has declared a relation.
+    /// Returns the tables if they have been reviewed, and the proposals whose tables are now described.
     pub fn accept(
         &mut self,
+        tracker: &mut dyn SchemaTracker,
         writer: &mut Writer,
         copies: &mut Copies,
-        is_announced: &dyn Fn(ObjectId) -> bool,
-        version: CatalogVersion,
-        described: Option<Box<Publication>>,
-    ) -> Result<Vec<Proposal>> {
-        let Reading { began, rules, proposals, idle } = self.reading.take().expect("only a read is answered");
-        let silence = writer.now.instant - std::mem::replace(&mut self.answered_at, writer.now.instant);
-        let passing_tables = std::mem::replace(&mut self.passing_tables, version.passing_tables);
-        if silence > self.interval + MAX_LATENESS || passing_tables != version.passing_tables {
-            (self.is_continuous, writer.is_reviewed) = (false, false);
-        }
-        if !Arc::ptr_eq(&rules, &self.rules) {
-            return Ok(Vec::new());
-        }
-        // One read that was slow by chance must not delay the next.
-        let cost = self.last.as_ref().map_or(Duration::ZERO, |last| last.cost.min(version.cost));
-        self.earliest = began + SPACING.max(cost * COSTS_APART);
-        if let Some(mut publication) = described {
-            self.reviewed = Some(version.fingerprint);
-            choose_presumed_keys(writer, &mut publication);
-            let has_open_names = has_open_names(&rules, &publication);
-            let has_transient_objects = include_transient_objects(writer, &mut publication);
-            let scope = CatalogScope {
-                relations: publication.relations.clone(),
-                has_open_names,
-                has_transient_objects,
-            };
-            if *self.scope != scope {
-                (self.scope, self.reviewed) = (scope.into(), None);
-            }
-            self.review(writer, copies, is_announced, *publication)?;
-        }
-        let has_ended = |writers: &BTreeSet<u32>| writers.iter().all(|&xid| version.visibility.sees(xid));
-        let interval = match self.awaited.iter().any(has_ended) {
-            true => {
-                self.reviewed = None;
-                Duration::ZERO
-            }
-            false if self.awaited.is_empty() && self.idle.is_none() => self.interval,
-            false => POLL_INTERVAL,
-        };
-        self.latest = self.earliest.max(writer.now.instant + interval);
-        if let Some(idle) = idle.filter(|_| writer.is_reviewed && writer.progress.transaction.is_none()) {
-            writer.progress.position = writer.progress.position.max(idle);
+        answer: Probe,
+    ) -> Result<(Option<Arc<SourceSchema>>, Vec<Proposal>)> {
+        let Read { proposals, is_outdated } = self.reading.take().expect("only a read is answered");
+        let schema = tracker.accept(writer, copies, (!is_outdated).then_some(&self.rules), answer)?;
+        if is_outdated {
+            return Ok((None, Vec::new()));
         }
         copies.note_catalog_checked();
-        self.note_visibility(writer, version);
-        self.last_began = began;
-        Ok(self.proposals.drain(..proposals).map(|(proposal, _)| proposal).collect())
-    }
-
-    fn note_visibility(&mut self, writer: &mut Writer, version: CatalogVersion) {
-        if logged_through(writer) < version.replicated
-            && writer.state().schema.unseen().iter().any(|&xid| version.visibility.sees(xid))
-        {
-            writer.state_mut().schema.note_seen(&version.visibility);
-        }
-        self.last = Some(version);
-    }
-
-    fn review(
-        &mut self,
-        writer: &mut Writer,
-        copies: &mut Copies,
-        is_announced: &dyn Fn(ObjectId) -> bool,
-        publication: Publication,
-    ) -> Result {
-        writer.state().identity.check_origin(&publication)?;
-        self.older_writers.update(&publication);
-        let review = Review {
-            rules: &self.rules,
-            publication: &publication,
-            database: writer.state().identity.recorded.logged_reservations().origin.database,
-            earlier: self.publication.as_deref(),
-            is_continuous: self.is_continuous,
-            older_writers: &self.older_writers,
-            position: writer.progress.position,
-            is_announced,
-        };
-        let state = writer.state_mut();
-        let outcome = review.apply(&mut state.schema, &mut state.tables)?;
-        writer.report(ProblemKind::MissingTable, outcome.missing_tables);
-        outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
-        outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
-        let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);
-        self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
-        (self.publication, writer.is_reviewed, self.is_continuous) = (Some(publication.into()), true, true);
-        Ok(())
+        Ok((schema, self.proposals.drain(..proposals).map(|(proposal, _)| proposal).collect()))
     }
 }
 
-/// No commit that the log has any part of starts after this.
-fn logged_through(writer: &Writer) -> Position {
-    writer.progress.last_commit.map_or(writer.progress.position, |commit| commit.position)
-}
-
-/// Has the description cover them for the tables that may name one. Returns whether there is such a table.
-fn include_transient_objects(writer: &Writer, publication: &mut Publication) -> bool {
-    let naming = writer.state().tables.values().filter(|it| it.evolution.names_transient_objects);
-    let naming: BTreeSet<_> = naming.map(|it| (it.description.as_ref().map(|it| it.oid), &it.name)).collect();
-    let tables = publication.tables.iter_mut();
-    // A table's record follows its OID through a rename, and passes to another table that takes its name.
-    let tables =
-        tables.filter(|it| naming.iter().any(|&(oid, name)| oid == Some(it.oid) || *name == it.name));
-    let objects = tables.flat_map(|it| &mut it.columns).flat_map(|it| it.named_objects.values_mut());
-    objects.map(|it| it.include_transient()).count() > 0
+/// Brings the state and the copies in line with a description of the source.
+pub fn review(
+    writer: &mut Writer,
+    copies: &mut Copies,
+    rules: &Rules,
+    schema: &SourceSchema,
+    judge: &dyn Judge,
+) -> Result {
+    let state = writer.state_mut();
+    let database = state.identity.recorded.logged_reservations().origin.database;
+    let outcome = Review { rules, schema, database, judge }.apply(&mut state.schema, &mut state.tables)?;
+    writer.report(ProblemKind::MissingTable, outcome.missing_tables);
+    outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
+    outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
+    writer.is_reviewed = true;
+    Ok(())
 }

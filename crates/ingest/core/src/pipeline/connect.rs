@@ -1,16 +1,16 @@
 //! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
 
-use std::collections::BTreeMap;
-
-use bucketsync_postgres_api::{ObjectId, Position, Publication, Server, TableName, WalId};
+use bucketsync_source_api::{Cursor, ObjectId, Position};
 
 use super::Pipeline;
 use crate::clock::Now;
-use crate::identity::{Origin, RecoveryPlan, Reservations, SlotOrigin};
+use crate::identity::{Evidence, Origin, RecoveryPlan, Reservations, SlotOrigin, Timeline};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
-use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current};
+use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current, promise};
+use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
+use crate::state::State;
 use crate::stop::Result;
 
 impl Pipeline {
@@ -40,11 +40,14 @@ impl Pipeline {
     }
 
     /// Where the server stands in our history. Fails if it is not known to be our source.
-    pub fn judge_source(&mut self, facts: &SourceFacts) -> Result<Origin> {
-        let (origin, server) = (self.recorder.judge_source(&mut self.writer, facts), facts.server);
-        let is_adopted = self.recorder.has_adopted(server);
-        let accepted =
-            crate::Accepted { database: server.database, started_us: server.started_us, is_adopted };
+    pub fn judge_source(
+        &mut self,
+        facts: &SourceFacts,
+        judge: impl FnOnce(&Evidence) -> Result<u64, String>,
+    ) -> Result<Origin> {
+        let origin = self.recorder.judge_source(&mut self.writer, facts, judge);
+        let is_adopted = self.recorder.has_adopted(facts.database);
+        let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
         self.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
         origin
     }
@@ -110,34 +113,36 @@ impl Pipeline {
         *history = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *history);
     }
 
-    /// If this server is of a later version than the last, the OID that each followed table had there.
-    pub fn tables_before_upgrade(&self, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
-        let state = self.writer.state();
-        let last = state.identity.recorded.reservations.as_ref()?.origin.database;
-        let tables = state.tables.values().flat_map(|it| &it.description).map(|it| (it.name.clone(), it.oid));
-        (server.major_version > last.major_version).then(|| tables.collect())
+    pub fn rules(&self) -> &Rules {
+        self.deploys.rules()
     }
 
-    pub fn has_slot(&self) -> bool {
-        self.writer.state().identity.slot.is_some()
+    pub fn state(&self) -> &State {
+        self.writer.state()
     }
 
-    pub fn note_new_slot(&mut self, origin: SlotOrigin, position: Position) {
+    /// Where the stream has to resume.
+    pub fn resume_point(&self) -> (Progress, Option<&Cursor>) {
+        (self.writer.progress, self.writer.cursor.as_ref())
+    }
+
+    /// The stream starts afresh here: from a new slot, or from a cursor.
+    pub fn note_start(&mut self, position: Position, slot: Option<SlotOrigin>, cursor: Option<Cursor>) {
         self.recorder.note_new_slot(&mut self.writer);
-        self.writer.state_mut().identity.slot = Some(origin);
-        self.writer.progress.position = position;
+        self.writer.state_mut().identity.slot = slot;
+        (self.writer.progress.position, self.writer.cursor) = (position, cursor);
     }
 
-    /// Where the stream has to resume, and in which WAL. Fails if the slot was made for another publication.
-    pub fn resume_point(&self, publication: &Publication) -> Result<(WalId, Progress)> {
-        Ok((self.writer.state().identity.check_origin(publication)?.wal_id, self.writer.progress))
-    }
-
-    /// This WAL is proven to continue the one that the log was read from.
-    pub fn note_wal(&mut self, wal_id: WalId) {
-        if let Some(origin) = self.writer.state().identity.slot.filter(|origin| origin.wal_id != wal_id) {
-            self.writer.state_mut().identity.slot = Some(SlotOrigin { wal_id, ..origin });
+    /// This timeline is proven to continue the one that the log was read from.
+    pub fn note_timeline(&mut self, timeline: Timeline) {
+        if let Some(origin) = self.state().identity.slot.filter(|origin| origin.timeline != timeline) {
+            self.writer.state_mut().identity.slot = Some(SlotOrigin { timeline, ..origin });
         }
+    }
+
+    /// For a source that keeps no record: logs what would have been written there, and returns that.
+    pub fn promise(&mut self, marks: Reservations) -> Reservations {
+        promise(&mut self.writer, marks)
     }
 
     /// The stream is known to continue the log, or starts from a new slot.

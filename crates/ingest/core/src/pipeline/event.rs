@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{
-    CatalogScope, CatalogVersion, CommitId, ObjectId, Position, Publication, TableName,
-};
 use bucketsync_row_index::Key;
+use bucketsync_source_api::{CommitId, ObjectId, Position, Wanted};
 
+use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
 use crate::api::log::Sealed;
 use crate::api::request::Responder;
@@ -18,7 +17,7 @@ use crate::recorder::ReservationWrite;
 use crate::recorder::SchemaRecord;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::prepare::{Changes, Layouts};
-use crate::rows::rules::{ReaderIndex, Rules};
+use crate::rows::rules::Rules;
 
 pub enum Event {
     /// The time of [`Pipeline::alarm`](super::Pipeline::alarm) has come.
@@ -27,7 +26,7 @@ pub enum Event {
     /// The log has committed the entries up to this one, and the row index has them.
     Applied(EntryNumber),
     /// The stream has been proven to continue the log. The events below come only from here until the session ends.
-    Connected,
+    Connected(Box<dyn SchemaTracker>),
     /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes).
     Changes(Changes),
     /// The next step of a reconciliation's reader. It comes only if the pipeline [wants
@@ -38,7 +37,7 @@ pub enum Event {
     /// Answers [`Action::DiffDefinitions`].
     Counted(Count),
     /// Answers [`Action::ReadCatalog`].
-    Catalog(CatalogVersion, Option<Box<Publication>>),
+    Catalog(Probe),
     MarkerSent,
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
@@ -59,15 +58,12 @@ pub enum Action {
     },
     /// Have the workers prepare further changes by these.
     UseLayouts(Arc<Layouts>),
-    /// Check the source against these, for operators.
+    /// Have the stream bring these rules' tables, and check the source against them for operators.
     UseRules(Arc<Rules>),
-    /// Read the catalog's version, and then describe the wanted tables unless it has this fingerprint.
+    /// Answer the tracker's probe. The `wanted` tables are those of the rules, and of any config that is about to be judged.
     ReadCatalog {
-        scope: Arc<CatalogScope>,
-        /// The commit that the stream waits at.
-        awaited: Option<Position>,
-        unless: Option<i64>,
-        wanted: WantedTables,
+        probe: Probe,
+        wanted: Arc<Wanted>,
     },
     SendMarker(Vec<u8>),
     WriteReservations(Box<ReservationWrite>),
@@ -81,21 +77,7 @@ pub enum Action {
     DiffDefinitions(DefinitionDiff),
     /// Find which tables the rest of a transaction changed, since the source cannot finish sending it.
     FindChangedTables {
-        commit: Position,
-        xid: u32,
+        transaction: CommitId,
         delivered: u64,
     },
-}
-
-/// The tables to describe: those that the rules read, or that a config reads which is about to be judged.
-pub struct WantedTables {
-    pub rules: Arc<Rules>,
-    pub proposed: Vec<Arc<ReaderIndex>>,
-}
-
-impl WantedTables {
-    pub fn contains(&self, name: &TableName) -> bool {
-        self.rules.readers([name].into_iter()).next().is_some()
-            || self.proposed.iter().any(|readers| !readers.of([name].into_iter()).is_empty())
-    }
 }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::Position;
+use bucketsync_source_api::Position;
 use tokio::time::Instant;
 
 use crate::identity::TrailMark;
+use crate::reconcile::Copies;
 use crate::recorder::Recorder;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
@@ -20,7 +21,6 @@ use crate::stop::Result;
 use crate::write_checkpoints::{Pending, WriteCheckpoints};
 use crate::writer::Writer;
 
-pub const MARKER_PREFIX: &str = "bucketsync";
 /// Each marker is a commit on the source, so it gets 200 a second at most.
 const SPACING: Duration = Duration::from_millis(5);
 /// Beside an archive, checkpoints are marked this often. A tablet that has a later one than the last to be marked downloads everything
@@ -165,6 +165,7 @@ impl Markers {
         rules: &Rules,
         recorder: &Recorder,
         write_checkpoints: &mut WriteCheckpoints,
+        copies: &mut Copies,
         content: &[u8],
     ) -> Result<bool> {
         let Some(Content { nonce, number, sent, committed, trail }) = Content::decode(content) else {
@@ -191,6 +192,7 @@ impl Markers {
             false => Some(write_checkpoints.floor(writer)?),
         };
         let Some(floor) = floor else { return Ok(false) };
+        copies.note_marker_passed(number);
         if catches_up {
             recorder.start_serving(writer);
         }

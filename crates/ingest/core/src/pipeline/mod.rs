@@ -16,8 +16,8 @@
 //! | [`Markers`] | The requests that wait for the stream to catch up |
 //! | [`Copies`] | Comparing tables with snapshots |
 //! | [`Waits`] | How long tablets have waited, and what `status` says of it |
-//! | [`CatalogWatch`] | What is known of the catalog, and so how far the stream may go |
-//! | [`StreamReader`] | The place in the stream, and what its relations stand for |
+//! | [`CatalogWatch`] | Reads of the catalog, and what waits for them |
+//! | [`StreamReader`] | The place in the stream, and the source's [`SchemaTracker`] |
 //! | [`IndexGc`] | Clearing retired definitions out of the row index |
 //!
 //! The last three live as long as a *session*, which is one connection to the source. It may end between any two
@@ -27,28 +27,29 @@ mod catalog;
 mod connect;
 mod event;
 mod markers;
-mod relations;
-mod replay;
+mod readings;
 mod requests;
 mod row;
 mod stream;
 mod time;
+mod tracker;
 mod waits;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use bucketsync_postgres_api::{Error, Position};
+use bucketsync_source_api::{Error, Position};
 use itertools::Itertools;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::catalog::CatalogWatch;
+pub use self::catalog::review;
 pub use self::event::{Action, Event};
-pub use self::markers::MARKER_PREFIX;
 use self::markers::Markers;
+pub use self::readings::{stored_table, track_vanished};
 use self::stream::StreamReader;
+pub use self::tracker::{Declared, Probe, Reading, SchemaTracker};
 use self::waits::Waits;
 use crate::api::request::Responder;
 use crate::clock::Now;
@@ -68,7 +69,6 @@ use crate::{Options, Phase, RowIndex};
 const DECODING_ATTEMPTS: u32 = 3;
 
 pub struct Pipeline {
-    catalog_interval: Duration,
     index: Arc<RowIndex>,
     status: Arc<SharedStatus>,
     writer: Writer,
@@ -110,7 +110,6 @@ impl Pipeline {
     ) -> Result<Self> {
         let mut writer = Writer::open(&index, status.clone(), options, &mut rng, now)?;
         Ok(Self {
-            catalog_interval: options.catalog_interval,
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),
             deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
@@ -146,7 +145,12 @@ impl Pipeline {
     pub fn alarm(&self) -> Option<Instant> {
         let now = self.writer.now.instant;
         let of_session = |session: &StreamParts| {
-            [session.catalog.alarm(), self.markers.alarm(now), self.copies.alarm(now), self.waits.alarm(now)]
+            [
+                session.catalog.alarm(&*session.stream.tracker),
+                self.markers.alarm(now),
+                self.copies.alarm(now),
+                self.waits.alarm(now),
+            ]
         };
         self.session.iter().flat_map(of_session).chain([self.writer.alarm()]).flatten().min()
     }
@@ -216,7 +220,8 @@ impl Pipeline {
         for (_, table) in state.tables.iter_mut() {
             table.require(self.deploys.rules().urgency_of_fault(table), reason);
         }
-        (self.writer.progress.transaction, self.writer.progress.last_commit) = (None, None);
+        (self.writer.progress.transaction, self.writer.progress.last_commit, self.writer.cursor) =
+            (None, None, None);
     }
 
     fn is_torn_down(&self) -> bool {
@@ -233,9 +238,9 @@ impl Pipeline {
                 self.actions
                     .extend(writer.note_applied(entry).filter(|_| is_of_session).map(Action::Acknowledge));
             }
-            (Event::Connected, session) => {
-                let catalog = CatalogWatch::new(self.catalog_interval, writer.now.instant);
-                let (stream, index_gc) = (StreamReader::new(self.index.clone()), IndexGc::default());
+            (Event::Connected(tracker), session) => {
+                let catalog = CatalogWatch::default();
+                let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
                 (*session, self.outage) = (
                     Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, index_gc }),
                     None,
@@ -252,14 +257,12 @@ impl Pipeline {
             (Event::Scanned(keys), Some(session)) => {
                 session.index_gc.accept(writer, deploys.rules(), keys)?
             }
-            (Event::Catalog(version, described), Some(session)) => {
-                let earlier = session.catalog.publication().cloned();
-                let is_announced = |oid| session.stream.has_declared(oid);
-                let proposals = session.catalog.accept(writer, copies, &is_announced, version, described)?;
-                let is_new = |it: &&Arc<_>| earlier.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, it));
-                if let Some(publication) = session.catalog.publication().filter(is_new) {
-                    session.stream.note_review(deploys.rules(), publication.clone());
-                    deploys.note_review(writer, publication.clone());
+            (Event::Catalog(answer), Some(session)) => {
+                let (schema, proposals) =
+                    session.catalog.accept(&mut *session.stream.tracker, writer, copies, answer)?;
+                if let Some(schema) = schema {
+                    session.stream.note_review(deploys.rules());
+                    deploys.note_review(writer, schema);
                     self.schema.note_review();
                     // It takes even an idle stream past the description.
                     if writer.state().schema.transient_hold().is_some() {
@@ -300,8 +303,8 @@ impl Pipeline {
                 );
             }
             if writer.is_reviewed {
-                let pass_marker = |writer: &mut _, content: &_| {
-                    markers.pass(writer, deploys.rules(), recorder, write_checkpoints, content)
+                let pass_marker = |writer: &mut _, copies: &mut _, content: &_| {
+                    markers.pass(writer, deploys.rules(), recorder, write_checkpoints, copies, content)
                 };
                 session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
                 writer.place_unserved_rows()?;
@@ -322,9 +325,9 @@ impl Pipeline {
                 }
             }
             if copies.take_marker_request() {
-                markers.request();
+                copies.note_marker_requested(markers.request());
             }
-            session.catalog.tend(writer, copies, actions);
+            actions.extend(session.catalog.tend(&mut *session.stream.tracker, writer, copies));
             self.show_status();
         }
         self.writer.seal_if_due();
@@ -340,7 +343,7 @@ impl Pipeline {
     fn show_status(&mut self) {
         let (writer, failures) = (&mut self.writer, self.copies.failures().collect_vec());
         let stalled_rebuild = self.deploys.stalled_rebuild(writer.state(), &failures);
-        let invisible = self.session.as_ref().and_then(|session| session.catalog.stalled_at());
+        let invisible = self.session.as_ref().and_then(|session| session.stream.tracker.stalled_at());
         self.waits.show(writer, &self.status, &failures, stalled_rebuild, invisible);
         let delay = self.session.as_ref().and_then(|session| session.stream.delay(writer, &self.copies));
         self.status.delay(delay, writer.now.instant);

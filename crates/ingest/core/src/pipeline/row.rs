@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Field, OldTuple, Position, Tuple};
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 
-use super::replay::may_be_replay;
 use crate::index::record::RowRecord;
-use crate::reconcile::{Copies, Write, ask_for_presumed_key, watch_transient_objects};
+use crate::reconcile::{Copies, Write, ask_for_presumed_key};
 use crate::rows::layout::{Fields, Layout};
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
@@ -19,9 +17,6 @@ use crate::writer::Writer;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key with no \
                             generated column, or give it and each of its partitions REPLICA IDENTITY FULL";
-
-const LOST_DEFAULT: &str = "this release of Postgres streams an old row without the default of a column that was added \
-                            later; upgrade it, or run VACUUM FULL on the table";
 
 #[derive(Default)]
 pub struct RowWriter {
@@ -50,30 +45,12 @@ impl RowWriter {
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
-        commit: Position,
+
         prepared: Option<(PreparedChange, &Outputs)>,
     ) -> Result {
-        for tuple in row.new.into_iter().chain(row.old.map(|old| old.tuple())) {
-            if layout.has_stale_label(tuple, commit, copies.xid())? {
-                if layout.names_unwatched(tuple)? {
-                    watch_transient_objects(writer, layout.table);
-                }
-                copies.lose_track(
-                    writer,
-                    layout.table,
-                    "it was written with an enum label or an object that may have been renamed since",
-                );
-            }
-        }
         if !row.is_insert && !layout.identifies(row.old) {
             copies.lose_track(writer, layout.table, UNIDENTIFIED);
             ask_for_presumed_key(writer, layout.table);
-            return Ok(());
-        }
-        if let Some(old) = row.old.filter(|it| !layout.has_key() || matches!(it, OldTuple::Full(_)))
-            && may_lack_default(writer, layout, old.tuple())?
-        {
-            copies.lose_track(writer, layout.table, LOST_DEFAULT);
             return Ok(());
         }
         if layout.is_key_presumed {
@@ -87,7 +64,7 @@ impl RowWriter {
         self.write_change(writer, copies, layout, row, change, outputs)
     }
 
-    /// Does a worker's job, and can also fill in the large values that Postgres left out of an update.
+    /// Does a worker's job, and can also fill in the large values that the source left out of an update.
     fn prepare_and_write(
         &mut self,
         writer: &mut Writer,
@@ -159,22 +136,13 @@ impl RowWriter {
             let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
             let mut new = evaluated.row(outputs, copies);
             // A lost log may have superseded the row in those definitions too, so their repair has to put it again.
-            if !new.lapsed.is_empty() && may_be_replay(writer) {
+            if !new.lapsed.is_empty() && writer.may_be_replay() {
                 new.lapsed = &[];
             }
             writer.write(rules, table, key, &stored, new)?;
         }
         Ok(())
     }
-}
-
-fn may_lack_default(writer: &Writer, layout: &Layout, old: &Tuple) -> Result<bool> {
-    let table = writer.state().tables.get(&layout.table).and_then(|it| it.description.as_ref());
-    let Some(table) = table.filter(|it| it.loses_old_defaults) else { return Ok(false) };
-    let identifies = |index| table.identity.key().is_none_or(|key| key.contains(&index));
-    let mut fields = table.columns.iter().zip(layout.fields(old)?.all).enumerate();
-    Ok(fields
-        .any(|(index, (column, field))| identifies(index) && column.is_backfilled && field == Field::Null))
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.

@@ -1,17 +1,17 @@
-//! Applies the stream's messages to the writer, in order.
+//! Applies the stream's events to the writer, in order.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_postgres_api::{Error, Message, ObjectId, Position, Publication};
+use bucketsync_row_index::TableId;
+use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, TableName};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
 use super::event::Action;
-use super::markers::MARKER_PREFIX;
-use super::relations::{Reading, Relations};
-use super::replay::{may_be_replay, stored_table};
+use super::readings::{Readings, stored_table};
 use super::row::RowWriter;
+use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::Delay;
 use crate::index::progress::{Progress, Transaction};
@@ -35,19 +35,19 @@ const LARGE_TRANSACTION: u64 = 10_000;
 const SLOW_LOG: Duration = Duration::from_secs(1);
 
 pub struct StreamReader {
+    pub tracker: Box<dyn SchemaTracker>,
     index: Arc<RowIndex>,
     rows: RowWriter,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
-    /// The transaction that the stream began last.
-    xid: u32,
+
     /// How many changes of the current transaction this stream has delivered, once it has begun one.
     changes_seen: Option<u64>,
     /// A hash of their tables.
     tables_seen: u64,
     /// Why the source cannot finish the current transaction, once it has said so.
-    unprintable: Option<String>,
-    relations: Relations,
+    undeliverable: Option<String>,
+    readings: Readings,
 }
 
 #[derive(PartialEq)]
@@ -60,24 +60,23 @@ enum Outcome {
 }
 
 impl StreamReader {
-    pub fn new(index: Arc<RowIndex>) -> Self {
-        let (rows, relations) = Default::default();
+    pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>) -> Self {
+        let (rows, readings) = Default::default();
         Self {
+            tracker,
             index,
             rows,
             unread: None,
-            xid: 0,
             changes_seen: None,
             tables_seen: 0,
-            unprintable: None,
-            relations,
+            undeliverable: None,
+            readings,
         }
     }
 
-    /// The tables have been reviewed against this description, under these rules. Nothing may be read before that.
-    pub fn note_review(&mut self, rules: &Arc<Rules>, publication: Arc<Publication>) {
+    /// The tables have been reviewed under these rules. Nothing may be read before that.
+    pub fn note_review(&mut self, rules: &Arc<Rules>) {
         self.rows.use_rules(rules.clone());
-        self.relations.note_review(rules.clone(), publication);
     }
 
     pub fn wants_changes(&self) -> bool {
@@ -86,10 +85,6 @@ impl StreamReader {
 
     pub fn offer(&mut self, changes: Changes) {
         assert!(self.unread.replace((changes, 0)).is_none(), "changes came before they were wanted");
-    }
-
-    pub fn has_declared(&self, relation: ObjectId) -> bool {
-        self.relations.is_declared(relation)
     }
 
     /// What the next checkpoint waits for, unless that is something other than the stream.
@@ -112,10 +107,10 @@ impl StreamReader {
         writer: &mut Writer,
         copies: &mut Copies,
         catalog: &mut CatalogWatch,
-        mut pass_marker: impl FnMut(&mut Writer, &[u8]) -> Result<bool>,
+        mut pass_marker: impl FnMut(&mut Writer, &mut Copies, &[u8]) -> Result<bool>,
         actions: &mut Vec<Action>,
     ) -> Result {
-        if copies.has_unfinished_step() || !writer.has_room() || self.unprintable.is_some() {
+        if copies.has_unfinished_step() || !writer.has_room() || self.undeliverable.is_some() {
             return Ok(());
         }
         if !writer.place_before_reading()? {
@@ -131,37 +126,35 @@ impl StreamReader {
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
                     _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
-                    &Message::Begin { xid, commit_lsn, .. } => {
-                        writer.note_waypoint(commit_lsn);
-                        let messages =
-                            std::iter::once(&*message).chain(rest.iter().map(|(message, _)| message));
-                        match copies.arrive_at(writer, commit_lsn.min(catalog.replicated()))?
+                    &Event::Begin(begun) => {
+                        writer.note_waypoint(begun.position);
+                        match copies.arrive_at(writer, begun.position.min(self.tracker.replicated()))?
                             && !copies.holds_stream()
-                            && catalog.admits(writer, xid, commit_lsn, Message::starts_with_barrier(messages))
+                            && self.tracker.admits(writer, begun, &mut rest.iter().map(|(event, _)| event))
                         {
-                            true => self.apply(writer, copies, message, actions)?,
+                            true => self.begin(writer, copies, begun)?,
                             false => Outcome::Later,
                         }
                     }
-                    &Message::Idle { position } => {
-                        if writer
-                            .progress
-                            .transaction
-                            .is_some_and(|unfinished| unfinished.commit_lsn < position)
-                        {
-                            return Err(transaction_lost());
+                    Event::Marker { content, time } => {
+                        if self.changes_seen.is_none() && writer.progress.transaction.is_none() {
+                            let marker = CommitId { position: writer.progress.position, id: 0, time: *time };
+                            writer.progress.last_commit = Some(marker);
+                            super::time::begin_transaction(writer, self.rows.rules(), *time);
                         }
-                        catalog.reach_idle(writer, position);
-                        Outcome::Applied
+                        if pass_marker(writer, copies, content)? { Outcome::Applied } else { Outcome::Later }
                     }
-                    Message::Marker { prefix, content, .. } if prefix == MARKER_PREFIX => {
-                        if pass_marker(writer, content)? { Outcome::Applied } else { Outcome::Later }
-                    }
-                    Message::Insert { .. }
-                    | Message::Update { .. }
-                    | Message::Delete { .. }
-                    | Message::Truncate { .. } => {
+                    Event::Insert { .. }
+                    | Event::Update { .. }
+                    | Event::Delete { .. }
+                    | Event::Truncate { .. } => {
                         self.apply_change(writer, copies, message, prepared, outputs, layouts)?
+                    }
+                    Event::SchemaChanged => {
+                        writer.is_reviewed = false;
+                        catalog.outdate();
+                        self.unread = Some((changes, next + 1));
+                        break;
                     }
                     _ => self.apply(writer, copies, message, actions)?,
                 };
@@ -177,85 +170,115 @@ impl StreamReader {
                     }
                 }
             }
-            actions.extend(self.relations.take_new_layouts().map(Action::UseLayouts));
+            actions.extend(self.readings.take_new_layouts().map(Action::UseLayouts));
         }
         if writer.place_before_reading()? && self.unread.is_none() {
-            copies.arrive_at(writer, writer.progress.position.min(catalog.replicated()))?;
+            copies.arrive_at(writer, writer.progress.position.min(self.tracker.replicated()))?;
         }
         Ok(())
     }
 
     /// The session goes on, and so do its copies.
     fn restart(&mut self, writer: &mut Writer) -> Action {
-        tracing::info!("the stream starts again, so that Postgres works out afresh how to send each table");
+        tracing::info!("the stream starts again, so that the source works out afresh how to send each table");
         writer.state_mut().schema.note_restarted();
         let Progress { position, last_commit, .. } = writer.progress;
-        self.relations.restart();
+        self.tracker.restart();
+        self.readings = Readings::default();
         Action::RestartStream { position, last: last_commit }
     }
 
-    /// For a message that changes no row.
+    fn begin(&mut self, writer: &mut Writer, copies: &mut Copies, begun: CommitId) -> Result<Outcome> {
+        let progress = &mut writer.progress;
+        let fresh = Transaction { position: begun.position, changes_done: 0, tables_done: Some(0) };
+        if !self.tracker.repeats_exactly()
+            && progress.transaction.replace(fresh).is_some()
+            && progress.last_commit != Some(begun)
+        {
+            return Err(transaction_lost());
+        }
+        if progress.transaction.get_or_insert(fresh).position != begun.position {
+            return Err(transaction_lost());
+        }
+        (progress.last_commit, self.changes_seen, self.tables_seen) = (Some(begun), Some(0), 0);
+        self.readings.begin_transaction();
+        copies.begin_transaction(begun);
+        super::time::begin_transaction(writer, self.rows.rules(), begun.time);
+        Ok(Outcome::Applied)
+    }
+
+    /// For an event that writes no row.
     fn apply(
         &mut self,
         writer: &mut Writer,
         copies: &mut Copies,
-        message: &Message,
+        event: &Event,
         actions: &mut Vec<Action>,
     ) -> Result<Outcome> {
-        let progress = &mut writer.progress;
-        match message {
-            &Message::Begin { xid, commit_lsn, committed_at } => {
-                let fresh = Transaction { commit_lsn, changes_done: 0, tables_done: Some(0) };
-                if progress.transaction.get_or_insert(fresh).commit_lsn != commit_lsn {
-                    return Err(transaction_lost());
-                }
-                (progress.last_commit, self.xid, self.changes_seen) = (message.commit_id(), xid, Some(0));
-                self.tables_seen = 0;
-                self.relations.begin(xid);
-                copies.begin_transaction(xid);
-                super::time::begin_transaction(writer, self.rows.rules(), committed_at);
-            }
-            &Message::Commit { commit_lsn, end_lsn } => {
-                let done = progress.transaction.map(|transaction| transaction.changes_done);
-                if self.changes_seen.take() != done
-                    || progress.transaction.is_some_and(|it| self.differs_from(it))
-                {
-                    return Err(transaction_lost());
-                }
-                (progress.transaction, progress.position) = (None, end_lsn);
-                writer.counters.transactions += u64::from(done > Some(0));
-                if writer.state().schema.restart_stream_at().is_some_and(|at| at <= commit_lsn) {
+        let (tracker, progress) = (&mut *self.tracker, &mut writer.progress);
+        match event {
+            Event::Commit { end, cursor } => {
+                let (logged, seen) = (progress.transaction, self.changes_seen.take());
+                let is_whole = |it: &Transaction| seen == Some(it.changes_done) && !self.differs_from(*it);
+                let Transaction { position, changes_done, .. } =
+                    logged.filter(is_whole).ok_or_else(transaction_lost)?;
+                (progress.transaction, progress.position) = (None, *end);
+                writer.cursor.clone_from(cursor);
+                writer.counters.transactions += u64::from(changes_done > 0);
+                if writer.state().schema.restart_stream_at().is_some_and(|at| at <= position) {
                     return Ok(Outcome::Restart);
                 }
             }
-            Message::Unprintable { reason } => {
-                let Transaction { commit_lsn, changes_done, .. } =
-                    progress.transaction.ok_or_else(|| Error::protocol(reason))?;
-                actions.push(Action::FindChangedTables {
-                    commit: commit_lsn,
-                    xid: self.xid,
-                    delivered: changes_done,
-                });
-                self.unprintable = Some(reason.clone());
-                return Ok(Outcome::Later);
+            Event::Idle { position, cursor } => match progress.transaction {
+                Some(unfinished) if unfinished.position < *position => return Err(transaction_lost()),
+                _ => tracker.reach_idle(writer, *position, cursor.clone()),
+            },
+            Event::Refetch { .. } | Event::Recopy { .. } if self.changes_seen.is_none() => {
+                return Err(outside_transaction());
             }
-            Message::Relation(relation) => self.relations.declare(writer, copies, relation),
-            _ => {}
+            Event::Refetch { table, key } => match self.readings.get(tracker, writer, *table)? {
+                Reading::Ignore | Reading::Parked(_) => {}
+                Reading::Mismatch(id) => tracker.note_mismatch(writer, copies, id, *table),
+                Reading::Follow(layout) => copies.refetch(writer, &layout, key)?,
+            },
+            Event::Recopy { tables, reason } => {
+                for id in self.named_tables(writer, tables.as_deref())? {
+                    copies.lose_track(writer, id, reason);
+                }
+            }
+            _ => {
+                if let Some(reason) = self.readings.declare(tracker, writer, copies, event) {
+                    let begun = writer.progress.transaction.zip(writer.progress.last_commit);
+                    let (logged, transaction) = begun.ok_or_else(|| Error::protocol(&reason))?;
+                    actions.push(Action::FindChangedTables { transaction, delivered: logged.changes_done });
+                    self.undeliverable = Some(reason);
+                    return Ok(Outcome::Later);
+                }
+            }
         }
         Ok(Outcome::Applied)
+    }
+
+    fn named_tables(&self, writer: &mut Writer, names: Option<&[TableName]>) -> Result<Vec<TableId>> {
+        match names {
+            Some(names) => {
+                names.iter().filter_map(|name| self.tracker.find(writer, name).transpose()).collect()
+            }
+            None => Ok(writer.state().tables.keys().copied().collect()),
+        }
     }
 
     fn apply_change(
         &mut self,
         writer: &mut Writer,
         copies: &mut Copies,
-        message: &Message,
+        message: &Event,
         prepared: &mut Option<PreparedChange>,
         outputs: &Outputs,
         layouts: &Layouts,
     ) -> Result<Outcome> {
         let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress.transaction) else {
-            return Err(Error::protocol("a change is outside any transaction").into());
+            return Err(outside_transaction());
         };
         let tables_seen = hash_tables(self.tables_seen, message);
         // An earlier session or leader may have got further into this transaction.
@@ -264,33 +287,33 @@ impl StreamReader {
                 return Err(transaction_lost());
             }
             // A lost log may have placed those rows before this change, and so superseded more than we will.
-            if may_be_replay(writer) && writer.has_changed_links() {
+            if writer.may_be_replay() && writer.has_changed_links() {
                 assume_loss(writer);
             }
-            if let Message::Truncate { tables } = message {
+            if let Event::Truncate { tables } = message {
                 if self.truncate(writer, copies, tables)? == Outcome::Later {
                     return Ok(Outcome::Later);
                 }
             } else if let Some(row) = RowMessage::of(message) {
-                match self.relations.reading(writer, row.table)? {
-                    Reading::Ignore => {}
-                    Reading::Parked(id) => self.relations.pass_over(writer, id, row)?,
+                let tracker = &mut *self.tracker;
+                let passed_over = match self.readings.get(tracker, writer, row.table)? {
+                    Reading::Ignore => None,
+                    Reading::Parked(id) => Some(id),
                     Reading::Mismatch(id) => {
-                        self.relations.note_mismatch(writer, copies, id, row.table);
-                        self.relations.pass_over(writer, id, row)?;
+                        tracker.note_mismatch(writer, copies, id, row.table);
+                        Some(id)
                     }
                     Reading::Follow(layout) => {
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
-                        self.rows.apply(
-                            writer,
-                            copies,
-                            &layout,
-                            row,
-                            transaction.commit_lsn,
-                            prepared.zip(Some(outputs)),
-                        )?;
+                        if tracker.check_change(writer, copies, &layout, row)? {
+                            self.rows.apply(writer, copies, &layout, row, prepared.zip(Some(outputs)))?;
+                        }
+                        None
                     }
+                };
+                if let Some(id) = passed_over.filter(|_| writer.may_be_replay()) {
+                    tracker.supersede(writer, id, row)?;
                 }
             }
             writer.progress.transaction =
@@ -310,12 +333,12 @@ impl StreamReader {
     fn truncate(&mut self, writer: &mut Writer, copies: &mut Copies, tables: &[ObjectId]) -> Result<Outcome> {
         let mut emptied = Vec::new();
         for &oid in tables {
-            match self.relations.reading(writer, oid)? {
+            match self.readings.get(&mut *self.tracker, writer, oid)? {
                 Reading::Ignore => {}
-                Reading::Parked(id) => emptied.extend(may_be_replay(writer).then_some(id)),
+                Reading::Parked(id) => emptied.extend(writer.may_be_replay().then_some(id)),
                 Reading::Mismatch(id) => {
-                    self.relations.note_mismatch(writer, copies, id, oid);
-                    emptied.extend(may_be_replay(writer).then_some(id));
+                    self.tracker.note_mismatch(writer, copies, id, oid);
+                    emptied.extend(writer.may_be_replay().then_some(id));
                 }
                 Reading::Follow(layout) => emptied.push(layout.table),
             }
@@ -350,19 +373,19 @@ impl StreamReader {
         copies: &mut Copies,
         changed: Option<Vec<ObjectId>>,
     ) -> Stop {
-        let (Some(reason), Some(transaction)) = (&self.unprintable, writer.progress.transaction) else {
+        let (Some(reason), Some(transaction)) = (&self.undeliverable, writer.progress.transaction) else {
             unreachable!("only a transaction that cannot be printed is skipped")
         };
         let is_changed = |table: &SyncedTable| {
             changed
                 .as_ref()
                 .zip(table.description.as_ref())
-                .is_none_or(|(changed, it)| changed.contains(&it.oid))
+                .is_none_or(|(changed, it)| changed.contains(&it.id))
         };
         let tables: Vec<_> =
             writer.state().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
         // The source may have been able to print it for a leader whose entries are lost.
-        if may_be_replay(writer) && !tables.is_empty() {
+        if writer.may_be_replay() && !tables.is_empty() {
             assume_loss(writer);
         }
         for id in tables {
@@ -374,17 +397,21 @@ impl StreamReader {
         }
         let progress = &mut writer.progress;
         (progress.transaction, progress.last_commit, progress.position) =
-            (None, None, Position(transaction.commit_lsn.0 + 1));
+            (None, None, Position(transaction.position.0 + 1));
         Error::Transient(format!("the stream failed at a value that cannot be printed: {reason}")).into()
     }
 }
 
-fn hash_tables(hash: u64, change: &Message) -> u64 {
+fn hash_tables(hash: u64, change: &Event) -> u64 {
     let add = |hash, table: &ObjectId| xxh3_64_with_seed(&table.to_le_bytes(), hash);
     match change {
-        Message::Truncate { tables } => tables.iter().fold(hash, add),
+        Event::Truncate { tables } => tables.iter().fold(hash, add),
         _ => RowMessage::of(change).map_or(hash, |row| add(hash, &row.table)),
     }
+}
+
+fn outside_transaction() -> Stop {
+    Error::protocol("a change is outside any transaction").into()
 }
 
 fn transaction_lost() -> Stop {

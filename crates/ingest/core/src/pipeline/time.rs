@@ -76,7 +76,7 @@ fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
         if rules.readers(table.names()).any(|reader| timed.contains(&reader.id)) {
             table.require(
                 rules.urgency_of_fault(table),
-                "the clocks of Postgres and the leader have gone back",
+                "the clocks of the source and the leader have gone back",
             );
         }
     }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
+use bucketsync_source_api::{CommitId, Position};
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
-use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
+use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{ReconciliationId, Start, TableStep};
 use super::touched::Write;
 use super::trace::Trace;
@@ -59,7 +59,7 @@ pub struct Copies {
     pub(super) catalog_checked: u64,
     pub(super) verifications: VecDeque<Verification>,
     /// The transaction that the stream began last.
-    pub(super) xid: u32,
+    pub(super) transaction: Option<CommitId>,
     /// What is left of a step for which the log had no room.
     pub(super) unfinished: Option<(ReconciliationId, TableId, TableStep)>,
     pub(super) wants_marker: bool,
@@ -120,12 +120,8 @@ impl Copies {
         self.trace.note_marked(id);
     }
 
-    pub fn begin_transaction(&mut self, xid: u32) {
-        self.xid = xid;
-    }
-
-    pub fn xid(&self) -> u32 {
-        self.xid
+    pub fn begin_transaction(&mut self, transaction: CommitId) {
+        self.transaction = Some(transaction);
     }
 
     pub fn has_unfinished_step(&self) -> bool {
@@ -135,6 +131,26 @@ impl Copies {
     /// Whether a marker is needed, to take even an idle stream past a snapshot.
     pub fn take_marker_request(&mut self) -> bool {
         std::mem::take(&mut self.wants_marker)
+    }
+
+    /// A marker with this number will be sent. It bounds each snapshot whose end is unknown.
+    pub fn note_marker_requested(&mut self, number: u64) {
+        for reconciliation in self.reconciliations.values_mut() {
+            if let Stage::Approaching { end: end @ End::Unknown, .. } = &mut reconciliation.stage {
+                *end = End::Marker(number);
+            }
+        }
+    }
+
+    /// The stream has brought this term's marker with this number.
+    pub fn note_marker_passed(&mut self, number: u64) {
+        for reconciliation in self.reconciliations.values_mut() {
+            if let Stage::Approaching { end, .. } = &mut reconciliation.stage
+                && matches!(*end, End::Marker(first) if first <= number)
+            {
+                *end = End::At(Position(0));
+            }
+        }
     }
 
     /// When there is next something to do, if nothing else happens.
@@ -167,7 +183,7 @@ impl Copies {
         for reconciliation in
             self.reconciliations.values_mut().filter(|reconciliation| !reconciliation.is_refetch())
         {
-            let is_in_snapshot = reconciliation.holds(self.xid);
+            let is_in_snapshot = reconciliation.holds(self.transaction);
             if let Some(table) =
                 reconciliation.tables.get(&key.table()).filter(|table| table.read_before.is_none())
             {
@@ -257,7 +273,7 @@ impl Copies {
             tracing::warn!(failure, "a copy has failed, and will be tried again");
         }
         // A lock is likely to go soon, and trying costs little.
-        let is_locked = matches!(stop, Stop::Source(bucketsync_postgres_api::Error::Busy(_)));
+        let is_locked = matches!(stop, Stop::Source(bucketsync_source_api::Error::Busy(_)));
         let pause = LAST_PAUSE.min(FIRST_PAUSE * 2u32.pow(failures.min(if is_locked { 3 } else { 16 })));
         self.backoffs.insert(
             id,

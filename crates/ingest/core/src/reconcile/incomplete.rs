@@ -1,13 +1,13 @@
-//! Rows that lack a large value, because Postgres left it out of an update and we had not kept it, or cannot trust
-//! what we kept.
+//! Rows that lack a large value, because the source left it out of an update and we had not kept it, or cannot trust
+//! what we kept. And rows that the source has changed without saying how.
 //!
 //! Such a row is followed through the stream until it has been fetched by key. What the stream has written to it since
 //! that snapshot is then laid over it, so a row that never stops changing is still completed by one fetch.
 
 use std::collections::BTreeMap;
 
-use bucketsync_postgres_api::{Field, Tuple};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::{Field, Tuple};
 use foldhash::HashMap;
 
 use crate::table::CopyReason;
@@ -20,6 +20,8 @@ pub struct IncompleteRow {
     /// At `Repair` its record is left as it was, and the table's readers are held.
     pub urgency: CopyReason,
     pub since: SinceSnapshot,
+    /// Whether the source may have deleted it with nothing streamed.
+    pub may_be_gone: bool,
 }
 
 /// How a row stands to the snapshot of the reconciliation that is fetching its table's incomplete rows.
@@ -62,6 +64,7 @@ pub struct Origin<'a> {
     pub key_now: Key,
     pub key: Key,
     pub identity: &'a [String],
+    pub may_be_gone: bool,
 }
 
 #[derive(Default)]
@@ -107,9 +110,11 @@ impl Incomplete {
 
     pub fn origins(&self, table: TableId) -> impl Iterator<Item = Origin<'_>> {
         self.0.get(&table).into_iter().flatten().filter_map(|(&key_now, row)| match &row.since {
-            SinceSnapshot::Unchanged => Some(Origin { key_now, key: key_now, identity: &row.identity }),
+            SinceSnapshot::Unchanged => {
+                Some(Origin { key_now, key: key_now, identity: &row.identity, may_be_gone: row.may_be_gone })
+            }
             SinceSnapshot::Changed { origin: (key, identity), .. } => {
-                Some(Origin { key_now, key: *key, identity })
+                Some(Origin { key_now, key: *key, identity, may_be_gone: row.may_be_gone })
             }
             SinceSnapshot::TooNew => None,
         })

@@ -1,13 +1,13 @@
 //! Compares tables with a snapshot of the source, while the stream goes on.
 //!
-//! A *reconciliation* takes an ordinary snapshot, whose list of running transactions says which streamed commits it holds.
+//! A *reconciliation* takes an ordinary snapshot, which says which streamed commits it holds.
 //! Once the stream has passed all of those, each table is read, and each row is compared with its record. Records
 //! whose rows were not seen are removed last.
 //!
 //! The stream notes the rows that are written by commits which the snapshot does not hold, and the copy leaves those
 //! alone. So when a table is done it is right as of the stream's position, wherever that is by then.
 //!
-//! The one thing that the stream may lack is a large value that an update left out. Such a row is *incomplete* until
+//! The stream may lack a large value that an update left out, or know only that a row has changed. Such a row is *incomplete* until
 //! a small reconciliation of its own has fetched it by key.
 //!
 //! Reconciliations live only in memory. What lasts is each table's [`PendingCopy`](crate::table::PendingCopy), which is cleared when the
@@ -37,8 +37,9 @@ mod touched;
 mod trace;
 mod verify;
 
-pub use self::presumed_key::{ask_for_presumed_key, choose_presumed_keys};
-pub use self::schedule::watch_transient_objects;
 pub use copies::Copies;
 pub use step::{Job, Keys, Readable, ReconciliationId, Start, Step, TableStep};
 pub use touched::Write;
+
+pub use self::presumed_key::ask_for_presumed_key;
+pub use self::schedule::watch_transient_objects;

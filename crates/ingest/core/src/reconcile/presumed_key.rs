@@ -1,11 +1,11 @@
-//! Checks that no two rows share a [presumed key](bucketsync_postgres_api::Table::is_key_presumed), since Postgres does not.
+//! Checks that no two rows share a [presumed key](bucketsync_source_api::Table::is_key_presumed), since the source does not.
 //!
 //! Every row of such a table has a record, even if it is in no bucket. So a change that gives a row a key which is taken
 //! shows at once, and holds the table's readers for a copy. While a copy is reading, the records are not all there, and its
 //! snapshot says which keys were taken. If a snapshot has a key twice, the table is treated as having none from then on.
 
-use bucketsync_postgres_api::{Error, Publication, ReplicaIdentity};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::Error;
 
 use super::Copies;
 use super::reconciliation::ReconciliationTable;
@@ -18,28 +18,6 @@ use crate::table::PresumedKey;
 use crate::writer::Writer;
 
 const REPEATED: &str = "two of its rows may have the same key, which only its partitions have";
-
-/// Takes the presumed keys that are not to be used out of a new description.
-pub fn choose_presumed_keys(writer: &mut Writer, publication: &mut Publication) {
-    for table in publication.tables.iter_mut().filter(|table| table.is_partitioned()) {
-        let Some((&id, tracked)) = writer.state().tables.iter().find(|(_, it)| it.name == table.name) else {
-            continue;
-        };
-        let then = tracked.description.as_ref().filter(|then| then.oid == table.oid);
-        let choice = match (then, tracked.presumed_key) {
-            _ if !table.is_key_presumed => None,
-            (None, _) => None,
-            (Some(then), None) if then.identity == ReplicaIdentity::None => Some(PresumedKey::Unneeded),
-            (_, choice) => choice,
-        };
-        if choice != tracked.presumed_key {
-            writer.state_mut().tables.edit(id).presumed_key = choice;
-        }
-        if let Some(PresumedKey::Unneeded | PresumedKey::Repeated) = choice {
-            (table.identity, table.is_key_presumed) = (ReplicaIdentity::None, false);
-        }
-    }
-}
 
 /// A change has not said which row it meant. If the table has a key to presume, it is described again with that.
 pub fn ask_for_presumed_key(writer: &mut Writer, id: TableId) {
@@ -59,11 +37,11 @@ impl Copies {
         {
             self.lose_track(writer, id, REPEATED);
         }
-        let xid = self.xid;
+        let transaction = self.transaction;
         let mut copies = self.reconciliations.values_mut().filter(|it| !it.is_refetch());
         let is_counting = |table: &ReconciliationTable| table.is_counted && table.read_before.is_none();
         let Some(copy) = copies.find(|it| it.tables.get(&id).is_some_and(is_counting)) else { return Ok(()) };
-        if !copy.holds(xid) {
+        if !copy.holds(transaction) {
             return created.map_or(Ok(()), |key| copy.touched.note_created(key));
         }
         // Of the commits that wrote one row, a snapshot holds a prefix.

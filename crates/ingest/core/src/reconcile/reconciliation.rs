@@ -1,10 +1,11 @@
 //! One snapshot, and the tables that are compared with it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::{Position, TableName, Tuple, Visibility};
 use bucketsync_row_index::TableId;
+use bucketsync_source_api::{CommitId, Contents, Position, TableName, Tuple};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -29,13 +30,23 @@ pub enum Stage {
     /// The stream waits for one round trip, since it must know which commits the snapshot holds.
     Snapshotting {
         until: Instant,
-        /// Transactions that had been applied before Postgres made them visible. The snapshot must hold them too.
+        /// Transactions that had been applied before the source made them visible. The snapshot must hold them too.
         unseen: Vec<u32>,
     },
-    /// Commits that the snapshot holds are still to come, all of them below `end`.
-    Approaching { visibility: Visibility, end: Position, arrival: oneshot::Sender<Vec<Job>> },
+    /// Commits that the snapshot holds are still to come, all of them before `end`.
+    Approaching { contents: Arc<dyn Contents>, end: End, arrival: oneshot::Sender<Vec<Job>> },
     /// Every further commit is newer than the snapshot.
     Reading,
+}
+
+/// Where the stream has passed every transaction that a snapshot holds.
+#[derive(Clone, Copy)]
+pub enum End {
+    At(Position),
+    /// Until a marker has been asked for.
+    Unknown,
+    /// At the marker with this number, or any later one.
+    Marker(u64),
 }
 
 pub struct Reconciliation {
@@ -82,11 +93,13 @@ impl Drop for ReconciliationTable {
 }
 
 impl Reconciliation {
-    /// Whether the snapshot holds a transaction that the stream is applying.
-    pub fn holds(&self, xid: u32) -> bool {
+    /// Whether the snapshot is sure to hold a transaction that the stream is applying.
+    pub fn holds(&self, transaction: Option<CommitId>) -> bool {
         match &self.stage {
             Stage::Connecting | Stage::Snapshotting { .. } => true,
-            Stage::Approaching { visibility, .. } => visibility.sees(xid),
+            Stage::Approaching { contents, .. } => {
+                transaction.is_some_and(|it| contents.surely_contains(&it))
+            }
             Stage::Reading => false,
         }
     }

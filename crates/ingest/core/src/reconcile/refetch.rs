@@ -1,9 +1,10 @@
-//! Fills in the large values that Postgres leaves out of updates: from those that were kept, or else from the source.
+//! Fills in the large values that the source leaves out of updates: from those that were kept, or else by key. A row
+//! that it has changed without saying how is fetched likewise.
 
 use std::time::Duration;
 
-use bucketsync_postgres_api::{Field, RowScope, Tuple};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::{Field, RowIdentity, RowScope, Tuple};
 use foldhash::HashMap;
 use itertools::Itertools;
 
@@ -28,7 +29,8 @@ const MAX_FETCHED_BYTES: usize = 64 << 20;
 /// After this many fetches that released nobody, the stream waits for the next, for up to `PAUSE`.
 const OUTRUN_FETCHES: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(250);
-const REASON: &str = "Postgres left a large value out of an update, and it was not among those kept";
+const UNSTREAMED: &str = "some of its rows changed in a way that the source does not stream";
+const LEFT_OUT: &str = "Postgres left a large value out of an update, and it was not among those kept";
 
 impl Copies {
     /// Fills the holes of a row that goes from key `earlier` to `key`, from its `kept` values. Returns whether the row
@@ -49,7 +51,7 @@ impl Copies {
             return Ok(true);
         };
         let is_after_refetch =
-            self.refetch_of(id).is_some_and(|reconciliation| !reconciliation.holds(self.xid));
+            self.refetch_of(id).is_some_and(|reconciliation| !reconciliation.holds(self.transaction));
         if let Some(row) = known.as_mut().filter(|_| is_after_refetch) {
             row.note_change(earlier, layout.given(fields));
         }
@@ -73,7 +75,7 @@ impl Copies {
         }
 
         let Some(table) = writer.state().tables.get(&id) else { return Ok(true) };
-        let copy = self.copy_of(id).filter(|(reconciliation, _)| !reconciliation.holds(self.xid));
+        let copy = self.copy_of(id).filter(|(reconciliation, _)| !reconciliation.holds(self.transaction));
         // The copy will leave this row to the stream, whose kept values it had not checked.
         if let Some((reconciliation, copied)) = copy
             && copied.read_before.is_none()
@@ -96,15 +98,52 @@ impl Copies {
         if !is_left_to_copy {
             let fresh = if is_after_refetch { SinceSnapshot::TooNew } else { SinceSnapshot::Unchanged };
             let left_out = holes.iter().map(|&hole| layout.columns[hole].name.clone()).collect();
-            let row =
-                IncompleteRow { identity, left_out, urgency, since: known.map_or(fresh, |row| row.since) };
-            let recorded = table.incomplete.as_ref().map(|need| need.urgency);
-            self.record_incomplete(writer, id, recorded.max(Some(urgency)));
-            if self.incomplete.insert(key, row) > MAX_INCOMPLETE_ROWS {
-                self.give_up_on_rows(writer, id);
-            }
+            let since = known.map_or(fresh, |row| row.since);
+            self.add_incomplete(
+                writer,
+                key,
+                IncompleteRow { identity, left_out, urgency, since, may_be_gone: false },
+            );
         }
         Ok(!is_in_doubt)
+    }
+
+    /// The stream's transaction may have changed or deleted the row that has the key of this tuple.
+    pub fn refetch(&mut self, writer: &mut Writer, layout: &Layout, tuple: &Tuple) -> Result {
+        let (id, fields) = (layout.table, layout.fields(tuple)?);
+        let identity: Option<_> =
+            layout.identity(&fields).into_iter().map(|it| it.map(str::to_owned)).collect();
+        let Some(identity) = identity.filter(|_| layout.has_unique_key()) else {
+            self.lose_track(writer, id, UNSTREAMED);
+            return Ok(());
+        };
+        let Some(table) = writer.state().tables.get(&id) else { return Ok(()) };
+        let (key, urgency) = (layout.key(&fields), self.rules.urgency_of_fault(table));
+        let is_left_to_copy =
+            self.copy_of(id).is_none() && table.needs_whole_copy() && table.need_urgency() >= Some(urgency);
+        if is_left_to_copy && !self.incomplete.contains(key) {
+            return Ok(());
+        }
+        self.touch(key, Write::Put);
+        let since = match self.refetch_of(id).is_some_and(|it| !it.holds(self.transaction)) {
+            true => SinceSnapshot::TooNew,
+            false => SinceSnapshot::Unchanged,
+        };
+        self.add_incomplete(
+            writer,
+            key,
+            IncompleteRow { identity, left_out: Vec::new(), urgency, since, may_be_gone: true },
+        );
+        Ok(())
+    }
+
+    fn add_incomplete(&mut self, writer: &mut Writer, key: Key, row: IncompleteRow) {
+        let id = key.table();
+        let recorded = writer.state().tables[&id].incomplete.as_ref().map(|need| need.urgency);
+        self.record_incomplete(writer, id, recorded.max(Some(row.urgency)));
+        if self.incomplete.insert(key, row) > MAX_INCOMPLETE_ROWS {
+            self.give_up_on_rows(writer, id);
+        }
     }
 
     pub(super) fn record_incomplete(
@@ -113,8 +152,12 @@ impl Copies {
         id: TableId,
         urgency: Option<CopyReason>,
     ) {
-        let need = urgency.map(|urgency| PendingCopy { urgency, reason: REASON.into(), heaps: None });
-        if writer.state().tables.get(&id).is_some_and(|table| table.incomplete != need) {
+        let Some(table) = writer.state().tables.get(&id) else { return };
+        let has_whole_rows =
+            table.description.as_ref().is_some_and(|it| matches!(it.identity, RowIdentity::Full { .. }));
+        let reason = if has_whole_rows { UNSTREAMED } else { LEFT_OUT };
+        let need = urgency.map(|urgency| PendingCopy { urgency, reason: reason.into(), heaps: None });
+        if table.incomplete != need {
             writer.state_mut().tables.edit(id).incomplete = need;
         }
     }
@@ -197,7 +240,9 @@ impl Copies {
         table: TableId,
     ) -> Result {
         self.write_fetched(writer, id, table)?;
-        if !self.reconciliation_table(id, table).fetched.is_empty() {
+        if !self.reconciliation_table(id, table).fetched.is_empty()
+            || !self.remove_gone_rows(writer, table)?
+        {
             return Ok(());
         }
         if self.incomplete.origins(table).next().is_some() {
@@ -246,14 +291,35 @@ impl Copies {
         Ok(())
     }
 
-    fn write_whole(&mut self, writer: &mut Writer, layout: &Layout, key: Key, fields: &Fields) -> Result {
-        // It is as new as the stream, which is past the snapshot of any copy that is reading.
+    /// Of the rows that did not come. Returns false if the log has no room for all of them yet.
+    fn remove_gone_rows(&mut self, writer: &mut Writer, table: TableId) -> Result<bool> {
+        let gone =
+            self.incomplete.origins(table).filter(|it| it.may_be_gone).map(|it| it.key_now).collect_vec();
+        let name = writer.state().tables[&table].name.name.clone();
+        let rest = paced(writer, gone, |writer, key| {
+            self.incomplete.take(key);
+            self.touch_fetched(key);
+            let bytes = writer.get(key)?;
+            if writer.remove(&self.rules, &name, key, &RowRecord::decode(&bytes)?)? {
+                self.record_incomplete(writer, table, Some(CopyReason::Repair));
+            }
+            Ok(())
+        })?;
+        Ok(rest.is_empty())
+    }
+
+    /// The row is as new as the stream, which is past the snapshot of any copy that is reading.
+    fn touch_fetched(&mut self, key: Key) {
         if self
-            .copy_of(layout.table)
+            .copy_of(key.table())
             .is_some_and(|(reconciliation, _)| matches!(reconciliation.stage, Stage::Reading))
         {
             self.touch(key, Write::Put);
         }
+    }
+
+    fn write_whole(&mut self, writer: &mut Writer, layout: &Layout, key: Key, fields: &Fields) -> Result {
+        self.touch_fetched(key);
         let mut outputs = Outputs::default();
         let evaluated = layout.evaluate(key, fields, &mut self.scratch, &mut outputs);
         let bytes = writer.get(key)?;

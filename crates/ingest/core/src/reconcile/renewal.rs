@@ -6,8 +6,8 @@
 //! That will not do for counting identical rows, for the totals of a verification or for incomplete rows. Those start
 //! again, and then keep their snapshot however long another session waits for it.
 
-use bucketsync_postgres_api::{Error, Position, WhenAwaited};
 use bucketsync_row_index::TableId;
+use bucketsync_source_api::{Error, Position, WhenAwaited};
 use itertools::Itertools;
 use tokio::sync::oneshot;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_postgres_api::{Error, RowScope};
 use bucketsync_row_index::TableId;
+use bucketsync_source_api::{Error, RowScope};
 use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 
@@ -100,7 +100,7 @@ impl Copies {
             return self.fail_reconciliation(
                 writer,
                 id,
-                &Error::Busy("Postgres was slow to take a snapshot".into()).into(),
+                &Error::Busy("the source was slow to take a snapshot".into()).into(),
             );
         }
         if let Some(verification) = reconciliation.verification() {
@@ -191,7 +191,7 @@ impl Copies {
                     .as_ref()
                     .filter(|_| !description.is_key_presumed)
                     .map_or(RowScope::Whole, PendingCopy::extent),
-                description: Arc::new(description),
+                description: Arc::new(description.0),
             });
             ReconciliationTable {
                 name: table.name.clone(),
@@ -312,9 +312,9 @@ impl Copies {
     /// The transaction that is being applied has changed this table in a way that touching rows cannot express. That
     /// is harmless to a snapshot that holds it. Record the table's need first.
     pub fn outdate_snapshot_of(&mut self, writer: &mut Writer, table: TableId) {
-        let xid = self.xid;
+        let transaction = self.transaction;
         self.withdraw_where(writer, table, |reconciliation| {
-            reconciliation.is_refetch() || !reconciliation.holds(xid)
+            reconciliation.is_refetch() || !reconciliation.holds(transaction)
         });
     }
 
@@ -324,7 +324,7 @@ impl Copies {
             require(writer, id, self.rules.urgency_of_fault(table), reason);
         }
         // If every write does this, copies that follow each other would only load the source.
-        if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.xid)) {
+        if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.transaction)) {
             let urgency = writer.state().tables.get(&id).and_then(SyncedTable::urgency);
             self.back_off(writer.now.instant, id, urgency, &Error::Transient(reason.into()).into());
         }
@@ -349,8 +349,7 @@ impl Copies {
     }
 }
 
-/// Records that a table has to be copied whole. A call that changes nothing puts nothing in the log.
-/// The next description then covers them, and the table is copied for that difference.
+/// A row may name a transient object. The next description then covers those, and the table is copied for that difference.
 pub fn watch_transient_objects(writer: &mut Writer, id: TableId) {
     if writer.state().tables.get(&id).is_some_and(|it| !it.evolution.names_transient_objects) {
         writer.state_mut().tables.edit(id).evolution.names_transient_objects = true;
@@ -358,6 +357,7 @@ pub fn watch_transient_objects(writer: &mut Writer, id: TableId) {
     }
 }
 
+/// Records that a table has to be copied whole. A call that changes nothing puts nothing in the log.
 pub(super) fn require(writer: &mut Writer, id: TableId, urgency: CopyReason, reason: &str) {
     let is_news = |table: &SyncedTable| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
     if writer.state().tables.get(&id).is_some_and(is_news) {

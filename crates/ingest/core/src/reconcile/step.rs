@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Position, RowScope, Table, Tuple, Visibility, WhenAwaited};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::{Contents, Position, RowScope, Table, Tuple, WhenAwaited};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -26,10 +26,10 @@ pub struct Start {
 pub enum Step {
     /// The reader is ready to take its snapshot. Answer once the stream waits.
     Connected(oneshot::Sender<()>),
-    /// The snapshot is taken. Answer once the row index holds every commit below `end`.
+    /// The snapshot is taken. Answer once the row index holds every commit in it.
     Snapshot {
-        visibility: Visibility,
-        end: Position,
+        contents: Arc<dyn Contents>,
+        end: Option<Position>,
         arrival: oneshot::Sender<Vec<Job>>,
     },
     Estimated {

@@ -1,13 +1,13 @@
 //! Applies what reconciliations have read to the writer, between the stream's changes.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use bucketsync_postgres_api::{Error, Position, RowScope};
 use bucketsync_row_index::{Key, TableId};
+use bucketsync_source_api::{CommitId, Error, Position, RowScope};
 use itertools::Itertools;
 
 use super::Copies;
-use super::reconciliation::{Purpose, Reconciliation, ReconciliationTable, Stage};
+use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Notes;
@@ -34,13 +34,15 @@ impl Copies {
                     Stage::Snapshotting { until, unseen: writer.state().schema.unseen().to_vec() };
                 _ = go.send(());
             }
-            Step::Snapshot { visibility, end, arrival } => {
+            Step::Snapshot { contents, end, arrival } => {
                 self.slow_snapshots = 0;
                 let Stage::Snapshotting { unseen, .. } = &reconciliation.stage else {
                     unreachable!("steps come in order")
                 };
-                if unseen.iter().all(|&xid| visibility.sees(xid)) {
-                    reconciliation.stage = Stage::Approaching { visibility, end, arrival };
+                let by_id = |&id| CommitId { position: Position(0), id, time: SystemTime::UNIX_EPOCH };
+                if unseen.iter().map(by_id).all(|it| contents.surely_contains(&it)) {
+                    reconciliation.stage =
+                        Stage::Approaching { contents, end: end.map_or(End::Unknown, End::At), arrival };
                     self.wants_marker = true;
                 } else {
                     self.fail_reconciliation(
@@ -131,7 +133,7 @@ impl Copies {
     /// whether the stream may go on, which it may not until the row index holds all that a reconciliation's snapshot does.
     pub fn arrive_at(&mut self, writer: &mut Writer, position: Position) -> Result<bool> {
         self.pass_renewals(position);
-        let is_there = |reconciliation: &Reconciliation| matches!(reconciliation.stage, Stage::Approaching { end, .. } if end <= position);
+        let is_there = |reconciliation: &Reconciliation| matches!(reconciliation.stage, Stage::Approaching { end: End::At(end), .. } if end <= position);
         while writer.progress.transaction.is_none()
             && let Some((&id, reconciliation)) =
                 self.reconciliations.iter().find(|(_, reconciliation)| is_there(reconciliation))
@@ -422,7 +424,7 @@ impl Copies {
         let urgency = tracked.need_urgency();
         tracked.copied(&match extent {
             RowScope::Parts(heaps) => heaps.into_iter().collect(),
-            _ => description.heaps.iter().map(|heap| heap.oid).collect(),
+            _ => description.parts.iter().copied().collect(),
         });
         // The rows that the copy left to the stream are part of it.
         if let Some(urgency) = urgency {

@@ -2,8 +2,8 @@
 //!
 //! They overflow to scratch files, so the stream never waits for a copy, however long that takes.
 
-use bucketsync_postgres_api::Tuple;
 use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
+use bucketsync_source_api::Tuple;
 
 use super::step::Keys;
 use crate::stop::{Result, Stop};
@@ -110,8 +110,8 @@ fn keys_of(map: &mut ScratchMap, table: TableId) -> Result<Keys> {
 
 #[cfg(test)]
 mod tests {
-    use bucketsync_postgres_api::Field;
     use bucketsync_row_index::RowIndex;
+    use bucketsync_source_api::Field;
 
     use super::*;
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::TableName;
+use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
+use bucketsync_source_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
@@ -21,7 +22,6 @@ use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::{EarlierRecords, NewRow, Writer};
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
-use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
 
 const DIFFERENCES_NAMED: usize = 100;
 /// A migration may lock or rewrite a table while it is being verified.

@@ -5,14 +5,14 @@ mod eras;
 mod schema;
 
 use bucketsync_model::{AncestryEntry, Branch, Era, Event, OpId, fenced_incarnation};
-use bucketsync_postgres_api::{ObjectId, Position, Server};
+use bucketsync_source_api::{ObjectId, Position};
 
 use self::branches::Branches;
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::schema::{SchemaRecord, SchemaRecorder};
 use crate::api::request::Responder;
 use crate::identity::{
-    self, ConfigMark, Database, Found, Known, Origin, RecoveryPlan, Reservations, Settings, Successor,
+    ConfigMark, Database, Evidence, Origin, RecoveryPlan, Reservations, Settings, SlotOrigin, Successor,
 };
 use crate::index::overlay::EntryNumber;
 use crate::stop::{Result, Stop};
@@ -25,13 +25,19 @@ const ADDRESSES_REMEMBERED: usize = 16;
 
 /// What a new connection has found.
 pub struct SourceFacts {
-    pub server: Server,
+    pub database: Database,
+    /// What a connector calls it.
+    pub name: Option<String>,
+    /// As [`Identity::run`](bucketsync_source_api::Identity::run).
+    pub run: Option<u64>,
+    /// As [`SourceConnection::instance`](crate::SourceConnection::instance).
+    pub instance: String,
     pub publication: ObjectId,
+    pub keeps_record: bool,
     /// Of the host that has answered.
     pub address: String,
-    pub settings: Settings,
-    /// As in [`Found`].
-    pub keeps_table_oids: bool,
+    pub settings: Option<Settings>,
+    /// True for a source that needs none.
     pub has_our_slot: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
@@ -60,6 +66,7 @@ pub struct Recorder {
     /// This node's, once it has connected, and whether most voters have the same.
     settings: Option<Settings>,
     are_settings_confirmed: bool,
+    database_name: Option<String>,
     is_new_term: bool,
     /// The version of the newest config, and whether it was active, when the record last described it.
     recorded_config: Option<(u64, bool)>,
@@ -67,6 +74,9 @@ pub struct Recorder {
     next_config: Option<(Reservations, EntryNumber)>,
     /// Whether a write of the reservations is under way. Each is based on the last, so there is one at a time.
     is_writing: bool,
+    /// Where the source keeps no record, a write goes to the log. This is the entry that has it.
+    keeps_record: bool,
+    promised_in: Option<EntryNumber>,
     unsent: Option<Box<ReservationWrite>>,
     eras: Eras,
     branches: Branches,
@@ -84,10 +94,13 @@ impl Recorder {
             adopted: None,
             settings: None,
             are_settings_confirmed: false,
+            database_name: None,
             is_new_term: true,
             recorded_config: None,
             next_config: None,
             is_writing: false,
+            keeps_record: true,
+            promised_in: None,
             unsent: None,
             eras: Eras::new(options.era_length, options.first_reservation),
             branches: Branches::new(branch),
@@ -145,28 +158,42 @@ impl Recorder {
         }
     }
 
-    pub fn has_adopted(&self, server: Server) -> bool {
-        self.adopted == Some(server.into())
+    pub fn has_adopted(&self, database: Database) -> bool {
+        self.adopted == Some(database)
     }
 
-    /// Where the server stands in our history, unless it needs an operator's word.
-    pub fn judge_source(&mut self, writer: &mut Writer, facts: &SourceFacts) -> Result<Origin> {
-        let (&SourceFacts { server, publication, has_our_slot, .. }, found) =
+    /// Where the server stands in our history, unless it needs an operator's word. `judge` gives its epoch, or why it does.
+    pub fn judge_source(
+        &mut self,
+        writer: &mut Writer,
+        facts: &SourceFacts,
+        judge: impl FnOnce(&Evidence) -> Result<u64, String>,
+    ) -> Result<Origin> {
+        let (&SourceFacts { database, publication, has_our_slot, .. }, found) =
             (facts, facts.reservations.as_ref());
-        let (state, database) = (writer.state(), Database::from(server));
+        let state = writer.state();
+        self.keeps_record = facts.keeps_record;
         let earlier_address = std::mem::replace(&mut self.address, facts.address.clone());
         self.has_rival_refusals = self.refused.is_some() && earlier_address != self.address;
         let (logged, address) = (state.identity.recorded.reservations.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.identity.history);
         // Release 0.1 stored only this much.
-        let inferred = state.identity.slot.map(|slot| Origin {
-            database: Database { wal_id: slot.wal_id, ..database },
-            publication: slot.publication,
-            epoch: 0,
+        let inferred = state.identity.slot.map(|SlotOrigin { timeline, publication }| {
+            let (oid, major_version) = match database {
+                Database::Numbered { oid, major_version, .. } => (oid, major_version),
+                Database::Named { .. } => (0, 0),
+            };
+            Origin { database: Database::Numbered { timeline, oid, major_version }, publication, epoch: 0 }
         });
         let known = logged.map(|logged| logged.origin).or(inferred);
-        let earlier = state.identity.recorded.settings.as_ref().filter(|it| **it != facts.settings);
-        self.settings = Some(facts.settings.clone());
+        let earlier = state
+            .identity
+            .recorded
+            .settings
+            .as_ref()
+            .zip(facts.settings.as_ref())
+            .filter(|(then, now)| then != now);
+        (self.settings, self.database_name) = (facts.settings.clone(), facts.name.clone());
         if earlier.is_some() && !self.are_settings_confirmed && self.adopted != Some(database) {
             self.refused = Some(database);
             let problem = "the leader's `slot_name_prefix` or `publication` is not the one that tablets are synced by. \
@@ -174,23 +201,18 @@ impl Recorder {
             return Err(await_operator(writer, problem.into()));
         }
         // What is under another prefix has not been kept up, even if it was once ours.
-        let is_same_prefix = earlier.is_none_or(|it| it.slot == facts.settings.slot);
+        let is_same_prefix = earlier.is_none_or(|(then, now)| then.slot == now.slot);
         let verdict = known.map_or(Ok(0), |origin| {
             let addresses = &state.identity.recorded.addresses;
-            let found = Found {
-                server,
-                publication,
+            judge(&Evidence {
+                known: origin,
+                position: state.identity.slot.map(|_| writer.progress.position),
                 is_known_address: addresses.is_empty() || addresses.contains(&address),
                 is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
                 has_our_slot: has_our_slot && is_same_prefix,
-                keeps_table_oids: facts.keeps_table_oids,
-                origin: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
+                recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
                 is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
-            };
-            identity::judge(
-                &Known { origin, position: state.identity.slot.map(|_| writer.progress.position) },
-                &found,
-            )
+            })
         });
         let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
         self.refused = verdict.is_err().then_some(database);
@@ -223,7 +245,7 @@ impl Recorder {
             history: state.identity.history,
             incarnation: self.incarnation,
             origin,
-            server_started_us: facts.server.started_us,
+            server_started_us: facts.run,
             logged,
             configs: &state.configs,
             known_config: state.identity.recorded.known_config,
@@ -241,7 +263,7 @@ impl Recorder {
             may_lack_tags: state.identity.recorded.loss.may_lack_tags(writer.progress.last_id),
             is_slot_ahead: state.identity.slot.is_some_and(|slot| {
                 facts.acknowledged > Some(writer.progress.position)
-                    || !facts.has_our_slot && slot.wal_id == facts.server.wal_id
+                    || !facts.has_our_slot && Some(slot.timeline) == facts.database.timeline()
             }),
             is_unproven: state.identity.recorded.is_unproven,
             is_new_term: self.is_new_term,
@@ -293,6 +315,7 @@ impl Recorder {
         state.configs.files.note_earlier(&reservations.files);
         state.identity.era_opened_ms = reservations.era_opened_ms;
         state.identity.recorded.log_reservations(reservations);
+        state.identity.recorded.database_name = self.database_name.clone();
         let earlier = std::mem::replace(&mut state.identity.recorded.settings, self.settings.clone());
         let has_new_prefix =
             earlier.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);
@@ -312,8 +335,8 @@ impl Recorder {
         if has_moved {
             self.remember_address(writer);
         }
-        let system_id = origin.database.wal_id.system_id;
-        let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.wal_id.system_id != system_id);
+        let system_id = origin.database.id().0;
+        let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.timeline.system_id != system_id);
         match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
             false if has_new_prefix => Some("the slot prefix was changed"),
@@ -388,6 +411,10 @@ impl Recorder {
     /// Opens an era if this one is full, old or unwanted, and keeps ids reserved.
     pub fn tend_eras(&mut self, writer: &mut Writer) -> Result {
         self.branches.tend(writer);
+        if self.promised_in.take_if(|entry| *entry <= writer.applied()).is_some() {
+            let marks = writer.state().identity.recorded.promised.clone();
+            self.note_written(writer, marks.expect("they have been logged"));
+        }
         if !self.is_writing
             && let Some(marks) = self.eras.tend(writer)?
         {
@@ -435,13 +462,18 @@ impl Recorder {
     }
 
     /// Changes the reservations in the source. The log's follow in [`Self::note_written`].
-    fn write(&mut self, writer: &Writer, marks: Reservations) {
+    fn write(&mut self, writer: &mut Writer, marks: Reservations) {
         let before = writer.state().identity.recorded.logged_reservations().clone();
         assert!(
             marks.id_ceiling >= before.id_ceiling && marks.config >= before.config,
             "watermarks went back, from {before:?} to {marks:?}"
         );
-        self.unsent = Some(ReservationWrite { expected: before, marks }.into());
+        if self.keeps_record {
+            self.unsent = Some(ReservationWrite { expected: before, marks }.into());
+        } else {
+            promise(writer, marks);
+            self.promised_in = Some(writer.seal());
+        }
         self.is_writing = true;
     }
 
@@ -459,9 +491,15 @@ impl Recorder {
     /// A write that was under way may or may not have been made, and the next connect finds out.
     pub fn end_session(&mut self) {
         (self.recorded_config, self.next_config, self.is_writing) = (None, None, false);
-        self.unsent = None;
+        (self.unsent, self.promised_in) = (None, None);
         self.eras.end_session();
     }
+}
+
+/// Logs what would have been written to the source, and returns that.
+pub fn promise(writer: &mut Writer, marks: Reservations) -> Reservations {
+    let marks = Reservations { serial: marks.serial + 1, ..marks };
+    writer.state_mut().identity.recorded.promised.insert(marks).clone()
 }
 
 /// Logs all that follows from a mark. Once that is committed, the mark may be written to the source.

@@ -3,22 +3,23 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{
-    Column, Error, Field, ObjectId, OldTuple, Position, ReplicaIdentity, Table, TableName, Tuple, Type,
-};
+use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
+use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
+use bucketsync_source_api::{
+    Column, ColumnType, Error, Field, OldTuple, RowDecoder, RowIdentity, Table, TableName, Tuple,
+};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::index::record::{DefinitionId, Kept};
+use crate::rows::decode::decode_row;
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::{Output, Outputs};
-use crate::rows::rules::{Binding, Rules, decode_row};
-use crate::table::{NewLabels, SyncedTable};
+use crate::rows::rules::{Binding, Rules};
+use crate::table::SyncedTable;
 use crate::writer::NewRow;
-use bucketsync_row_index::{Key, TableId};
-use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
 
 // One row's ops and index changes must fit in one entry of 64 MiB: its data, its kept values, and its names
 // three times over (the PUTs, the REMOVEs of its last version, and its record).
@@ -39,7 +40,7 @@ const MAX_KEY_CHARS_SHOWN: usize = 200;
 
 pub struct LayoutColumn {
     pub name: String,
-    ty: Type,
+    has_fixed_size: bool,
     pub is_read: bool,
     pub is_read_by_active: bool,
 }
@@ -55,11 +56,10 @@ pub struct Layout {
     logs_whole_rows: bool,
     /// How many columns are part of such a key even when they are NULL. A new column changes no row's key.
     dense_columns: usize,
-    new_labels: Option<NewLabels>,
-    /// The columns whose values have to be checked for names that are out of date.
-    labelled: Vec<(usize, Column)>,
-    /// The transactions that were open when the labels were noted, and are checked whenever they commit.
-    older_writers: Vec<u32>,
+    /// For each column, whether rules read it or rows are told apart by it.
+    needed: Vec<bool>,
+    decoder: Arc<dyn RowDecoder>,
+    has_documents: bool,
     /// Whether an update can arrive without a value that we need.
     keeps_values: bool,
     keeps_every_value: bool,
@@ -79,6 +79,8 @@ pub struct Fields<'a> {
     pub left_out: SmallVec<[usize; 4]>,
     /// Those of them that are still to be fetched. They are NULL here, and outputs that need them are not made.
     pub missing: SmallVec<[usize; 4]>,
+    /// In a table of documents, the last column's value.
+    pub document: Option<&'a [u8]>,
 }
 
 /// An insert, update or delete. An update that keeps its key removes nothing.
@@ -160,33 +162,31 @@ impl Layout {
         let lapsed = Some(Arc::from(rules.lapsed_readers(description, &bindings)))
             .filter(|it: &Arc<[_]>| !it.is_empty());
         let is_sparse = |column: &&Column| evolution.sparse_columns.contains(&column.name);
-        let is_labelled = |column: &Column| {
-            !column.named_objects.is_empty()
-                || evolution.new_labels.is_some() && !column.type_versions.is_empty()
-        };
-        let labelled = description.columns.iter().cloned().enumerate().filter(|(_, it)| is_labelled(it));
         let columns = description.columns.iter().enumerate().map(|(index, column)| {
             let mut readers = bindings.iter().filter(|binding| binding.table.reads()[index]).peekable();
             LayoutColumn {
                 name: evolution.kept_name(&column.name).to_owned(),
-                ty: column.ty.clone(),
+                has_fixed_size: has_fixed_size(&column.class),
                 is_read: readers.peek().is_some(),
                 is_read_by_active: readers.any(|binding| binding.is_active),
             }
         });
+        let (columns, key) = (columns.collect_vec(), description.identity.key());
+        let is_needed =
+            |(index, it): (_, &LayoutColumn)| it.is_read || key.is_none_or(|key| key.contains(&index));
         Self {
             table,
             name: tracked.name.clone(),
-            columns: columns.collect(),
-            key: description.identity.key().map(<[usize]>::to_vec),
+            needed: columns.iter().enumerate().map(is_needed).collect(),
+            columns,
+            key: key.map(<[usize]>::to_vec),
             is_key_presumed: description.is_key_presumed,
-            logs_whole_rows: matches!(description.identity, ReplicaIdentity::Full { .. }),
+            logs_whole_rows: matches!(description.identity, RowIdentity::Full { .. }),
             dense_columns: description.columns.len()
                 - description.columns.iter().rev().take_while(is_sparse).count(),
-            new_labels: evolution.new_labels.clone(),
-            labelled: labelled.collect(),
-            older_writers: tracked.changeover.iter().flat_map(|it| &it.writers).copied().collect(),
-            keeps_values: matches!(description.identity, ReplicaIdentity::Key(_)),
+            decoder: description.decoder.clone().expect("a table is described before it is read"),
+            has_documents: description.has_documents,
+            keeps_values: matches!(description.identity, RowIdentity::Key(_)),
             keeps_every_value: tracked.keeps_every_value,
             bindings,
             lapsed,
@@ -194,58 +194,23 @@ impl Layout {
         }
     }
 
-    /// Whether a tuple of this transaction may hold an enum label or an object under a name that it has since lost.
-    /// An object can come and go between two descriptions, so its name is always checked.
-    pub fn has_stale_label(&self, tuple: &Tuple, commit: Position, xid: u32) -> Result<bool, Error> {
-        if self.labelled.is_empty() {
-            return Ok(false);
-        }
-        let is_older = |labels: &&NewLabels| commit < labels.before || self.older_writers.contains(&xid);
-        let labels = self.new_labels.as_ref().filter(is_older);
-        let confirms = |column: &Column, text: &str| {
-            labels.is_none_or(|it| it.confirms(column, text))
-                && column.named_objects.values().all(|it| it.confirms(text, ObjectId::MAX))
-        };
-        Ok(self.any_label(&self.fields(tuple)?, |column, text| !confirms(column, text)))
-    }
-
-    /// Whether a streamed tuple names a transient object, while those are not watched.
-    pub fn names_unwatched(&self, tuple: &Tuple) -> Result<bool, Error> {
-        let names =
-            |column: &Column, text: &str| column.named_objects.values().any(|it| it.names_unwatched(text));
-        Ok(self.any_label(&self.fields(tuple)?, names))
-    }
-
-    /// The same for a copied row, where an object that is newer than the description may be one too.
+    /// As [`RowDecoder::names_unwatched_object`].
     pub fn may_name_unwatched(&self, fields: &Fields) -> bool {
-        self.any_label(fields, |column, text| {
-            column.named_objects.values().any(|it| !it.has_transient && !it.confirms(text, ObjectId::MAX))
-        })
-    }
-
-    fn any_label(&self, fields: &Fields, is_met: impl Fn(&Column, &str) -> bool) -> bool {
-        let identifies = |index| self.key.as_ref().is_none_or(|key| key.contains(index));
-        let mut columns =
-            self.labelled.iter().filter(|(index, _)| self.columns[*index].is_read || identifies(index));
-        columns.any(|(index, column)| matches!(fields.all[*index], Field::Text(text) if is_met(column, text)))
+        self.decoder.names_unwatched_object(&fields.all, &self.needed)
     }
 
     pub fn has_key(&self) -> bool {
         self.key.is_some()
     }
 
-    /// Whether Postgres sees to it that no two rows have one key.
+    /// Whether the source sees to it that no two rows have one key.
     pub fn has_unique_key(&self) -> bool {
         self.has_key() && !self.is_key_presumed
     }
 
     /// For each column, whether rules read it or rows are told apart by it.
-    pub fn needed_columns(&self) -> Vec<bool> {
-        (0..self.columns.len()).map(|index| self.is_needed(index)).collect()
-    }
-
-    fn is_needed(&self, index: usize) -> bool {
-        self.columns[index].is_read || self.key.as_ref().is_none_or(|key| key.contains(&index))
+    pub fn needed_columns(&self) -> &[bool] {
+        &self.needed
     }
 
     /// The needed columns that a change has given, by name.
@@ -254,7 +219,7 @@ impl Layout {
             .all
             .iter()
             .enumerate()
-            .filter(|&(index, it)| self.is_needed(index) && *it != Field::Unchanged);
+            .filter(|&(index, it)| self.needed[index] && *it != Field::Unchanged);
         given.map(|(index, &field)| (self.columns[index].name.as_str(), field))
     }
 
@@ -265,7 +230,8 @@ impl Layout {
 
     pub fn fields<'a>(&self, tuple: &'a Tuple) -> Result<Fields<'a>, Error> {
         let mut fields = Fields { all: Vec::with_capacity(self.columns.len()), ..Fields::default() };
-        for field in tuple.fields() {
+        let mut given = tuple.fields();
+        for field in &mut given {
             let field = field?;
             if field == Field::Unchanged {
                 fields.left_out.push(fields.all.len());
@@ -275,6 +241,7 @@ impl Layout {
         if fields.all.len() != self.columns.len() {
             return Err(Error::Protocol(format!("a row of {} has the wrong number of columns", self.name)));
         }
+        fields.document = self.has_documents.then(|| given.document());
         Ok(fields)
     }
 
@@ -409,12 +376,12 @@ impl Layout {
         scratch: &mut Scratch,
         out: &mut Outputs,
     ) -> Result<(), String> {
-        let columns = self.columns.iter().zip(&fields.all).zip(table.reads());
-        let columns = columns.map(|((column, field), &is_read)| match *field {
-            Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => (&column.ty, Some(text)),
-            _ => (&column.ty, None),
+        let columns = fields.all.iter().zip(table.reads());
+        let texts = columns.map(|(field, &is_read)| match *field {
+            Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => Some(text),
+            _ => None,
         });
-        let row = decode_row(columns, *values);
+        let row = decode_row(&*self.decoder, texts, fields.document, *values)?;
         let (mut outcome, mut in_doubt) = (Ok(()), None);
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
             let Some(target) = &targets[output.definition] else { return };
@@ -460,7 +427,7 @@ impl Layout {
         for (index, (column, field)) in self.columns.iter().zip(&fields.all).enumerate() {
             let may_be_left_out = fields.left_out.contains(&index)
                 || len(field) >= LARGE_VALUE_BYTES
-                || self.keeps_every_value && !has_fixed_size(&column.ty);
+                || self.keeps_every_value && !column.has_fixed_size;
             if let Some(value) = kept(*field).filter(|_| column.is_read && may_be_left_out)
                 && (value == Kept::Oversized || bytes.len() + len(field) <= MAX_KEPT_BYTES)
             {
@@ -496,7 +463,10 @@ fn kept(field: Field) -> Option<Kept> {
     }
 }
 
-fn has_fixed_size(ty: &Type) -> bool {
-    use Type::{Bool, Date, Enum, Float, Integer, Time, Timestamp, TimestampTz};
-    matches!(ty, Bool | Integer | Float | Date | Time | Timestamp | TimestampTz | Enum(_))
+fn has_fixed_size(class: &ColumnType) -> bool {
+    use ColumnType::{BigInteger, Boolean, Date, Enum, Float, Integer, LocalTimestamp, Time, Timestamp};
+    matches!(
+        class,
+        Boolean | Integer | BigInteger | Float | Date | Time | Timestamp | LocalTimestamp | Enum(_)
+    )
 }

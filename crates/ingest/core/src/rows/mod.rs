@@ -1,5 +1,6 @@
 //! From a source row's tuple to its outputs: decoding, evaluating the rules, and comparing with its record.
 
+pub mod decode;
 pub mod definition_diff;
 pub mod joins;
 pub mod layout;

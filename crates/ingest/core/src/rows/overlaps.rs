@@ -5,8 +5,8 @@
 //! Configs share buckets, so one order serves them all as far as it can.
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::TableName;
 use bucketsync_rules::{Plan, TablePattern};
+use bucketsync_source_api::TableName;
 use foldhash::HashMap;
 use itertools::Itertools;
 

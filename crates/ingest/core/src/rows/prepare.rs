@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use bucketsync_postgres_api::{Message, ObjectId, OldTuple, Tuple};
+use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
+use bucketsync_source_api::{Event, ObjectId, OldTuple, Tuple};
 use foldhash::HashMap;
 use tokio::sync::watch;
 
@@ -14,7 +15,6 @@ use crate::RowIndex;
 use crate::index::overlay::{EntryNumber, Probe};
 use crate::rows::layout::{Evaluated, Layout};
 use crate::rows::outputs::Outputs;
-use bucketsync_row_index::Key;
 
 /// Rules can multiply a row many times. Past this, the rest of a chunk is left to the ordered stage, which
 /// holds one row at a time.
@@ -34,14 +34,14 @@ pub struct RowMessage<'a> {
 }
 
 impl<'a> RowMessage<'a> {
-    pub fn of(message: &'a Message) -> Option<Self> {
+    pub fn of(message: &'a Event) -> Option<Self> {
         let (&table, old, new) = match message {
-            Message::Insert { table, new } => (table, None, Some(new)),
-            Message::Update { table, old, new } => (table, old.as_ref(), Some(new)),
-            Message::Delete { table, old } => (table, Some(old), None),
+            Event::Insert { table, new } => (table, None, Some(new)),
+            Event::Update { table, old, new } => (table, old.as_ref(), Some(new)),
+            Event::Delete { table, old } => (table, Some(old), None),
             _ => return None,
         };
-        Some(Self { table, old, new, is_insert: matches!(message, Message::Insert { .. }) })
+        Some(Self { table, old, new, is_insert: matches!(message, Event::Insert { .. }) })
     }
 }
 
@@ -58,7 +58,7 @@ pub struct PreparedChange {
 
 /// Messages of the stream, each with what a worker made of it.
 pub struct Changes {
-    pub messages: Vec<(Message, Option<PreparedChange>)>,
+    pub messages: Vec<(Event, Option<PreparedChange>)>,
     pub outputs: Outputs,
     pub layouts: Arc<Layouts>,
 }
@@ -102,10 +102,10 @@ pub struct Preparer {
 }
 
 impl Preparer {
-    pub fn changes(&self, messages: Vec<Message>, layouts: Arc<Layouts>) -> Changes {
+    pub fn changes(&self, messages: Vec<Event>, layouts: Arc<Layouts>) -> Changes {
         let written = messages.iter().filter_map(|message| RowMessage::of(message)?.new);
         let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
-        let mut prepare = |message: &Message| {
+        let mut prepare = |message: &Event| {
             let RowMessage { table, old, new, .. } = RowMessage::of(message)?;
             let layout = layouts
                 .get(&table)
@@ -139,7 +139,7 @@ impl Preparer {
         tuples: Vec<Tuple>,
         layout: &Layout,
         are_new: bool,
-    ) -> bucketsync_postgres_api::Result<Rows> {
+    ) -> bucketsync_source_api::Result<Rows> {
         let (mut outputs, mut scratch) = (room_for(tuples.iter()), Scratch::default());
         let mut rows = Vec::with_capacity(tuples.len());
         let mut may_name_unwatched = false;

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Value, WRITE_CHECKPOINT_PREFIX};
-use bucketsync_postgres_api::{Column, Precision, Table, TableName, Type, ValueOptions};
+use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{BoundTable, Definition, Fault, Plan, Remedy, SourceTable, Star, TablePattern, View};
+use bucketsync_source_api::{Column, ColumnType, Pattern, Table, TableName, ValueOptions, Wanted};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
@@ -60,15 +60,14 @@ pub struct Usage {
     pub missing: BTreeMap<String, Option<i16>>,
     /// The number of each column that `*` leaves out beside a mask, once for each query.
     pub hidden: Vec<i16>,
-    is_read: Vec<bool>,
+    /// For each column, whether it decides a row's outputs or identifies it. Without a key, all of them do.
+    matters: Vec<bool>,
 }
 
 impl Usage {
-    /// The columns that decide a row's outputs or identify it. Without a key, all of them do.
-    pub fn columns<'t>(&self, table: &'t Table) -> impl Iterator<Item = &'t Column> {
-        let key = table.identity.key();
-        let matters = move |index: &usize| self.is_read[*index] || key.is_none_or(|key| key.contains(index));
-        (0..table.columns.len()).filter(matters).map(|index| &table.columns[index])
+    /// Those of the table's columns that matter.
+    pub fn columns<'t, C>(&self, all: &'t [C]) -> impl Iterator<Item = &'t C> {
+        all.iter().zip(&self.matters).filter(|(_, matters)| **matters).map(|(column, _)| column)
     }
 }
 
@@ -119,6 +118,7 @@ pub struct Rules {
     targets: BTreeMap<DefinitionId, Target>,
     overlaps: Overlaps,
     joins: Joins,
+    wanted: Arc<Wanted>,
 }
 
 impl Rules {
@@ -146,11 +146,18 @@ impl Rules {
             targets,
             overlaps: Overlaps::default(),
             joins: Joins::default(),
+            wanted: Arc::default(),
         };
         let orders = rules.layers().map(|(layer, is_active)| Order::new(&layer.plan, &layer.ids, is_active));
         let mut joins = Joins::default();
         rules.layers().for_each(|(layer, _)| joins.add(&layer.plan, &layer.ids));
-        Ok(Self { overlaps: Overlaps::new(orders), joins, ..rules })
+        let wanted = wanted_by(rules.definitions().map(|(definition, _)| definition)).into();
+        Ok(Self { overlaps: Overlaps::new(orders), joins, wanted, ..rules })
+    }
+
+    /// The tables that have [readers](Self::readers).
+    pub fn wanted(&self) -> &Arc<Wanted> {
+        &self.wanted
     }
 
     pub fn joins(&self) -> &Joins {
@@ -291,7 +298,7 @@ impl Rules {
                 table = bind(&definitions.into_iter().filter(resolves).collect_vec());
             }
             if !table.is_empty() {
-                let (values, targets) = (value_options(&layer.plan), layer.targets.clone());
+                let (values, targets) = (layer.plan.value_options(), layer.targets.clone());
                 bindings.push(Binding { table, values, targets, is_active });
             }
         }
@@ -332,7 +339,9 @@ impl Rules {
             definitions: bindings.iter().flat_map(Binding::definitions).collect(),
             missing: missing.map(|it| (it.name.clone(), stand_in(it.remedy))).collect(),
             hidden: hidden.map(|it| table.columns[it.column].number).collect(),
-            is_read: (0..table.columns.len()).map(is_read).collect(),
+            matters: (0..table.columns.len())
+                .map(|it| is_read(it) || table.identity.key().is_none_or(|key| key.contains(&it)))
+                .collect(),
         }
     }
 
@@ -381,10 +390,11 @@ impl Layer {
 /// A table under each of its names, nearest first. Through a table that it inherits from, a query sees only that one's
 /// columns.
 pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
-    let timestamps = table.columns.iter().enumerate().filter_map(|(nth, it)| Some((nth, is_zoned(&it.ty)?)));
+    let timestamps =
+        table.columns.iter().enumerate().filter_map(|(nth, it)| Some((nth, is_zoned(&it.class)?)));
     let timestamps = timestamps.collect_vec();
     let views = table.names().enumerate().map(|(nth, name)| {
-        let inherited = nth.checked_sub(1).and_then(|ancestor| table.inherited_columns.get(ancestor));
+        let inherited = nth.checked_sub(1).and_then(|ancestor| table.alias_columns.get(ancestor));
         let columns = table.columns.iter().map(|Column { name, .. }| match inherited {
             _ if name.is_empty() => ("", Star::Never),
             Some(names) if !names.contains(name) => ("", Star::Never),
@@ -401,11 +411,9 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
 }
 
 /// `None` unless it is a timestamp.
-pub fn is_zoned(ty: &Type) -> Option<bool> {
-    match ty {
-        Type::Domain(base) => is_zoned(base),
-        _ => matches!(ty, Type::Timestamp | Type::TimestampTz).then(|| *ty == Type::TimestampTz),
-    }
+pub fn is_zoned(class: &ColumnType) -> Option<bool> {
+    matches!(class, ColumnType::Timestamp | ColumnType::LocalTimestamp)
+        .then(|| *class == ColumnType::Timestamp)
 }
 
 /// The [`views`], with what `*` makes of each column.
@@ -413,35 +421,19 @@ fn views_for<'t>(table: &'t Table, evolution: &Evolution) -> Vec<View<'t>> {
     views(table, |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always })
 }
 
-/// A row as [`BoundTable::evaluate`] takes it. Each column has its text if it is read and is not NULL.
-pub fn decode_row<'a>(
-    columns: impl Iterator<Item = (&'a Type, Option<&'a str>)> + Clone,
-    options: ValueOptions,
-) -> Vec<Value<'a>> {
-    let decode = |(ty, text): (&Type, Option<&'a str>)| text.map_or(Value::Null, |it| ty.decode(it, options));
-    let stand_in = |(ty, text): (&Type, Option<&str>)| ty.stand_in(text?, options);
-    let mut row = columns.clone().map(decode).collect_vec();
-    if columns.clone().any(|column| stand_in(column).is_some()) {
-        row.extend(columns.map(|column| stand_in(column).unwrap_or_else(|| decode(column))));
-    }
-    row
-}
-
 /// Whether a definition reads a table that has any of these names.
 pub fn reads<'a>(definition: &Definition, mut names: impl Iterator<Item = &'a TableName>) -> bool {
     names.any(|name| definition.tables.iter().any(|pattern| pattern.matches(&name.schema, &name.name)))
 }
 
-pub fn value_options(plan: &Plan) -> ValueOptions {
-    let options = plan.value_options();
-    ValueOptions {
-        timestamps_iso8601: options.timestamps_iso8601,
-        timestamp_max_precision: match options.max_subsecond_digits {
-            Some(0) => Precision::Seconds,
-            Some(3) => Precision::Milliseconds,
-            _ => Precision::Microseconds,
-        },
-        custom_postgres_types: options.custom_postgres_types,
-        fixed_booleans_in_json: options.fixed_booleans_in_json,
+pub fn wanted_by<'a>(definitions: impl IntoIterator<Item = &'a Definition>) -> Wanted {
+    let mut wanted = Wanted::default();
+    for pattern in definitions.into_iter().flat_map(|it| &it.tables) {
+        let (schema, table) = (pattern.schema.clone(), pattern.table.clone());
+        match pattern.is_wildcard() {
+            true => wanted.wildcards.insert(Pattern { schema, table }),
+            false => wanted.names.insert(TableName { schema, name: table }),
+        };
     }
+    wanted
 }

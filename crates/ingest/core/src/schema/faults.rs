@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::Publication;
 use bucketsync_row_index::TableId;
 
 use crate::api::finding::Finding;
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
+use crate::schema::SourceSchema;
 use crate::schema::source_tables::source_tables;
 use crate::schema::tables::Tables;
 use crate::table::CopyReason;
@@ -23,8 +23,8 @@ pub(super) struct Verdict {
     pub affected: Vec<TableId>,
 }
 
-pub(super) fn review(tables: &mut Tables, rules: &Rules, publication: &Publication) -> Verdict {
-    let (faults, mut verdict) = (rules.faults(&source_tables(&publication.tables)), Verdict::default());
+pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) -> Verdict {
+    let (faults, mut verdict) = (rules.faults(&source_tables(schema.tables())), Verdict::default());
     for (id, table) in tables.iter_mut() {
         let faulty = faults.iter().filter(|(_, fault)| {
             table.names().any(|name| fault.tables.iter().any(|it| it.matches(&name.schema, &name.name)))

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{Exclusion, Publication, Severity, Table, TableName, Unpublished, Unstreamed};
 use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
+use bucketsync_source_api::{Severity, Table, TableName};
 use itertools::Itertools;
 
+use super::{Excluded, SourceSchema};
 use crate::api::finding::Finding;
 use crate::rows::rules::{ReaderIndex, views};
 
@@ -29,11 +30,11 @@ pub enum Subject {
     Unpublished(Vec<TableName>),
 }
 
-pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
+pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
     let readers = ReaderIndex::new(plan);
-    let columns = publication.tables.iter().flat_map(|table| missing_columns(plan, &readers, table));
+    let columns = schema.tables().flat_map(|table| missing_columns(plan, &readers, schema, table));
     let mut found = columns.collect_vec();
-    for table in publication.tables.iter().filter(|it| it.filtered_by.is_some()) {
+    for table in schema.tables().filter(|it| schema.filtered.contains(&it.id)) {
         let denials = readers.of(table.names()).into_iter().filter(|&it| plan.definitions()[it].denies());
         found.extend(denials.map(|definition| Unresolved {
             definition,
@@ -42,16 +43,14 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
         }));
     }
 
-    let streamed: BTreeSet<_> = publication.tables.iter().flat_map(Table::names).collect();
-    let by_name: BTreeMap<_, _> = publication.tables.iter().map(|table| (&table.name, table)).collect();
-    let mut existing: BTreeSet<_> = streamed.iter().copied().chain(&publication.partitioned).collect();
-    for relation in &publication.unpublished {
+    let streamed: BTreeSet<_> = schema.tables().flat_map(Table::names).collect();
+    let by_name: BTreeMap<_, _> = schema.tables().map(|table| (&table.name, table)).collect();
+    let mut existing: BTreeSet<_> = streamed.iter().copied().chain(&schema.containers).collect();
+    for relation in &schema.excluded {
         existing.insert(&relation.name);
-        let names = || std::iter::once(&relation.name).chain(&relation.ancestors);
-        let whole = match &relation.exclusion {
-            Exclusion::PartOf(whole) => by_name.get(whole),
-            _ => None,
-        };
+        existing.extend(relation.aliases.iter().filter(|&it| schema.resolved(it.clone()) == relation.name));
+        let names = || std::iter::once(&relation.name).chain(&relation.aliases);
+        let whole = relation.part_of.as_ref().and_then(|whole| by_name.get(whole));
         let is_served = |pattern: &TablePattern| {
             whole.iter().flat_map(|it| it.names()).any(|name| pattern.matches(&name.schema, &name.name))
         };
@@ -59,15 +58,13 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
             let patterns = plan.definitions()[definition].tables.iter().filter(|it| !is_served(it));
             let mut patterns = patterns.filter(|it| names().any(|name| it.matches(&name.schema, &name.name)));
             // A wildcard stands for tables.
-            if let Some(pattern) =
-                patterns.find(|it| !it.is_wildcard() || relation.exclusion != Exclusion::View)
-            {
+            if let Some(pattern) = patterns.find(|it| !it.is_wildcard() || !relation.is_view) {
                 let subject =
                     Subject::Unpublished(names().filter(|it| !streamed.contains(it)).cloned().collect());
                 found.push(Unresolved {
                     definition,
                     subject,
-                    finding: unpublished(relation, pattern, publication),
+                    finding: unpublished(relation, pattern, schema),
                 });
             }
         }
@@ -76,8 +73,8 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
         for pattern in patterns.iter().filter(|pattern| !pattern.is_wildcard()) {
             let name = TableName { schema: pattern.schema.clone(), name: pattern.table.clone() };
             if !existing.contains(&name) {
-                let fix = "correct the name, or create the table and publish it";
-                let finding = missing_table(pattern, format!("{name} does not exist"), fix.into());
+                let problem = format!("{} does not exist", schema.resolved(name.clone()));
+                let finding = missing_table(pattern, problem, schema.missing_table_fix.into());
                 found.push(Unresolved { definition, subject: Subject::Table(name), finding });
             }
         }
@@ -85,7 +82,12 @@ pub fn unresolved(plan: &Plan, publication: &Publication) -> Vec<Unresolved> {
     found
 }
 
-fn missing_columns(plan: &Plan, readers: &ReaderIndex, table: &Table) -> Vec<Unresolved> {
+fn missing_columns(
+    plan: &Plan,
+    readers: &ReaderIndex,
+    schema: &SourceSchema,
+    table: &Table,
+) -> Vec<Unresolved> {
     let mut found = Vec::new();
     let views = views(table, |_| Star::Never);
     for definition in readers.of(table.names()) {
@@ -93,27 +95,18 @@ fn missing_columns(plan: &Plan, readers: &ReaderIndex, table: &Table) -> Vec<Unr
         found.extend(bound.missing_columns().iter().map(|column| {
             let decides = column.remedy == Remedy::None;
             let subject = if decides { Subject::Column } else { Subject::Output(table.name.clone()) };
-            Unresolved { definition, subject, finding: missing_column(table, column) }
+            Unresolved { definition, subject, finding: missing_column(schema, table, column) }
         }));
     }
     found
 }
 
-fn missing_column(table: &Table, column: &MissingColumn) -> Finding {
-    let unstreamed = table.unstreamed.iter().find(|(name, _)| *name == column.name);
-    let (problem, fix) = match unstreamed.map(|(_, why)| why) {
-        Some(Unstreamed::Generated) => {
-            ("is generated, so it is not streamed", "publish it, or compute it in the query")
-        }
-        Some(Unstreamed::NotInColumnList) => {
-            ("is not in the publication's column list", "add it to that list")
-        }
-        None => (
-            "does not exist",
-            "give the table that column, or deploy a sync config with the right name. To deploy ahead of the \
-             migration that adds it, use `bucketsync deploy --before-migration`",
-        ),
-    };
+fn missing_column(schema: &SourceSchema, table: &Table, column: &MissingColumn) -> Finding {
+    let (problem, fix) = schema.unstreamed.get(&(table.id, column.name.clone())).copied().unwrap_or((
+        "does not exist",
+        "give the table that column, or deploy a sync config with the right name. To deploy ahead of the \
+         migration that adds it, use `bucketsync deploy --before-migration`",
+    ));
     Finding {
         severity: Severity::Error,
         place: Some(column.place.clone()),
@@ -123,31 +116,13 @@ fn missing_column(table: &Table, column: &MissingColumn) -> Finding {
     }
 }
 
-fn unpublished(relation: &Unpublished, pattern: &TablePattern, publication: &Publication) -> Finding {
-    let (name, publication) = (relation.name.quoted(), &publication.name);
-    let (problem, fix) = match &relation.exclusion {
-        Exclusion::NotInPublication => (
-            format!("is not in publication {publication}"),
-            format!("ALTER PUBLICATION {publication} ADD TABLE {name}"),
-        ),
-        Exclusion::Unlogged => {
-            ("is unlogged".into(), format!("ALTER TABLE {name} SET LOGGED, and publish it"))
-        }
-        Exclusion::Foreign => ("is a foreign table".into(), "keep the rows in an ordinary table".into()),
-        Exclusion::View => ("is a view".into(), "query the tables that it reads".into()),
-        Exclusion::Misfiltered => (
-            Exclusion::MISFILTERED.into(),
-            format!("upgrade Postgres to its latest minor release, or run VACUUM FULL {name}"),
-        ),
-        Exclusion::PartOf(whole) => {
-            (format!("is published only as a part of {whole}"), format!("query {whole}"))
-        }
+fn unpublished(relation: &Excluded, pattern: &TablePattern, schema: &SourceSchema) -> Finding {
+    let Excluded { name, problem, fix, .. } = relation;
+    let subject = match pattern.matches(&name.schema, &name.name) || schema.default_schema.is_some() {
+        true => name.to_string(),
+        false => format!("{name}, a partition or child of {pattern},"),
     };
-    let subject = match pattern.matches(&relation.name.schema, &relation.name.name) {
-        true => relation.name.to_string(),
-        false => format!("{}, a partition or child of {pattern},", relation.name),
-    };
-    missing_table(pattern, format!("{subject} {problem}, so its rows cannot be synced"), fix)
+    missing_table(pattern, format!("{subject} {problem}, so its rows cannot be synced"), fix.clone())
 }
 
 fn filtered_denial(table: &Table, pattern: &TablePattern) -> Finding {

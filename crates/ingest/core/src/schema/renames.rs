@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::TableName;
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Remedy;
+use bucketsync_source_api::TableName;
 use itertools::Itertools;
 
 use crate::index::record::DefinitionId;

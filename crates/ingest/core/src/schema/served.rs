@@ -5,12 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{ObjectId, TableName};
+use bucketsync_source_api::{ObjectId, TableName};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::SchemaState;
-use super::successors::SeenRenames;
+use super::{SchemaState, SeenRenames};
 use crate::schema::tables::Tables;
 
 /// Names are hashed, since there may be thousands and the record is written whole. A collision can at worst hold a
@@ -21,7 +20,7 @@ pub struct ServedTables {
     /// Those that hold a definition.
     lost: BTreeSet<u32>,
     /// As of the last change to the others.
-    pub(super) seen_renames: Option<SeenRenames>,
+    pub seen_renames: Option<SeenRenames>,
 }
 
 impl ServedTables {
@@ -40,7 +39,7 @@ impl ServedTables {
     }
 
     /// Whether the log knows of them all, and so of the renames since.
-    pub(super) fn is_within(&self, tables: &Tables) -> bool {
+    pub fn is_within(&self, tables: &Tables) -> bool {
         self.followed.is_subset(&hashed(tables))
     }
 
@@ -50,7 +49,7 @@ impl ServedTables {
 }
 
 fn hashed(tables: &Tables) -> BTreeSet<(u32, ObjectId)> {
-    followed_names(tables).into_iter().map(|(name, oid)| (hash(name), oid)).collect()
+    followed_names(tables).into_iter().map(|(name, id)| (hash(name), id)).collect()
 }
 
 fn hash(name: &TableName) -> u32 {
@@ -61,8 +60,8 @@ fn hash(name: &TableName) -> u32 {
 pub(super) fn followed_names(tables: &Tables) -> BTreeMap<&TableName, ObjectId> {
     let mut names = BTreeMap::new();
     for table in tables.with_parked().flat_map(|(_, it)| &it.description) {
-        names.extend(table.names().map(|name| (name, table.oid)));
-        names.extend(table.heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)));
+        names.extend(table.names().map(|name| (name, table.id)));
+        names.extend(table.streamed_parts());
     }
     names
 }

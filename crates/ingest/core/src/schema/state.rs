@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{Position, TableName, Visibility};
+use bucketsync_source_api::{Position, TableName};
 use serde::{Deserialize, Serialize};
 
 use super::masks::Masks;
 use super::renames;
 use super::served::ServedTables;
-use super::successors::SeenRenames;
-use super::transient::TransientHold;
 use crate::config::deployed::Takeover;
 use crate::identity::Database;
 use crate::index::record::DefinitionId;
@@ -31,14 +29,14 @@ pub struct SchemaState {
     pub served_before: ServedTables,
     unseen: Vec<u32>,
     #[serde(default)]
-    pub(super) restart_stream_at: Option<Position>,
+    pub restart_stream_at: Option<Position>,
     #[serde(default)]
     pub(super) unresolved: BTreeMap<DefinitionId, UnresolvedDefinition>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) transient_hold: Option<TransientHold>,
+    pub transient_hold: Option<TransientHold>,
     /// The table renames that the last review saw.
     #[serde(default)]
-    pub(super) seen_renames: Option<SeenRenames>,
+    pub seen_renames: Option<SeenRenames>,
 }
 
 /// Why a definition is held until it fits the source again, or a deploy replaces it.
@@ -49,6 +47,31 @@ pub struct UnresolvedDefinition {
     pub(super) tables: BTreeSet<TableName>,
 }
 
+/// Definitions that are held until the stream has passed DDL which may have given them other rows for a while.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransientHold {
+    pub until: Position,
+    pub definitions: BTreeSet<DefinitionId>,
+}
+
+impl TransientHold {
+    /// The end of a hold that only a later description can end.
+    pub const UNSETTLED: Position = Position::MAX;
+
+    pub fn is_unsettled(&self) -> bool {
+        self.until == Self::UNSETTLED
+    }
+}
+
+/// Enough of a description to tell which renames came later, without a list of every table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeenRenames {
+    /// Every transaction before this one had ended.
+    pub oldest_open: u32,
+    /// The later transactions whose renames the description showed.
+    pub recent: BTreeSet<u32>,
+}
+
 impl SchemaState {
     /// The transactions that an earlier release put in the log before Postgres had made them visible, so that their DDL
     /// is still unknown. Nothing is published while there are any.
@@ -56,9 +79,9 @@ impl SchemaState {
         &self.unseen
     }
 
-    /// A read of the catalog with this visibility has been reviewed.
-    pub fn note_seen(&mut self, visibility: &Visibility) {
-        self.unseen.retain(|&xid| !visibility.sees(xid));
+    /// A read of the catalog that `sees` some of them has been reviewed.
+    pub fn note_seen(&mut self, sees: impl Fn(u32) -> bool) {
+        self.unseen.retain(|&xid| !sees(xid));
     }
 
     /// The slot is given up, and the copies that follow cover the unseen transactions.
@@ -66,8 +89,8 @@ impl SchemaState {
         self.unseen.clear();
     }
 
-    /// The stream starts again after the first commit at or above this position, because it may have [stale
-    /// routes](bucketsync_postgres_api::StaleRoutes). No copy starts until then.
+    /// The stream starts again after the first commit at or above this position, because it may have stale
+    /// routes. No copy starts until then.
     pub fn restart_stream_at(&self) -> Option<Position> {
         self.restart_stream_at
     }
@@ -100,7 +123,7 @@ impl SchemaState {
     }
 
     /// Adds to the transient hold.
-    pub(super) fn hold_until(&mut self, until: Position, readers: impl Iterator<Item = DefinitionId>) {
+    pub fn hold_until(&mut self, until: Position, readers: impl Iterator<Item = DefinitionId>) {
         let hold = self.transient_hold.get_or_insert(TransientHold { until, definitions: BTreeSet::new() });
         hold.until = hold.until.max(until);
         hold.definitions.extend(readers);
@@ -121,7 +144,7 @@ impl SchemaState {
 
     /// The source does not simply continue the one that the tables were described in.
     pub fn note_break(&mut self, tables: &mut Tables, then: Database, now: Database) {
-        let is_related = (then.wal_id.system_id, then.oid) == (now.wal_id.system_id, now.oid);
+        let is_related = then.id() == now.id();
         let lineage = if is_related { Lineage::Branched } else { Lineage::Unrelated };
         for (_, table) in tables.with_parked_mut() {
             table.evolution.lineage = table.evolution.lineage.max(Some(lineage));

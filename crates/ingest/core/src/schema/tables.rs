@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
+use bucketsync_source_api::{ColumnType, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::{CopyReason, Description, SyncedTable};
 
 /// The replicated state of all source tables. It derefs to those that are followed. A table's id is never used again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,9 +40,10 @@ pub struct Tables {
 }
 
 fn columns_with_stand_ins(table: &Table) -> Vec<usize> {
-    let found = table.columns.iter().positions(|column| {
-        column.ty.has_stand_ins()
-            || column.base_type_name.as_ref().unwrap_or(&column.type_name).starts_with("numeric")
+    use ColumnType::{Array, Date, Float, LocalTimestamp, Numeric, Timestamp};
+    let found = table.columns.iter().positions(|column| match &column.class {
+        Array(element) => **element == Numeric,
+        class => matches!(class, Float | Date | Timestamp | LocalTimestamp | Numeric),
     });
     found.collect()
 }
@@ -110,7 +111,12 @@ impl Tables {
 
     /// Starts to follow a table. Without a description, it has come and gone before we could see it. Its readers are
     /// then held until the stream has passed the time in which it had rows.
-    pub fn track(&mut self, name: TableName, description: Option<Table>, rules: &Rules) -> Result<TableId> {
+    pub fn track(
+        &mut self,
+        name: TableName,
+        description: Option<Description>,
+        rules: &Rules,
+    ) -> Result<TableId> {
         let id = self.last_table.next().ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
         let mut table = SyncedTable::new(name, description);
         table.readers = Some(rules.readers(table.names()).map(|reader| reader.id).collect());
@@ -191,7 +197,7 @@ impl Tables {
         self.require(CopyReason::Check, "an earlier release may have filed its rows otherwise", |table| {
             let names = Vec::from_iter(table.names());
             let is_named = |it: &&TablePattern| names.iter().any(|name| it.matches(&name.schema, &name.name));
-            let tests_a_stand_in = |description: &Table| {
+            let tests_a_stand_in = |description: &Description| {
                 let bindings = rules.bind(description, &table.evolution, |_| true);
                 columns_with_stand_ins(description)
                     .into_iter()

@@ -86,7 +86,7 @@ impl StateWriter {
 
 #[cfg(test)]
 mod tests {
-    use bucketsync_postgres_api::Position;
+    use bucketsync_source_api::Position;
     use serde_json::{Value, json};
 
     use super::*;

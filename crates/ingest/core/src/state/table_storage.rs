@@ -159,7 +159,7 @@ impl Parts {
 mod tests {
     use std::sync::Arc;
 
-    use bucketsync_postgres_api::TableName;
+    use bucketsync_source_api::TableName;
 
     use super::*;
 

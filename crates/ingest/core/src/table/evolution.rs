@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{Column, ObjectId, Position, Relation, ReplicaIdentity, Table};
 use bucketsync_rules::{Renamed, StarLimit};
+use bucketsync_source_api::{ObjectId, Position, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
@@ -37,7 +37,7 @@ pub struct Evolution {
     /// Below this, a column that is read may have gone by another name.
     pub column_altered: Option<Position>,
     pub new_labels: Option<NewLabels>,
-    /// Whether a row may have named a [transient object](bucketsync_postgres_api::NamedObjects).
+    /// Whether a row may have named a transient object, such as an index.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub names_transient_objects: bool,
     /// Set from a break in the source's history until the table is next described.
@@ -72,20 +72,9 @@ pub struct NewLabels {
     pub ambiguous: BTreeSet<ObjectId>,
     /// New columns of types that we had not seen, any value of which may have been printed otherwise since.
     pub columns: BTreeSet<String>,
-    /// For each kind of [named object](Column::named_objects), the highest OID whose name is sure to have been its own.
+    /// For each kind of object that values name, the highest OID whose name is sure to have been its own.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub settled_objects: BTreeMap<ObjectId, ObjectId>,
-}
-
-impl NewLabels {
-    /// Whether a streamed value is sure to read the same today.
-    pub fn confirms(&self, column: &Column, text: &str) -> bool {
-        !self.columns.contains(&column.name)
-            && column.ty.has_only_labels(text, &|label| !self.ambiguous.contains(&label))
-            && column.named_objects.iter().all(|(kind, objects)| {
-                self.settled_objects.get(kind).is_none_or(|&highest| objects.confirms(text, highest))
-            })
-    }
 }
 
 impl Evolution {
@@ -106,73 +95,6 @@ impl Evolution {
         let (withheld, fading) =
             (std::mem::take(&mut self.withheld_columns), std::mem::take(&mut self.fading_columns));
         !withheld.is_empty() || !fading.is_empty()
-    }
-
-    /// Why a write through this partition of `table` leaves rows that the stream will never remove, if it may.
-    pub fn objection_to_write(
-        &self,
-        table: &Table,
-        partition: &Relation,
-        xid: u32,
-        commit: Position,
-    ) -> Option<&'static str> {
-        let Some(heap) = table.heaps.iter().find(|heap| heap.oid == partition.oid) else {
-            return Some("it was written through a partition that has left it");
-        };
-        // A later transaction has a higher id than the savepoint that created the partition, and the creator has not.
-        // The creator's `TRUNCATE` would keep the partition's file, and is not streamed.
-        let is_later = heap.born_attached.is_some_and(|birth| xid.wrapping_sub(birth) as i32 > 0);
-        if !is_later && self.attached_partitions.get(&partition.oid).is_some_and(|&before| commit < before) {
-            return Some("a partition was written while it was being created or attached");
-        }
-        let logged = || partition.columns.iter().filter(|column| column.in_identity);
-        let is_logged = |&index: &usize| logged().any(|column| column.name == table.columns[index].name);
-        let logs_identity = match table.identity.key() {
-            Some(key) => key.iter().all(is_logged),
-            None => partition.full_identity || table.identity == ReplicaIdentity::None,
-        };
-        // With no identity, it can have only inserts.
-        (!logs_identity && logged().next().is_some())
-            .then_some("a partition was written under another replica identity")
-    }
-
-    /// Whether a column's number in `then` is sure to mean the same column in `now`.
-    fn keeps_number(&self, then: &Table, now: &Table, number: i16) -> bool {
-        let version = then.columns.iter().find(|it| it.number == number).and_then(|it| it.version);
-        // Both branches have a column that neither has touched, and so any that is as old.
-        let is_witness =
-            |it: &Column| (it.number > number || it.version == version) && now.columns.contains(it);
-        then.oid == now.oid
-            && match self.lineage {
-                None => true,
-                Some(Lineage::Branched) => then.columns.iter().any(is_witness),
-                Some(Lineage::Unrelated) => false,
-            }
-    }
-
-    /// Whether a number has another name now, and may stand for another column.
-    pub fn may_be_renumbered(&self, then: &Table, now: &Table) -> bool {
-        let mut moved = then.numbered_columns().filter(|&(name, number)| now.name_of(number) != Some(name));
-        self.lineage.is_some() && moved.any(|(_, number)| !self.keeps_number(then, now, number))
-    }
-
-    pub fn note_renames(&mut self, then: &Table, now: &Table) {
-        let known = std::mem::take(&mut self.renames).into_iter();
-        let has = |name: &String| now.columns.iter().any(|it| it.name == *name);
-        let successor = |name: &String| {
-            let successor = match then.number_of(name).filter(|&it| self.keeps_number(then, now, it)) {
-                Some(number) => now.name_of(number),
-                None => now.number_of(name).map(|_| name.as_str()),
-            };
-            successor.map(str::to_owned)
-        };
-        let names = then.columns.iter().map(|it| it.name.clone());
-        let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
-        let renames = known.chain(present).filter_map(|Rename { from, to, is_followed }| {
-            let to = successor(&to).filter(|to| *to != from)?;
-            Some(Rename { is_followed: is_followed && !has(&from), from, to })
-        });
-        self.renames = renames.collect();
     }
 
     /// The renames, by their places among `table`'s columns.

@@ -1,14 +1,14 @@
 //! What is stored about one source table: how it was last described, and whether its rows have to be copied.
 
-mod changeover;
+mod description;
 mod evolution;
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{ObjectId, RowScope, Table, TableName};
+use bucketsync_source_api::{ObjectId, RowScope, TableName};
 use serde::{Deserialize, Serialize};
 
-pub use self::changeover::{Changeover, OlderWriters};
+pub use self::description::Description;
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
 use crate::index::record::DefinitionId;
 
@@ -17,12 +17,12 @@ use crate::index::record::DefinitionId;
 pub struct SyncedTable {
     pub name: TableName,
     /// The table as last seen in the catalog. It is `None` if the table has left, and its rows have yet to be removed.
-    pub description: Option<Table>,
+    pub description: Option<Description>,
     pub need: Option<PendingCopy>,
     /// Set while some of its rows lack a value. Only the leader that met them knows which, so another copies it whole.
     #[serde(default)]
     pub incomplete: Option<PendingCopy>,
-    /// Set once Postgres has left out a value that we had thought too small to keep.
+    /// Set once the source has left out a value that we had thought too small to keep.
     pub keeps_every_value: bool,
     /// The definitions that read it or, while it has a need, may still hold rows of it. `None`, in a state that an
     /// earlier release stored, stands for all of them.
@@ -37,7 +37,27 @@ pub struct SyncedTable {
     pub presumed_key: Option<PresumedKey>,
 }
 
-/// What has been learnt of a table's [presumed key](Table::is_key_presumed). If nothing has, it is used.
+/// What has to end before the stream is sure to follow a change to how a table is streamed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Changeover {
+    /// The open transactions that may have written the table before the change.
+    pub writers: BTreeSet<u32>,
+    /// Whether the stream has to start again once they have ended.
+    pub restarts_stream: bool,
+    /// The partitions whose detach has to end, where a new stream is no remedy.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub detaching: BTreeSet<ObjectId>,
+}
+
+impl Changeover {
+    pub fn merge(&mut self, other: Self) {
+        self.writers.extend(other.writers);
+        self.restarts_stream |= other.restarts_stream;
+        self.detaching.extend(other.detaching);
+    }
+}
+
+/// What has been learnt of a table's [presumed key](bucketsync_source_api::Table::is_key_presumed). If nothing has, it is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PresumedKey {
     /// The table has done without a key, as it can while it only grows. With one, tablets would download it again.
@@ -74,7 +94,7 @@ impl PendingCopy {
 }
 
 impl SyncedTable {
-    pub fn new(name: TableName, description: Option<Table>) -> Self {
+    pub fn new(name: TableName, description: Option<Description>) -> Self {
         Self {
             name,
             description,
@@ -108,7 +128,7 @@ impl SyncedTable {
 
     /// The names that queries may read it under, nearest first.
     pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
-        std::iter::once(&self.name).chain(self.description.iter().flat_map(|table| &table.partition_of))
+        std::iter::once(&self.name).chain(self.description.iter().flat_map(|table| &table.aliases))
     }
 
     /// The furthest table that it is a partition or child of, or else itself.
@@ -120,7 +140,7 @@ impl SyncedTable {
     /// gained meanwhile are still to do.
     pub fn copied(&mut self, read: &BTreeSet<ObjectId>) {
         let Some(need) = self.need.take() else { return };
-        let all = || self.description.iter().flat_map(|table| &table.heaps).map(|heap| heap.oid).collect();
+        let all = || self.description.iter().flat_map(|table| &table.parts).copied().collect();
         let left = &need.heaps.clone().unwrap_or_else(all) - read;
         self.need = (!left.is_empty()).then_some(PendingCopy { heaps: Some(left), ..need });
     }

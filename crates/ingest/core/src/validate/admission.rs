@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{Publication, Severity, Table, TableName};
 use bucketsync_rules::Plan;
+use bucketsync_source_api::{Severity, Table, TableName};
 use itertools::Itertools;
 
 use crate::Refusal;
 use crate::api::finding::Finding;
 use crate::config::deployed::Configs;
+use crate::schema::SourceSchema;
 use crate::schema::names::{Subject, unresolved};
 use crate::validate::check_plan;
 
@@ -49,7 +50,7 @@ pub fn compile(configs: &Configs, config: &str, may_join: bool) -> Result<Plan, 
 
 /// The plan to deploy instead, if this one finds a parent by columns that lack some of its table's key. Each child would be copied for
 /// every row that has them. A link that has buckets already stays.
-pub fn replan(configs: &Configs, publication: &Publication, plan: &Plan) -> Option<Plan> {
+pub fn replan(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Option<Plan> {
     plan.without_ambiguous_parents(&|link, pattern, columns| {
         let has_key = |table: &Table| {
             let key = table.identity.key().filter(|_| !table.is_key_presumed);
@@ -58,18 +59,18 @@ pub fn replan(configs: &Configs, publication: &Publication, plan: &Plan) -> Opti
         let is_read = |table: &&Table| table.names().any(|it| pattern.matches(&it.schema, &it.name));
         let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
         !known.any(|it| it.prefixes.contains_key(&link.fingerprint))
-            && !publication.tables.iter().filter(is_read).all(has_key)
+            && !schema.tables().filter(is_read).all(has_key)
     })
 }
 
 /// Refuses a plan that may not be deployed, and otherwise gives its warnings.
 pub fn admit(
     configs: &Configs,
-    publication: Option<&Publication>,
+    schema: Option<&SourceSchema>,
     plan: &Plan,
     if_missing: IfMissing,
 ) -> Result<Vec<String>, Refusal> {
-    let Assessment { mut errors, missing, mut warnings } = assess(configs, publication, plan);
+    let Assessment { mut errors, missing, mut warnings } = assess(configs, schema, plan);
     match if_missing {
         IfMissing::Refuse => errors.extend(missing),
         IfMissing::Wait => warnings.extend(missing),
@@ -86,12 +87,12 @@ pub fn admit(
 }
 
 /// Why the pending config cannot become active even once its tables are copied.
-pub fn find_obstacle(configs: &Configs, publication: Option<&Publication>, pending: &Plan) -> Option<String> {
+pub fn find_obstacle(configs: &Configs, schema: Option<&SourceSchema>, pending: &Plan) -> Option<String> {
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
     if configs.is_resuming() {
         return None;
     }
-    let Assessment { mut errors, missing, .. } = assess(configs, publication, pending);
+    let Assessment { mut errors, missing, .. } = assess(configs, schema, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.
     if !configs.is_starting() {
         errors.extend(missing);
@@ -100,8 +101,8 @@ pub fn find_obstacle(configs: &Configs, publication: Option<&Publication>, pendi
 }
 
 /// Finds nothing until the source's catalog has been read.
-fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> Assessment {
-    let Some(publication) = publication else { return Assessment::default() };
+fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Assessment {
+    let Some(schema) = schema else { return Assessment::default() };
     let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
     let active: BTreeSet<_> = active.copied().collect();
     let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
@@ -109,7 +110,7 @@ fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> 
 
     // What is missing from an active definition is no worse after the switch.
     let (mut names, mut blocking) = (BTreeSet::new(), BTreeSet::new());
-    for name in unresolved(plan, publication) {
+    for name in unresolved(plan, schema) {
         let definition = &plan.definitions()[name.definition];
         let is_whole_table = |table: &TableName| {
             definition.tables.iter().any(|it| (&it.schema, &it.table) == (&table.schema, &table.name))
@@ -127,7 +128,7 @@ fn assess(configs: &Configs, publication: Option<&Publication>, plan: &Plan) -> 
         names.insert(name.finding.to_string());
     }
     let mut assessment = Assessment::default();
-    for finding in check_plan(plan, publication) {
+    for finding in check_plan(plan, schema) {
         let text = finding.to_string();
         match finding.severity {
             _ if blocking.contains(&text) => assessment.missing.push(finding),

@@ -1,49 +1,52 @@
-//! Checks a sync config against the tables that the source publishes.
+//! Checks a sync config against the tables that the source streams.
 
 pub mod admission;
 
-use bucketsync_postgres_api::{Publication, Severity, Source, TableName};
 use bucketsync_rules::{Plan, TablePattern};
+use bucketsync_source_api::{Severity, TableName};
 use itertools::Itertools;
 
 use crate::api::finding::Finding;
-use crate::rows::rules::ReaderIndex;
+use crate::rows::rules::{ReaderIndex, wanted_by};
+use crate::schema::SourceSchema;
 use crate::schema::masks;
 use crate::schema::names::unresolved;
 use crate::schema::source_tables::source_tables;
+use crate::source::Source;
 
 /// Checks the source, and the tables and columns that `plan` reads from it. Errors come first.
 pub async fn validate(
     source: &dyn Source,
     plan: Option<&Plan>,
-) -> bucketsync_postgres_api::Result<Vec<Finding>> {
+) -> bucketsync_source_api::Result<Vec<Finding>> {
     let readers = plan.map(|plan| (plan.definitions(), ReaderIndex::new(plan)));
     let reader = |name: &TableName| {
         let (definitions, index) = readers.as_ref()?;
-        let first = &definitions[*index.of([name].into_iter()).first()?];
-        first.tables.iter().find(|pattern| pattern.matches(&name.schema, &name.name))
+        let alias = source.alias_of(name);
+        let mut names = std::iter::once(name).chain(&alias);
+        let first = &definitions[*index.of(names.clone()).first()?];
+        names.find_map(|name| first.tables.iter().find(|pattern| pattern.matches(&name.schema, &name.name)))
     };
-    let (found, publication) = source.check(&|name| reader(name).is_some()).await?;
-    let place = |bucketsync_postgres_api::Finding { severity, table, problem, fix }| {
+    let (found, schema) = source.check(&wanted_by(plan.iter().flat_map(|it| it.definitions())), plan).await?;
+    let place = |bucketsync_source_api::Finding { severity, table, problem, fix }| {
         let place = table.as_ref().and_then(reader).map(|pattern| pattern.place.clone());
         Finding { severity, place, problem, fix, is_missing_table: false }
     };
     let mut findings = found.into_iter().map(place).collect_vec();
-    if let Some((plan, publication)) = plan.zip(publication) {
+    if let Some((plan, schema)) = plan.zip(schema) {
         // The source has said more precisely why a table that exists is not published.
         let errors = findings.iter().filter(|it| it.severity == Severity::Error);
         let explained = errors.map(|it| it.place.clone()).collect_vec();
-        findings
-            .extend(check_plan(plan, &publication).into_iter().filter(|it| !explained.contains(&it.place)));
+        findings.extend(check_plan(plan, &schema).into_iter().filter(|it| !explained.contains(&it.place)));
     }
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     Ok(findings)
 }
 
-pub fn check_plan(plan: &Plan, publication: &Publication) -> Vec<Finding> {
-    let names = unresolved(plan, publication).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
-    let review = plan.review(&source_tables(&publication.tables)).into_iter().map(Finding::from);
-    let warnings = [bypassed_row_security(plan, publication), masks::warnings(plan, publication)];
+pub fn check_plan(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {
+    let names = unresolved(plan, schema).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
+    let review = plan.review(&source_tables(schema.tables())).into_iter().map(Finding::from);
+    let warnings = [bypassed_row_security(plan, schema), masks::warnings(plan, schema)];
     let accepted = plan.accepted_warnings();
     let is_accepted = |it: &Finding| {
         it.severity == Severity::Warning
@@ -54,8 +57,8 @@ pub fn check_plan(plan: &Plan, publication: &Publication) -> Vec<Finding> {
 }
 
 /// Policies do not apply to what is synced. A table that has them, and that everyone is sent whole, is probably a leak.
-fn bypassed_row_security(plan: &Plan, publication: &Publication) -> Vec<Finding> {
-    let exposed = plan.unrestricted_tables().into_iter().cartesian_product(&publication.row_secured);
+fn bypassed_row_security(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {
+    let exposed = plan.unrestricted_tables().into_iter().cartesian_product(&schema.row_secured);
     let exposed = exposed.filter(|(pattern, name)| pattern.matches(&name.schema, &name.name));
     let warn = |(pattern, name): (&TablePattern, _)| Finding {
         severity: Severity::Warning,

@@ -13,10 +13,9 @@ mod window;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use crate::index::json;
 use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations};
-use bucketsync_postgres_api::Position;
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
+use bucketsync_source_api::{Cursor, Position};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -27,8 +26,9 @@ use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::clock::Now;
 use crate::identity::{SPARE_IDS, TrailMark, Waypoints};
+use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
-use crate::index::progress::Progress;
+use crate::index::progress::{Progress, load_cursor};
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
@@ -48,6 +48,8 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Writer {
     /// Callers keep its source position; the rest is the writer's.
     pub progress: Progress,
+    /// Of that position, for a source that is resumed by one. It is stored with each entry.
+    pub cursor: Option<Cursor>,
     pub counters: Counters,
     /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
     pub is_reviewed: bool,
@@ -106,6 +108,7 @@ impl Writer {
         status.problems(state.iter().flat_map(State::problems).collect());
         Ok(Self {
             progress: trail::resumed(progress, options, rng),
+            cursor: load_cursor(index)?,
             counters: Counters::default(),
             is_reviewed: false,
             takeover_watch: Watch::default(),
@@ -156,6 +159,11 @@ impl Writer {
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
             Ok(_) => PublishGate::Publish,
         }
+    }
+
+    /// Whether the stream's changes may have been published already, in entries that a cold start has lost.
+    pub fn may_be_replay(&self) -> bool {
+        self.state.identity.recorded.loss.is_undecided()
     }
 
     pub fn held(&self) -> &Held {
@@ -378,7 +386,7 @@ impl Writer {
         assert!(progress.unpublished || self.batch.op_count() == 0, "ops would never be published");
         if let Some(transaction) = progress.transaction {
             assert!(
-                progress.position <= transaction.commit_lsn,
+                progress.position <= transaction.position,
                 "{progress:?} is past a commit that it lacks a part of"
             );
             assert!(!publishes, "a checkpoint would hold a part of a transaction");
@@ -409,7 +417,7 @@ impl Writer {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        changes.put(Key::PROGRESS, &json::encode(&self.progress));
+        changes.put(Key::PROGRESS, &self.progress.encode(self.cursor.as_ref()));
         self.backlog.store(&mut changes);
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {

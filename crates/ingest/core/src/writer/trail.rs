@@ -1,7 +1,7 @@
 //! Keeps the sum by which a [replay](crate::identity::LostStretches) is compared with a log that was lost.
 
 use bucketsync_model::OpId;
-use bucketsync_postgres_api::Position;
+use bucketsync_source_api::Position;
 use rand::Rng;
 
 use super::Writer;

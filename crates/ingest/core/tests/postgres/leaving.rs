@@ -106,7 +106,7 @@ async fn a_teardown_removes_a_record_that_cannot_be_read() {
     let mut rig = start().await;
     rig.stop().await;
     rig.sql("SELECT lo_put(oid, 30, 'damage\"') FROM pg_largeobject_metadata");
-    release_record(&rig.source).await.unwrap();
+    release_record(&*rig.as_source()).await.unwrap();
     assert_eq!(rig.sql("SELECT count(*) FROM pg_largeobject_metadata"), "0");
 }
 

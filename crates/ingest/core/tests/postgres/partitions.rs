@@ -156,7 +156,7 @@ async fn partitions_whose_keys_share_no_column_fail_validation_and_still_give_no
         let rig =
             start(&format!("{KEYLESS} {LOW} ALTER TABLE low ADD PRIMARY KEY (id); {high}; {root}")).await;
         let plan = bucketsync_rules::Plan::compile(BY_LIST).unwrap();
-        let findings = bucketsync_ingest::validate(&rig.source, Some(&plan)).await.unwrap();
+        let findings = bucketsync_ingest::validate(&*rig.as_source(), Some(&plan)).await.unwrap();
         let errors = findings.iter().filter(|it| it.severity == Severity::Error).collect_vec();
         assert!(
             matches!(errors[..], [it] if it.problem.contains("partition public.low has")),

@@ -31,7 +31,7 @@ async fn follow(rig: &Rig, script: &str) -> u64 {
 async fn every_kind_of_change_is_followed_with_no_copy() {
     let rig = start(&format!("SELECT n, n % 3, 'a', {} FROM generate_series(1, 12) n", large(8, "n"))).await;
     let plan = bucketsync_rules::Plan::compile(BY_LIST).unwrap();
-    let findings = bucketsync_ingest::validate(&rig.source, Some(&plan)).await.unwrap();
+    let findings = bucketsync_ingest::validate(&*rig.as_source(), Some(&plan)).await.unwrap();
     assert!(findings.iter().any(|it| it.problem.contains("have the same id")), "{findings:?}");
     let copied = follow(&rig, "").await;
     for change in [

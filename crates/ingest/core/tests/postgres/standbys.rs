@@ -125,7 +125,7 @@ async fn assert_we_stand_in_for_no_standby(postgres: PostgresBuilder, names: &st
     until_sql(&rig, &has_replied, "t").await;
     assert_eq!(rig.sql(waiting), "4", "commits returned without their standby");
     assert_eq!(served(&rig), 1);
-    let findings = bucketsync_ingest::validate(&rig.source, None).await.unwrap();
+    let findings = bucketsync_ingest::validate(&*rig.as_source(), None).await.unwrap();
     assert!(findings.iter().any(|it| it.problem.contains("that it needs are connected")), "{findings:?}");
 
     standby.restart().unwrap();
@@ -214,7 +214,7 @@ async fn a_new_leader_ends_the_barrier_that_the_last_one_left_waiting() {
     let (mut rig, mut standby) = start(Postgres::builder()).await;
     await_standbys(&rig, "second").await;
     let is_fit = async |rig: &Rig| {
-        let findings = bucketsync_ingest::validate(&rig.source, None).await.unwrap();
+        let findings = bucketsync_ingest::validate(&*rig.as_source(), None).await.unwrap();
         findings.iter().all(|it| it.severity != Severity::Error)
     };
     assert!(is_fit(&rig).await);

@@ -7,13 +7,12 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{ObjectId, Table, TableName};
 use bucketsync_rules::{Mask, StarLimit};
+use bucketsync_source_api::{ObjectId, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::pin::{DatabaseId, identify};
-use crate::identity::Database;
+use crate::identity::{Database, DatabaseId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MaskedColumn {
@@ -51,7 +50,7 @@ impl MaskedColumn {
                 root: table.names().last().unwrap_or(&table.name).clone(),
                 masked_as: limit.mask.name.clone(),
                 name: name.into(),
-                place: (table.oid, number),
+                place: (table.id, number),
                 siblings: Vec::new(),
                 database: Some(database),
                 columns: BTreeSet::new(),
@@ -63,7 +62,7 @@ impl MaskedColumn {
 
     /// Says which database it was seen in, unless it knows.
     pub fn locate(&mut self, database: Database) {
-        self.database.get_or_insert(identify(database));
+        self.database.get_or_insert(database.id());
     }
 
     /// The columns that it may be by now. `None` if it says nothing of this mask in this table.
@@ -71,13 +70,13 @@ impl MaskedColumn {
         let siblings = self.siblings.iter().flat_map(|(number, oids)| oids.iter().map(|&oid| (oid, *number)));
         let places = siblings.chain([self.place]).filter(|_| self.database.is_none_or(|it| it == database));
         let is_related = table.names().any(|it| *it == self.root)
-            || places.clone().any(|(oid, _)| oid == table.oid || table.heaps.iter().any(|it| it.oid == oid));
+            || places.clone().any(|(oid, _)| oid == table.id || table.parts.contains(&oid));
         if self.is_from_pin || mask.name != self.masked_as || !is_related {
             return None;
         }
         let suspects = table.numbered_columns().filter(|&(name, number)| {
             name == self.name
-                || places.clone().any(|it| it == (table.oid, number))
+                || places.clone().any(|it| it == (table.id, number))
                 || !self.columns.is_empty() && !self.columns.contains(name)
         });
         let suspects = Vec::from_iter(suspects.map(|(name, _)| name.to_owned()));

@@ -15,18 +15,18 @@ mod pin;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{Publication, Table};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::{Definition, Mask, MaskKind, StarLimit};
+use bucketsync_source_api::Table;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 pub use self::earlier::MaskedColumn;
 pub use self::orphan::warnings;
 pub use self::pin::Pin;
-use self::pin::{DatabaseId, identify};
-use crate::identity::Database;
+use crate::identity::{Database, DatabaseId};
 use crate::rows::rules::Rules;
+use crate::schema::SourceSchema;
 use crate::schema::tables::Tables;
 use crate::table::{CopyReason, Evolution, SyncedTable};
 
@@ -77,7 +77,7 @@ impl Masks {
             }
             let mut pin = Pin::new(id, read.iter().flat_map(|(it, _)| names(it)).collect(), hidden);
             let numbered = read.iter().filter(|(_, it)| it.lineage.is_none()).map(|it| it.0).collect_vec();
-            pin.review(&numbered, identify(database), |_| true);
+            pin.review(&numbered, database.id(), |_| true);
             for (_, SyncedTable { description, evolution, .. }) in tables.with_parked_mut() {
                 let read = description.iter().filter(|it| reads(mask, it));
                 evolution.star_limits.extend(read.map(|it| pin.limit(it)));
@@ -91,18 +91,18 @@ impl Masks {
         &mut self,
         tables: &mut Tables,
         rules: &Rules,
-        publication: &Publication,
+        schema: &SourceSchema,
         database: Database,
     ) -> Vec<TableId> {
         let definitions = rules.definitions().map(|it| it.0);
-        let limits = self.limits(definitions, (tables, rules), publication, database);
+        let limits = self.limits(definitions, (tables, rules), schema, database);
         self.earlier.retain(|it| !it.is_from_pin);
-        self.earlier.extend(MaskedColumn::left_out(&limits, identify(database)));
-        let mut limits = limits.into_iter().map(|(table, limit)| (table.oid, limit)).into_group_map();
+        self.earlier.extend(MaskedColumn::left_out(&limits, database.id()));
+        let mut limits = limits.into_iter().map(|(table, limit)| (table.id, limit)).into_group_map();
         let (mut affected, mut has_changed) = (Vec::new(), false);
         for (id, tracked) in tables.iter_mut() {
             let Some(table) = &tracked.description else { continue };
-            let limits = limits.remove(&table.oid).unwrap_or_default();
+            let limits = limits.remove(&table.id).unwrap_or_default();
             if limits == tracked.evolution.star_limits {
                 continue;
             }
@@ -127,22 +127,21 @@ impl Masks {
         &mut self,
         definitions: impl Iterator<Item = &'d Definition>,
         served: (&Tables, &Rules),
-        publication: &'p Publication,
+        schema: &'p SourceSchema,
         database: Database,
     ) -> Vec<(&'p Table, StarLimit)> {
-        let (mut limits, database) = (Vec::new(), identify(database));
+        let (mut limits, database) = (Vec::new(), database.id());
         for (definition, mask) in masks_of(definitions) {
-            let (id, read) =
-                (mask.id(), publication.tables.iter().filter(|it| reads(mask, it)).collect_vec());
+            let (id, read) = (mask.id(), schema.tables().filter(|it| reads(mask, it)).collect_vec());
             if self.pins.iter().all(|it| it.mask != id) {
                 self.pins.extend(self.first_pin(mask, &read, database, |it| sent_by(definition, it, served)));
             }
             if let Some(nth) = self.pins.iter().position(|it| it.mask == id) {
-                let new = read.iter().filter(|it| !self.pins[nth].has_seen(it.oid, database));
+                let new = read.iter().filter(|it| !self.pins[nth].has_seen(it.id, database));
                 let left_out = new.flat_map(|it| self.left_out_of(it, mask, database)).collect();
                 let pin = &mut self.pins[nth];
                 pin.forget_names(&left_out);
-                pin.review(&read, database, |oid| publication.existing.contains(oid));
+                pin.review(&read, database, |oid| schema.existing.contains(oid));
                 limits.extend(read.into_iter().map(|table| (table, pin.limit(table))));
             }
         }
@@ -222,7 +221,7 @@ fn described(table: &SyncedTable) -> Option<(&Table, &Evolution)> {
 /// The columns that each query of the active stream of this name sends as they are. A mask that is deployed ahead of its
 /// column takes none of them away.
 fn sent_by(definition: &Definition, table: &Table, (tables, rules): (&Tables, &Rules)) -> BTreeSet<String> {
-    let Some((table, evolution)) = tables.values().filter_map(described).find(|it| it.0.oid == table.oid)
+    let Some((table, evolution)) = tables.values().filter_map(described).find(|it| it.0.id == table.id)
     else {
         return BTreeSet::new();
     };

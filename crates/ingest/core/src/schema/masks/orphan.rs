@@ -1,45 +1,43 @@
 //! A mask that no pin knows, of a name that its table lacks.
 //!
-//! Its column may have been renamed before any cluster saw it, and Postgres keeps no former names. But `*, 'todo' AS kind`
+//! Its column may have been renamed before any cluster saw it, and no source keeps former names. But `*, 'todo' AS kind`
 //! reads just the same, and masks nothing. So the more surely a value is a mask, the more columns are suspected.
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{Publication, Severity, Table};
 use bucketsync_rules::{Mask, MaskKind, Plan, Star, StarLimit};
+use bucketsync_source_api::{Severity, Table};
 use itertools::Itertools;
 
 use super::{names, reads};
 use crate::api::finding::Finding;
 use crate::rows::rules::views;
+use crate::schema::SourceSchema;
 
 /// The names that stand beside the masked one in some table, and so are not its later names.
 pub(super) fn bystanders(mask: Mask, tables: &[&Table]) -> BTreeSet<String> {
     tables.iter().filter(|it| it.number_of(mask.name).is_some()).flat_map(|it| names(it)).collect()
 }
 
-/// The columns that may have had the masked name. A rename writes the column's row in the catalog, so the rows that are as
-/// old as any have always had their names.
+/// The columns that may have had the masked name.
 pub(super) fn suspects(
     mask: Mask,
     table: &Table,
     bystanders: &BTreeSet<String>,
 ) -> impl Iterator<Item = String> {
-    let versions = table.columns.iter().filter_map(|it| it.version);
-    let oldest = versions.reduce(|a, b| if (b.wrapping_sub(a) as i32) < 0 { b } else { a });
     let suspects = table.columns.iter().filter(move |column| match mask.kind {
         MaskKind::Certain => true,
-        MaskKind::Possible => column.version != oldest,
+        MaskKind::Possible => column.may_be_renamed,
         MaskKind::Computed | MaskKind::Cast => false,
     });
     suspects.map(|it| it.name.clone()).filter(|name| !bystanders.contains(name))
 }
 
 /// What `*` would leave out if this were the cluster's first config.
-pub fn warnings(plan: &Plan, publication: &Publication) -> Vec<Finding> {
+pub fn warnings(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {
     let all = plan.definitions().iter().enumerate().flat_map(|(nth, it)| it.masks().map(move |it| (nth, it)));
     let warn = |(definition, mask): (usize, Mask)| {
-        let tables = publication.tables.iter().filter(|it| reads(mask, it)).collect_vec();
+        let tables = schema.tables().filter(|it| reads(mask, it)).collect_vec();
         let bystanders = bystanders(mask, &tables);
         tables.iter().filter(|it| it.number_of(mask.name).is_none()).find_map(|table| {
             let columns = &names(table).collect::<BTreeSet<_>>() - &suspects(mask, table, &bystanders).collect();

@@ -5,20 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_postgres_api::{ObjectId, Table};
 use bucketsync_rules::{MaskId, StarLimit};
+use bucketsync_source_api::{ObjectId, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Database;
+use crate::identity::DatabaseId;
 use crate::schema::tables::Tables;
 
-pub(super) type DatabaseId = (u64, ObjectId);
 type Numbers = BTreeMap<String, i16>;
-
-/// A failover or a restore keeps both parts, and a dump does not.
-pub(super) fn identify(database: Database) -> DatabaseId {
-    (database.wal_id.system_id, database.oid)
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pin {
@@ -59,9 +53,9 @@ impl Pin {
     pub fn stands_for(&self, later: &Self, tables: &Tables) -> bool {
         let read =
             tables.values().filter(|it| it.evolution.star_limits.iter().any(|it| it.mask == self.mask));
-        let mut roots = read.flat_map(|it| &it.description).filter(|it| it.partition_of.is_empty());
+        let mut roots = read.flat_map(|it| &it.description).filter(|it| it.aliases.is_empty());
         (&self.mask, &self.names, &self.suspects) == (&later.mask, &later.names, &later.suspects)
-            && roots.all(|it| self.has_seen(it.oid, later.database))
+            && roots.all(|it| self.has_seen(it.id, later.database))
     }
 
     /// Takes note of the tables that the mask's queries read now.
@@ -75,13 +69,13 @@ impl Pin {
         let mut seen = self.by_table();
         seen.retain(|oid, _| is_here && exists(oid));
         self.parts.retain(|oid| is_here && exists(oid));
-        for (table, numbers) in tables.iter().filter_map(|it| Some((it, seen.get(&it.oid)?))) {
+        for (table, numbers) in tables.iter().filter_map(|it| Some((it, seen.get(&it.id)?))) {
             self.names.retain(|name| table.number_of(name) == numbers.get(name).copied());
         }
         for table in tables {
             let named = table.numbered_columns().filter(|(name, _)| self.names.contains(*name));
-            seen.entry(table.oid).or_insert_with(|| named.map(|(name, it)| (name.into(), it)).collect());
-            self.parts.extend(table.heaps.iter().map(|it| it.oid).filter(|&it| it != table.oid));
+            seen.entry(table.id).or_insert_with(|| named.map(|(name, it)| (name.into(), it)).collect());
+            self.parts.extend(table.parts.iter().copied().filter(|&it| it != table.id));
         }
         self.set_seen(seen);
     }
@@ -95,7 +89,7 @@ impl Pin {
     }
 
     pub(super) fn columns_in(&self, table: &Table, database: DatabaseId) -> BTreeSet<String> {
-        let numbers = self.numbers_of(table.oid).filter(|_| database == self.database);
+        let numbers = self.numbers_of(table.id).filter(|_| database == self.database);
         let pinned = table.numbered_columns().filter(|(name, number)| match numbers {
             Some(numbers) => numbers.get(*name) == Some(number),
             None => self.names.contains(*name),
@@ -107,7 +101,7 @@ impl Pin {
     pub(super) fn concerns(&self, table: &Table, database: DatabaseId, mask: &str) -> bool {
         let is_seen = |oid| self.numbers_of(oid).is_some() || self.parts.contains(&oid);
         let mut names = table.names().map(|it| (&it.schema, &it.name));
-        database == self.database && table.heaps.iter().map(|it| it.oid).chain([table.oid]).any(is_seen)
+        database == self.database && table.parts.iter().copied().chain([table.id]).any(is_seen)
             || names.any(|name| {
                 name == (&self.mask.schema, &self.mask.table)
                     || mask == self.mask.name && self.mask.matches(name.0, name.1)

@@ -163,13 +163,16 @@ impl Rig {
         rig
     }
 
+    pub fn as_source(&self) -> Arc<dyn bucketsync_ingest::Source> {
+        bucketsync_ingest::postgres(self.source.clone())
+    }
+
     pub fn lead(&mut self) {
         assert!(self.term.is_none());
         self.terms += 1;
         let (log, thread) = MemoryLog::start(self.disks.clone(), self.terms, self.incarnation);
         let cancel = CancellationToken::new();
-        let (options, source, index) =
-            (self.options.clone(), Arc::new(self.source.clone()), self.disks.index.clone());
+        let (options, source, index) = (self.options.clone(), self.as_source(), self.disks.index.clone());
         let surroundings = Surroundings { options, source, log, index, host: self.host.clone() };
         let (handle, ended) = bucketsync_ingest::run(surroundings, cancel.clone());
         let ingest = tokio::spawn(async { ended.await.unwrap() });

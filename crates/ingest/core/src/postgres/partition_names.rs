@@ -10,7 +10,7 @@ use bucketsync_row_index::TableId;
 
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::table::Evolution;
+use crate::table::{Description, Evolution};
 
 /// Whether a table has the same rows under its own name and the `other`. That is so if queries read it only through its
 /// ancestors, and no output has either name as its type, which a record stores by leaving it out. Another schema may be
@@ -20,7 +20,7 @@ pub fn is_alias(other: &TableName, table: &Table, evolution: &Evolution, rules: 
     let is_a_name = |object_type: &str| names.iter().any(|it| it.name == object_type);
     other.schema == table.name.schema
         && rules.readers(names.into_iter()).next().is_none()
-        && !rules.bind_each(table, evolution).any(|(_, bound)| bound.object_types().any(is_a_name))
+        && !rules.bind_each(&table.outline(), evolution).any(|(_, bound)| bound.object_types().any(is_a_name))
 }
 
 /// Gives each such table its name in `wanted`, and returns their ids.
@@ -33,7 +33,7 @@ pub(super) fn follow(
     let newcomers: BTreeMap<_, _> =
         wanted.values().filter(|it| !taken.contains(&it.name)).map(|it| (it.oid, &it.name)).collect();
     let renamed = tables.iter().filter_map(|(&id, table)| {
-        let then = table.description.as_ref()?;
+        let then = super::described(table)?;
         let name = *newcomers.get(&then.oid)?;
         is_alias(name, then, &table.evolution, rules).then(|| (id, name.clone()))
     });
@@ -41,7 +41,8 @@ pub(super) fn follow(
     for (&id, name) in &renamed {
         let table = tables.edit(id);
         table.name = name.clone();
-        table.description.iter_mut().for_each(|it| it.name = name.clone());
+        let renamed = super::described(table).map(|it| Table { name: name.clone(), ..it.clone() });
+        table.description = renamed.map(|it| Description(it.into()));
     }
     renamed.into_keys().collect()
 }

@@ -1,4 +1,4 @@
-//! What the stream's table numbers stand for.
+//! The relations that the stream declares, and what they show that the catalog does not.
 
 use std::sync::Arc;
 
@@ -6,26 +6,16 @@ use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, 
 use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
-use super::replay::{may_be_replay, supersede};
+use super::evolution::objection_to_write;
+use super::values::{Labels, check_defaults};
+use super::{described, partition_names, replay, shape};
+use crate::pipeline::{Declared, Reading, track_vanished};
 use crate::reconcile::Copies;
 use crate::rows::layout::Layout;
-use crate::rows::prepare::{Layouts, RowMessage};
+use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
-use crate::schema::{partition_names, shape};
 use crate::stop::Result;
-use crate::table::CopyReason;
 use crate::writer::Writer;
-
-#[derive(Clone)]
-pub enum Reading {
-    /// No rule reads the table.
-    Ignore,
-    Follow(Arc<Layout>),
-    /// It has left the publication since, and is repaired if it comes back.
-    Parked(TableId),
-    /// Its tuples are not those of the table as described.
-    Mismatch(TableId),
-}
 
 #[derive(Default)]
 pub struct Relations {
@@ -34,16 +24,9 @@ pub struct Relations {
     publication: Option<Arc<Publication>>,
     /// The relations that this stream has declared, each with the commit in which it last did.
     declared: HashMap<ObjectId, (Arc<Relation>, Position)>,
-    /// How to read each relation, worked out at its first change.
-    readings: HashMap<ObjectId, Reading>,
-    /// The state's layout version when the readings were worked out.
-    layout_version: u64,
-    /// Whether the workers have yet to be given the layouts among them.
-    has_news: bool,
-    /// The transaction that is being read.
-    xid: u32,
-    /// The relation that was declared by the last message, if it was one.
-    last_declared: Option<ObjectId>,
+    /// Of the relations that have any to check.
+    labels: HashMap<ObjectId, Labels>,
+    last_declared: ObjectId,
 }
 
 impl Relations {
@@ -56,34 +39,39 @@ impl Relations {
         *self = Self { rules: self.rules.clone(), publication: self.publication.take(), ..Self::default() };
     }
 
-    pub fn begin(&mut self, xid: u32) {
-        (self.xid, self.last_declared) = (xid, None);
-    }
-
     pub fn is_declared(&self, oid: ObjectId) -> bool {
         self.declared.contains_key(&oid)
     }
 
-    pub fn declare(&mut self, writer: &mut Writer, copies: &mut Copies, relation: &Arc<Relation>) {
+    pub fn declare(
+        &mut self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        relation: &Arc<Relation>,
+        directly_after: bool,
+    ) -> Declared {
         let earlier = self.declared.insert(relation.oid, (relation.clone(), commit_of(writer)));
-        if earlier.is_some_and(|(earlier, _)| earlier != *relation) {
-            self.readings.remove(&relation.oid);
+        let last = std::mem::replace(&mut self.last_declared, relation.oid);
+        if directly_after {
+            self.note_partition(writer, copies, last, relation);
         }
-        if let Some(root) = self.last_declared.replace(relation.oid) {
-            self.note_partition(writer, copies, root, relation);
+        match earlier {
+            Some((earlier, _)) if earlier != *relation => Declared::Changed(relation.oid),
+            _ => Declared::Nothing,
         }
     }
 
-    pub fn reading(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
-        self.last_declared = None;
-        let version = writer.state().tables.layout_version();
-        if std::mem::replace(&mut self.layout_version, version) != version {
-            self.readings.clear();
+    pub fn check_change(
+        &self,
+        writer: &mut Writer,
+        copies: &mut Copies,
+        layout: &Layout,
+        row: RowMessage,
+    ) -> Result<bool> {
+        if let Some(labels) = self.labels.get(&row.table) {
+            labels.check(writer, copies, layout, row)?;
         }
-        match self.readings.get(&oid) {
-            Some(reading) => Ok(reading.clone()),
-            None => self.resolve(writer, oid),
-        }
+        check_defaults(writer, copies, layout, row)
     }
 
     /// A change has come in a shape that cannot be read as the table's. Usually the stream is older than the description.
@@ -96,23 +84,8 @@ impl Relations {
         }
     }
 
-    /// A change is not applied, because a repair will cover it.
-    pub fn pass_over(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result {
-        match may_be_replay(writer) {
-            true => supersede(writer, &self.rules, id, &self.declared[&row.table].0, row),
-            false => Ok(()),
-        }
-    }
-
-    /// Workers go on with the layouts that they have until then, and what they prepare by an old one is not used.
-    pub fn take_new_layouts(&mut self) -> Option<Arc<Layouts>> {
-        std::mem::take(&mut self.has_news).then(|| {
-            let layouts = self.readings.iter().filter_map(|(&oid, reading)| match reading {
-                Reading::Follow(layout) => Some((oid, layout.clone())),
-                Reading::Ignore | Reading::Parked(_) | Reading::Mismatch(_) => None,
-            });
-            Arc::new(layouts.collect())
-        })
+    pub fn supersede(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result {
+        replay::supersede(writer, &self.rules, id, &self.declared[&row.table].0, row)
     }
 
     /// A change that arrives as its partitioned table's is preceded by that table's declaration and then the
@@ -125,14 +98,14 @@ impl Relations {
         partition: &Relation,
     ) {
         let commit = commit_of(writer);
-        let mut described =
-            writer.state().tables.iter().filter_map(|(id, it)| Some((id, it, it.description.as_ref()?)));
+        let mut tables = writer.state().tables.iter().filter_map(|(id, it)| Some((id, it, described(it)?)));
         let Some((&id, tracked, table)) =
-            described.find(|(.., table)| table.oid == root && table.is_partitioned())
+            tables.find(|(.., table)| table.oid == root && table.is_partitioned())
         else {
             return self.note_diversion(writer, copies, root, partition);
         };
-        let objection = tracked.evolution.objection_to_write(table, partition, self.xid, commit);
+        let xid = writer.progress.last_commit.map_or(0, |it| it.id);
+        let objection = objection_to_write(&tracked.evolution, table, partition, xid, commit);
         if tracked.evolution.empty_partitions.contains(&partition.oid) {
             writer.state_mut().tables.edit(id).evolution.empty_partitions.remove(&partition.oid);
         }
@@ -154,27 +127,26 @@ impl Relations {
                 && table.heaps.iter().any(|heap| heap.oid == partition.oid)
         };
         let tables = &writer.state().tables;
-        if let Some((&id, _)) = tables.iter().find(|(_, it)| it.description.as_ref().is_some_and(is_diverted))
-        {
+        if let Some((&id, _)) = tables.iter().find(|(_, it)| described(it).is_some_and(is_diverted)) {
             copies.lose_track(writer, id, "its changes were streamed as those of a table above it");
         }
     }
 
-    fn resolve(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
+    pub fn resolve(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
         let relation = self.declared.get(&oid).map(|(relation, _)| relation.clone());
         // Postgres does this when `publish_via_partition_root` is set between two writes to a partition.
         let relation = relation
             .ok_or_else(|| Error::Undecodable("a change names a table that was never described".into()))?;
         let (state, rules) = (writer.state(), &self.rules);
         // By number first: a table may have been written under another name, and been given its own back since.
-        let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.oid == oid));
+        let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.id == oid));
         let tracked = by_oid.or_else(|| state.tables.iter().find(|(_, table)| table.name == relation.name));
         // A table that no query reads any more can stay busy, and must not start the removal of its rows again each time.
         let is_unread = || {
             let exists = self.publication.as_ref().is_some_and(|it| it.existing.contains(&oid));
             exists && rules.readers([&relation.name].into_iter()).next().is_none()
         };
-        let reading = match tracked {
+        Ok(match tracked {
             Some((_, table)) if table.description.is_none() && is_unread() => Reading::Ignore,
             Some((&id, table)) => {
                 let position = writer.progress.position;
@@ -187,8 +159,10 @@ impl Relations {
                     let relation = Relation { name: name.clone(), ..(*relation).clone() };
                     shape::fit(described, &table.evolution, &relation, position, rules)
                 };
-                table.description.as_ref().and_then(fit).map_or(Reading::Mismatch(id), |streamed| {
-                    Reading::Follow(Arc::new(Layout::new(id, table, &streamed, rules, state.seed)))
+                self.labels.remove(&oid);
+                described(table).and_then(fit).map_or(Reading::Mismatch(id), |streamed| {
+                    self.labels.extend(Labels::of(table, &streamed).map(|labels| (oid, labels)));
+                    Reading::Follow(Arc::new(Layout::new(id, table, &streamed.into(), rules, state.seed)))
                 })
             }
             None if let Some((id, _)) =
@@ -197,10 +171,7 @@ impl Relations {
                 Reading::Parked(id)
             }
             None => self.track_vanished(writer, &relation)?.map_or(Reading::Ignore, Reading::Mismatch),
-        };
-        self.has_news = true;
-        self.readings.insert(oid, reading.clone());
-        Ok(reading)
+        })
     }
 
     /// Tracks a table that the catalog does not show, if queries may have read it: by its own name or, if it no longer
@@ -214,25 +185,14 @@ impl Relations {
         let relatives =
             publication.iter().filter(|_| is_dropped).flat_map(|it| &it.tables).filter(had_columns_of);
         let names = relatives.flat_map(Table::names).chain([&relation.name]);
-        let readers: Vec<_> = rules.readers(names).collect();
-        if readers.is_empty() {
-            return Ok(None);
-        }
-        let state = writer.state_mut();
-        let id = state.tables.track(relation.name.clone(), None, &rules)?;
-        let table = state.tables.edit(id);
-        table.readers = Some(readers.iter().map(|reader| reader.id).collect());
-        if readers.iter().any(|reader| reader.is_active) {
-            table.require(CopyReason::Repair, "it was written, and has left since");
-        }
-        Ok(Some(id))
+        track_vanished(writer, &rules, &relation.name, names)
     }
 }
 
 /// Where the transaction that is being read commits. A new stream declares the relations of the last one before any has
 /// begun.
 fn commit_of(writer: &Writer) -> Position {
-    writer.progress.transaction.map_or(writer.progress.position, |it| it.commit_lsn)
+    writer.progress.transaction.map_or(writer.progress.position, |it| it.position)
 }
 
 /// Starts the stream again after the first commit at or above `at`, and before this table is copied.

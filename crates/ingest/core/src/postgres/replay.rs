@@ -8,17 +8,13 @@ use bucketsync_postgres_api::{Error, Field, Relation};
 use bucketsync_row_index::{Key, TableId};
 
 use crate::index::record::RowRecord;
+use crate::pipeline::stored_table;
 use crate::recorder::assume_loss;
 use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::table::SyncedTable;
 use crate::writer::Writer;
-
-/// Whether the stream's changes may have been published already, in entries that the log has lost.
-pub fn may_be_replay(writer: &Writer) -> bool {
-    writer.state().identity.recorded.loss.is_undecided()
-}
 
 /// Removes the row that `row` updates or deletes. The table must be due for a repair, or parked.
 pub fn supersede(
@@ -45,12 +41,6 @@ pub fn supersede(
         writer.remove(rules, &name, key, &RowRecord::decode(&stored)?)?;
     }
     Ok(())
-}
-
-/// The table that a reading of the stream has named.
-pub fn stored_table(writer: &Writer, id: TableId) -> &SyncedTable {
-    let mut tables = writer.state().tables.with_parked();
-    tables.find(|(each, _)| *each == id).expect("readings are made again when a table goes").1
 }
 
 /// All that the row may be filed under, if that can be told. One too many costs only a PUT.

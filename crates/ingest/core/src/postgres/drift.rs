@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_postgres_api::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
+use super::evolution::{may_be_renumbered, note_renames};
 use crate::rows::rules::Rules;
 use crate::table::Evolution;
 
@@ -39,9 +40,9 @@ impl Comparison<'_> {
     pub fn judge(&self, evolution: &mut Evolution) -> Result<Upkeep, Drift> {
         let (then, now) = (self.then, self.now);
         let earlier = evolution.clone();
-        evolution.note_renames(then, now);
+        note_renames(evolution, then, now);
         require(now.oid == then.oid, "it was dropped and created again")?;
-        require(!evolution.may_be_renumbered(then, now), "its columns are numbered otherwise")?;
+        require(!may_be_renumbered(evolution, then, now), "its columns are numbered otherwise")?;
         let nullable = self.added().filter(|column| !column.is_backfilled);
         evolution.sparse_columns.extend(nullable.map(|column| column.name.clone()));
 

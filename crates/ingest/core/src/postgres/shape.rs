@@ -37,9 +37,12 @@ pub fn fit(
         return Some(streamed);
     }
     // Columns that nothing reads may come and go, unless one that is read may have traded names with them.
-    let [ours, theirs] = [table, &streamed].map(|table| rules.usage(table, evolution, |_| true));
+    let [ours, theirs] = [table, &streamed].map(|table| rules.usage(&table.outline(), evolution, |_| true));
     let is_alike = (&ours.definitions, &ours.missing) == (&theirs.definitions, &theirs.missing)
-        && ours.columns(table).collect_vec().starts_with(&theirs.columns(&streamed).collect_vec());
+        && ours
+            .columns(&table.columns)
+            .collect_vec()
+            .starts_with(&theirs.columns(&streamed.columns).collect_vec());
     (is_alike && evolution.column_altered.is_none_or(|before| position >= before)).then_some(streamed)
 }
 

@@ -32,18 +32,23 @@ impl Comparison<'_> {
         let (rules, then, now) = (self.rules, self.then, self.now);
         let continuing = self.continuing_definitions(earlier, evolution, upkeep)?;
         let is_continuing = |target: &Target| continuing.contains(&target.id);
-        let before = rules.usage(then, earlier, is_continuing);
-        let after = rules.usage(now, evolution, is_continuing);
+        let before = rules.usage(&then.outline(), earlier, is_continuing);
+        let after = rules.usage(&now.outline(), evolution, is_continuing);
         self.check_stand_ins(&before, &after)?;
         // A rename changes no row if, before it or after it, the column is read only as a stand-in.
         let is_only_a_stand_in = |table: &Table, evolution: &Evolution, number| {
             let mut plain = evolution.clone();
             plain.renames.clear();
-            rules.usage(table, &plain, is_continuing).columns(table).all(|it| it.number != number)
+            rules
+                .usage(&table.outline(), &plain, is_continuing)
+                .columns(&table.columns)
+                .all(|it| it.number != number)
         };
 
-        let (added, kept): (Vec<_>, Vec<_>) = after.columns(now).partition(|column| self.is_added(column));
-        let (were, dropped): (Vec<_>, Vec<_>) = before.columns(then).partition(|it| self.remains(it.number));
+        let (added, kept): (Vec<_>, Vec<_>) =
+            after.columns(&now.columns).partition(|column| self.is_added(column));
+        let (were, dropped): (Vec<_>, Vec<_>) =
+            before.columns(&then.columns).partition(|it| self.remains(it.number));
         require(kept.len() == were.len() && dropped.is_empty(), COLUMNS)?;
         for (now, then) in kept.iter().zip(&were) {
             let keeps_name = now.name == then.name
@@ -75,8 +80,8 @@ impl Comparison<'_> {
             != i64::from(now.last_column - then.last_column)
             || !after.missing.is_empty() && now.columns != then.columns;
         for column in added.into_iter().filter(|column| column.is_backfilled) {
-            let served = rules.usage(now, evolution, |target| target.is_active);
-            require(served.columns(now).all(|it| it.number != column.number), DEFAULTED)?;
+            let served = rules.usage(&now.outline(), evolution, |target| target.is_active);
+            require(served.columns(&now.columns).all(|it| it.number != column.number), DEFAULTED)?;
             upkeep.extends_pending = true;
         }
         Ok(())
@@ -90,8 +95,8 @@ impl Comparison<'_> {
         evolution: &Evolution,
         upkeep: &mut Upkeep,
     ) -> Result<BTreeSet<DefinitionId>, Drift> {
-        let mut continuing = self.rules.usage(self.now, evolution, |_| true).definitions;
-        for (target, bound) in self.rules.bind_each(self.then, earlier) {
+        let mut continuing = self.rules.usage(&self.now.outline(), evolution, |_| true).definitions;
+        for (target, bound) in self.rules.bind_each(&self.then.outline(), earlier) {
             let mut left_out = bound.missing_columns().iter().filter(|it| it.remedy == Remedy::LeaveOut);
             let has_regained =
                 !bound.is_sound() || left_out.any(|it| number_of(self.now, &it.name).is_some());

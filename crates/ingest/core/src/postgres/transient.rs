@@ -8,28 +8,13 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_postgres_api::{Position, Publication, Table, TableName};
+use bucketsync_postgres_api::{Publication, Table, TableName};
 use bucketsync_rules::TablePattern;
-use serde::{Deserialize, Serialize};
 
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
+use crate::schema::TransientHold;
 use crate::schema::tables::Tables;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TransientHold {
-    pub until: Position,
-    pub definitions: BTreeSet<DefinitionId>,
-}
-
-/// The end of a hold that only a later description can end.
-const UNSETTLED: Position = Position(u64::MAX);
-
-impl TransientHold {
-    pub fn is_unsettled(&self) -> bool {
-        self.until == UNSETTLED
-    }
-}
 
 /// The hold that is due after a review, given the hold and the tables before it. Without an `earlier` description that probes have
 /// confirmed ever since, any table may have come and gone.
@@ -47,7 +32,7 @@ pub fn hold(
     }
     let unsettled = now.tables.iter().filter(|table| now.unsettled.contains(&table.oid));
     let mut unsettled = rules.readers(unsettled.flat_map(Table::names)).map(|reader| reader.id).peekable();
-    let end = if unsettled.peek().is_some() { UNSETTLED } else { now.as_of };
+    let end = if unsettled.peek().is_some() { TransientHold::UNSETTLED } else { now.as_of };
     exposed.extend(unsettled);
     let Some(TransientHold { until, definitions }) = held else {
         return (!exposed.is_empty()).then_some(TransientHold { until: end, definitions: exposed });
@@ -80,7 +65,7 @@ fn has_moved_a_table(tables: &Tables, earlier: &Publication, now: &Publication) 
 /// missing, or whose row in the catalog has been written.
 fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
     let version = |table: &Table| (table.oid, table.version);
-    let known: BTreeSet<_> = tables.values().flat_map(|it| &it.description).map(version).collect();
+    let known: BTreeSet<_> = tables.values().filter_map(super::described).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));
     let untouched: BTreeSet<_> = untouched.map(|table| &table.name).collect();
     let is_open = |pattern| is_open(pattern, &untouched);

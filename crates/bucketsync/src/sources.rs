@@ -1,0 +1,116 @@
+//! The one place where the program tells the types of source apart. A new connector needs only an arm in [`open`].
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bucketsync_config::{Config, Postgres, Source as Settings};
+use bucketsync_ingest::{self as ingest, Source, release_record};
+use bucketsync_postgres::{self as postgres, Replication, Spooling};
+
+/// It does not connect. A leader gives a `scratch` folder, for open transactions.
+pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
+    match &config.source {
+        Settings::Postgres(settings) => {
+            let mut database = postgres::Database {
+                publication: settings.publication.clone(),
+                slot_prefix: settings.slot_name_prefix.clone(),
+                ..postgres::Database::new(settings.connection.clone())
+            };
+            database.stream.spooling = scratch.map(|folder| Spooling::new(folder.into()));
+            ingest::postgres(database)
+        }
+    }
+}
+
+/// The settings that every voter must agree on, by name.
+pub fn shared_settings(config: &Config) -> Vec<(&'static str, String)> {
+    let of_postgres = config.source.postgres().into_iter().flat_map(|it| {
+        [("the publication", it.publication.clone()), ("slot_name_prefix", it.slot_name_prefix.clone())]
+    });
+    of_postgres.chain([("the source", open(config, None).address())]).collect()
+}
+
+/// What an archive calls the source.
+pub fn archive_address(config: &Config) -> String {
+    let address = open(config, None).address();
+    match config.source.postgres() {
+        Some(it) => format!("{address}, slot prefix {:?}", it.slot_name_prefix),
+        None => address,
+    }
+}
+
+/// Tells apart clusters that read one database.
+pub fn deployment(config: &Config) -> &str {
+    config.source.postgres().map_or("", |it| &it.slot_name_prefix)
+}
+
+/// Whether this node can open every kind of connection that a leader needs.
+pub async fn is_reachable(config: &Config) -> bool {
+    let source = open(config, None);
+    let sql = async { source.connect(0).await?.control().clock().await };
+    matches!(tokio::join!(sql, stream_fault(config)), (Ok(_), None))
+}
+
+/// Why no stream can be opened, and the fix. `pg_hba.conf` and poolers treat a replication connection apart, so only opening
+/// one shows that it works.
+pub async fn stream_fault(config: &Config) -> Option<(String, &'static str)> {
+    let error = Replication::connect(&config.source.postgres()?.connection, 0).await.err()?;
+    Some((
+        format!("a replication connection fails: {error}"),
+        "connect to the primary directly, with a role that may replicate",
+    ))
+}
+
+/// With its fix. A role that may not read the setting loses only the advice.
+pub async fn advice(config: &Config) -> Option<(&'static str, &'static str)> {
+    let source = postgres::Source::connect(&config.source.postgres()?.connection).await.ok()?;
+    source.keeps_unlimited_wal().await.ok()?.then_some((
+        "max_slot_wal_keep_size is not set, so WAL can fill Postgres's disk while bucketsync is stopped",
+        "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; or what the disk can spare, and reload Postgres",
+    ))
+}
+
+/// For a cluster that has stopped. Returns the slots that it dropped.
+pub async fn tear_down(config: &Config, slot: Option<String>) -> Result<Vec<String>> {
+    let source = open(config, None);
+    if let Some(settings) = config.source.postgres() {
+        return drop_idle_slot(settings, &*source, slot).await;
+    }
+    ensure!(slot.is_none(), "only Postgres has slots");
+    if let Some(reader) = source.connect(0).await?.control().lock_holder().await? {
+        bail!("a running cluster reads the source, as {reader}; stop it first, or use `teardown --url`");
+    }
+    release_record(&*source).await?;
+    Ok(Vec::new())
+}
+
+/// Never guesses between clusters, and leaves alone a slot that one of them is reading.
+async fn drop_idle_slot(
+    settings: &Postgres,
+    database: &dyn Source,
+    wanted: Option<String>,
+) -> Result<Vec<String>> {
+    let source = postgres::Source::connect(&settings.connection).await?;
+    let slots = source.slots(&settings.slot_name_prefix).await?;
+    let names = || slots.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    let slot = match (wanted, slots.as_slice()) {
+        (Some(wanted), _) => {
+            let named = slots.iter().find(|slot| slot.to_string() == wanted);
+            named.ok_or_else(|| anyhow!("{wanted} is not among our slots: {}", names()))?
+        }
+        (None, []) => {
+            release_record(database).await?;
+            return Ok(Vec::new());
+        }
+        (None, [only]) => only,
+        (None, _) => bail!("several clusters have a slot here; choose one with --slot: {}", names()),
+    };
+    let in_use = source.slot(slot).await?.is_some_and(|status| status.holder_pid.is_some());
+    ensure!(!in_use, "a running cluster reads from {slot}; stop it first, or use `teardown --url`");
+    source.teardown(slot).await?;
+    if slots.len() == 1 {
+        release_record(database).await?;
+    }
+    Ok(vec![slot.to_string()])
+}

@@ -1,0 +1,30 @@
+//! The `replication` section. Each type of source reads its own keys.
+
+use crate::Source;
+use crate::file::Replication;
+use crate::reader::Reader;
+use crate::shape::Placed;
+
+const TYPES: &str = "`postgresql`";
+
+impl Reader<'_> {
+    pub fn source(&mut self, section: Option<Replication>) -> Source {
+        let mut entries = section.and_then(|section| section.connections).into_iter().flatten();
+        let Some(Placed { keys, at }) = entries.next() else {
+            self.error::<()>(None, "`replication.connections` must list the source database");
+            return Source::Postgres(Box::default());
+        };
+        let kind = self.text(&keys.r#type).unwrap_or_else(|| "postgresql".into());
+        let source = match &*kind.trim().to_ascii_lowercase() {
+            "postgresql" => Source::Postgres(self.postgres(&keys, at).into()),
+            _ => {
+                self.error::<()>(at, format!("`type` must be {TYPES}, and is `{kind}`"));
+                Source::Postgres(Box::default())
+            }
+        };
+        if let Some(second) = entries.next() {
+            self.error::<()>(second.at, "only one source database is supported");
+        }
+        source
+    }
+}

@@ -1,0 +1,155 @@
+//! Getting from a stored position to a slot's stream that is proven to continue it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_model::Era;
+use bucketsync_postgres_api::{
+    Changes, Connection, Continuity, Control, ObjectId, Publication, Resumed, Server, Source, TableName,
+    WalId,
+};
+
+use super::identity::{self, Found};
+use crate::driver::{Driver, record};
+use crate::identity::{Database, Settings, SlotOrigin, Timeline};
+use crate::recorder::SourceFacts;
+use crate::shared_status::SharedStatus;
+use crate::state::State;
+use crate::stop::{Result, Stop};
+
+const BLOCKER_PATIENCE: Duration = Duration::from_secs(1);
+const BLOCKERS_SHOWN: usize = 3;
+
+pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dyn Connection>, Changes)> {
+    let status = driver.status.clone();
+    let (history, rank) = (driver.pipeline.history(), driver.connection_rank());
+    let slot = source.slot_name(history)?;
+    status.update(|status| status.slot = Some(slot));
+    let reach = async {
+        let connection = source.connect(history).await?;
+        let mut subscription = connection.subscribe(rank).await?;
+        let (server, publication) = (subscription.server().await?, connection.describe(&|_| false).await?);
+        Ok::<_, Stop>((connection, subscription, server, publication))
+    };
+    let (connection, mut subscription, server, publication) = driver.serve_during(reach).await??;
+    take_up(source, driver, &connection, server, &publication).await?;
+
+    if driver.pipeline.state().identity.slot.is_none() {
+        let clear = async {
+            connection.drop_slot(history).await?;
+            connection.slot().await
+        };
+        if driver.serve_during(clear).await??.is_some_and(|slot| slot.lost) {
+            driver.pipeline.rename_slot(server.database);
+            return Err(Stop::Blocked(format!(
+                "slot {} belongs to another database, so ours gets a new name",
+                source.slot_name(history)?
+            )));
+        }
+        let create = reporting_blockers(&*connection, &status, subscription.create_slot());
+        let position = driver.serve_during(create).await??;
+        let origin = SlotOrigin { timeline: identity::timeline(server.wal_id), publication: publication.oid };
+        driver.pipeline.note_start(position, Some(origin), None);
+        driver.acknowledgements.begin_session(position);
+    }
+    let Timeline { system_id, timeline } = check_origin(driver.pipeline.state(), &publication)?.timeline;
+    let (progress, control) = (driver.pipeline.resume_point().0, Control(connection.clone()));
+    let continuity = subscription.continuity(WalId { system_id, timeline }, progress.position);
+    if let Continuity::Broken(why) = driver.serve_during(continuity).await?? {
+        return Err(driver.note_rollback(&control, &why).await?);
+    }
+    driver.pipeline.note_timeline(identity::timeline(server.wal_id));
+    match driver.serve_during(subscription.resume(progress.position, progress.last_commit)).await?? {
+        Resumed::Stream(stream) => Ok((connection, Changes(stream))),
+        Resumed::Diverged(why) => Err(driver.note_rollback(&control, &why).await?),
+    }
+}
+
+/// Checks that this is our source, takes it up, and clears away what earlier clusters have left there.
+async fn take_up(
+    source: &dyn Source,
+    driver: &mut Driver,
+    connection: &Arc<dyn Connection>,
+    server: Server,
+    publication: &Publication,
+) -> Result {
+    let read = async { tokio::try_join!(connection.record(), connection.slot(), connection.era_mark()) };
+    let (record, slot, era_mark) = driver.serve_during(read).await??;
+    let mut found = Found { server, publication: publication.oid, keeps_table_oids: false };
+    if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
+        let is_wanted = |name: &_| earlier.contains_key(name);
+        let now = driver.serve_during(connection.describe(&is_wanted)).await??;
+        let kept = now.tables.iter().filter(|table| earlier.get(&table.name) == Some(&table.oid));
+        found.keeps_table_oids = kept.count() == earlier.len();
+    }
+    let facts = SourceFacts {
+        database: identity::database(server),
+        name: None,
+        run: Some(server.started_us),
+        instance: Server::instance(server.database, server.started_us),
+        publication: publication.oid,
+        keeps_record: true,
+        settings: Some(Settings { slot: source.slot_name(0)?, publication: publication.name.clone() }),
+        address: connection.address(),
+        acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
+        has_our_slot: slot.is_some_and(|slot| !slot.lost),
+        reservations: record::reservations(&record)?,
+        era_mark: era_mark.map(Era),
+    };
+    driver.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
+    let origin = driver.pipeline.judge_source(&facts, |evidence| identity::judge(&found, evidence));
+    let origin = origin.inspect_err(|_| connection.pass_over())?;
+    driver.take_up(&Control(connection.clone()), &record, &facts, origin).await?;
+
+    connection.drop_era_marks().await?;
+    let history = driver.pipeline.history();
+    let earlier =
+        facts.reservations.filter(|it| it.history != history && it.origin.database == origin.database);
+    if let Some(replaced) = earlier {
+        connection.drop_slot(replaced.history).await?;
+    }
+    driver.pipeline.ensure_config_is_current()
+}
+
+/// If this server is of a later version than the last, the OID that each followed table had there.
+fn tables_before_upgrade(state: &State, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
+    let last = state.identity.recorded.reservations.as_ref()?.origin.database;
+    let tables = state.tables.values().flat_map(|it| &it.description).map(|it| (it.name.clone(), it.id));
+    matches!(last, Database::Numbered { major_version, .. } if server.major_version > major_version)
+        .then(|| tables.collect())
+}
+
+/// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
+pub fn check_origin(state: &State, publication: &Publication) -> Result<SlotOrigin> {
+    let origin = state.identity.slot.filter(|origin| origin.publication == publication.oid);
+    origin.ok_or_else(|| Stop::Gap(format!("publication {} was dropped and created again", publication.name)))
+}
+
+/// Awaits the creation of a slot, and meanwhile shows which transactions it is waiting for.
+async fn reporting_blockers<T>(
+    connection: &dyn Connection,
+    status: &SharedStatus,
+    creation: impl Future<Output = T>,
+) -> T {
+    struct Shown<'a>(&'a SharedStatus);
+    impl Drop for Shown<'_> {
+        fn drop(&mut self) {
+            self.0.blockers(Vec::new());
+        }
+    }
+    let shown = Shown(status);
+    let report = async {
+        loop {
+            tokio::time::sleep(BLOCKER_PATIENCE).await;
+            let blockers = connection.blockers().await.unwrap_or_default().into_iter().take(BLOCKERS_SHOWN);
+            let describe =
+                |who| format!("the new replication slot is waiting for the open transaction of {who}");
+            shown.0.blockers(blockers.map(describe).collect());
+        }
+    };
+    tokio::select! {
+        created = creation => created,
+        never = report => never,
+    }
+}

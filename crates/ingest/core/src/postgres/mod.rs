@@ -1,0 +1,112 @@
+//! Postgres as a source. Its DDL is not in its stream, and it keeps its changes in a slot, so it has a [tracker](tracker) and a
+//! [way to connect](connect) of its own.
+
+mod changeover;
+mod columns;
+mod connect;
+mod drift;
+mod evolution;
+mod identity;
+mod partition_names;
+mod probes;
+mod relations;
+mod replay;
+mod review;
+mod schema;
+mod session;
+mod shape;
+mod successors;
+mod tracker;
+mod transient;
+mod values;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bucketsync_postgres_api::{self as postgres, Control, Snapshots};
+use bucketsync_rules::Plan;
+use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
+use tokio::time::Instant;
+
+use self::schema::{described, schema_of};
+use self::session::SlotSession;
+use self::tracker::CatalogTracker;
+use crate::driver::Driver;
+use crate::schema::SourceSchema;
+use crate::source::{Following, Source, SourceConnection};
+use crate::stop;
+
+pub fn postgres(source: impl postgres::Source) -> Arc<dyn Source> {
+    Arc::new(Postgres(Arc::new(source)))
+}
+
+struct Postgres(Arc<dyn postgres::Source>);
+
+#[async_trait]
+impl Source for Postgres {
+    fn address(&self) -> String {
+        self.0.address()
+    }
+
+    async fn check(&self, wanted: &Wanted, _: Option<&Plan>) -> Result<(Vec<Finding>, Option<SourceSchema>)> {
+        let (findings, publication) = self.0.check(&|name| wanted.contains(name)).await?;
+        Ok((findings, publication.as_ref().map(schema_of)))
+    }
+
+    async fn connect(&self, history: u64) -> Result<Arc<dyn SourceConnection>> {
+        Ok(Arc::new(Connection {
+            source: self.0.clone(),
+            control: Control(self.0.connect(history).await?),
+            history,
+        }))
+    }
+
+    async fn follow(&self, driver: &mut Driver) -> stop::Result<Following> {
+        let (connection, stream) = connect::connect(&*self.0, driver).await?;
+        let (control, history) = (Control(connection.clone()), driver.pipeline.history());
+        Ok(Following {
+            connection: Arc::new(Connection { source: self.0.clone(), control, history }),
+            session: Arc::new(SlotSession { connection, rank: driver.connection_rank() }),
+            stream: Box::new(stream),
+            tracker: Box::new(CatalogTracker::new(driver.catalog_interval, Instant::now())),
+        })
+    }
+}
+
+struct Connection {
+    source: Arc<dyn postgres::Source>,
+    control: Control,
+    history: u64,
+}
+
+#[async_trait]
+impl SourceConnection for Connection {
+    fn control(&self) -> &dyn ControlStore {
+        &self.control
+    }
+
+    async fn instance(&self) -> Result<String> {
+        self.control.0.instance().await
+    }
+
+    fn is_preferred(&self) -> bool {
+        self.control.0.is_preferred()
+    }
+
+    async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {
+        Ok(schema_of(&self.control.0.describe(&|name| wanted.contains(name)).await?))
+    }
+
+    async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>> {
+        Ok(Box::new(Snapshots(self.control.0.copier().await?)))
+    }
+
+    async fn drop_slots(&self) -> Result<Vec<String>> {
+        let connection = &self.control.0;
+        connection.drop_era_marks().await?;
+        let existed = connection.slot().await?.is_some();
+        connection.drop_slot(self.history).await?;
+        let is_dropped = existed && connection.slot().await.is_ok_and(|slot| slot.is_none());
+        Ok(Vec::from_iter(is_dropped.then_some(self.source.slot_name(self.history)?)))
+    }
+}

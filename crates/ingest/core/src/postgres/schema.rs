@@ -1,0 +1,69 @@
+//! A publication, as reviews and checks know any source's tables.
+
+use bucketsync_postgres_api::{Exclusion, Publication, Table, Unpublished, Unstreamed};
+
+use crate::schema::{Excluded, SourceSchema};
+use crate::table::{Description, SyncedTable};
+
+/// `None` too if it was last described by another kind of source.
+pub fn described(table: &SyncedTable) -> Option<&Table> {
+    table.description.as_ref()?.decoder_as()
+}
+
+pub fn schema_of(publication: &Publication) -> SourceSchema {
+    let tables = || publication.tables.iter();
+    let unstreamed = tables().flat_map(|table| {
+        table.unstreamed.iter().map(|(name, why)| ((table.oid, name.clone()), explain(*why)))
+    });
+    SourceSchema {
+        tables: tables().map(|it| Description(it.clone().into())).collect(),
+        excluded: publication.unpublished.iter().map(|it| excluded(it, &publication.name)).collect(),
+        containers: publication.partitioned.clone(),
+        existing: publication.existing.clone(),
+        estimated_rows: publication.estimated_rows.clone(),
+        filtered: tables().filter(|it| it.filtered_by.is_some()).map(|it| it.oid).collect(),
+        row_secured: publication.row_secured.clone(),
+        unstreamed: unstreamed.collect(),
+        default_schema: None,
+        missing_table_fix: "correct the name, or create the table and publish it",
+    }
+}
+
+fn explain(why: Unstreamed) -> (&'static str, &'static str) {
+    match why {
+        Unstreamed::Generated => {
+            ("is generated, so it is not streamed", "publish it, or compute it in the query")
+        }
+        Unstreamed::NotInColumnList => ("is not in the publication's column list", "add it to that list"),
+    }
+}
+
+fn excluded(relation: &Unpublished, publication: &str) -> Excluded {
+    let name = relation.name.quoted();
+    let (problem, fix) = match &relation.exclusion {
+        Exclusion::NotInPublication => (
+            format!("is not in publication {publication}"),
+            format!("ALTER PUBLICATION {publication} ADD TABLE {name}"),
+        ),
+        Exclusion::Unlogged => {
+            ("is unlogged".into(), format!("ALTER TABLE {name} SET LOGGED, and publish it"))
+        }
+        Exclusion::Foreign => ("is a foreign table".into(), "keep the rows in an ordinary table".into()),
+        Exclusion::View => ("is a view".into(), "query the tables that it reads".into()),
+        Exclusion::Misfiltered => (
+            Exclusion::MISFILTERED.into(),
+            format!("upgrade Postgres to its latest minor release, or run VACUUM FULL {name}"),
+        ),
+        Exclusion::PartOf(whole) => {
+            (format!("is published only as a part of {whole}"), format!("query {whole}"))
+        }
+    };
+    Excluded {
+        name: relation.name.clone(),
+        aliases: relation.ancestors.clone(),
+        problem,
+        fix,
+        part_of: if let Exclusion::PartOf(whole) = &relation.exclusion { Some(whole.clone()) } else { None },
+        is_view: relation.exclusion == Exclusion::View,
+    }
+}

@@ -1,0 +1,61 @@
+//! The source's tables at one moment, as reviews, deploys and checks need them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_source_api::{ObjectId, Table, TableName};
+
+use crate::table::Description;
+
+/// What the rules make the schema of a table that a query names without one.
+pub const UNQUALIFIED: &str = "public";
+
+#[derive(Default)]
+pub struct SourceSchema {
+    /// Those that are wanted, and streamed.
+    pub tables: Vec<Description>,
+    pub excluded: Vec<Excluded>,
+    /// The tables that exist and hold no rows of their own.
+    pub containers: Vec<TableName>,
+    /// Every table that is known to exist, wanted or not.
+    pub existing: BTreeSet<ObjectId>,
+    /// From statistics, so it may be far off.
+    pub estimated_rows: BTreeMap<ObjectId, u64>,
+    /// The tables of which only some rows are streamed.
+    pub filtered: BTreeSet<ObjectId>,
+    /// The tables whose rows the source keeps from some of its users.
+    pub row_secured: BTreeSet<TableName>,
+    /// Why a column of a table is not streamed, and the fix.
+    pub unstreamed: BTreeMap<(ObjectId, String), (&'static str, &'static str)>,
+    /// The schema that [`UNQUALIFIED`] stands for, if it is another. Its tables have an alias there.
+    pub default_schema: Option<String>,
+    /// What to do about a table that does not exist.
+    pub missing_table_fix: &'static str,
+}
+
+/// A relation that holds rows, and whose changes do not arrive as its own.
+#[derive(PartialEq)]
+pub struct Excluded {
+    pub name: TableName,
+    /// As [`Table::aliases`].
+    pub aliases: Vec<TableName>,
+    /// It follows the name.
+    pub problem: String,
+    pub fix: String,
+    /// The table as whose changes they arrive.
+    pub part_of: Option<TableName>,
+    pub is_view: bool,
+}
+
+impl SourceSchema {
+    pub fn tables(&self) -> impl Iterator<Item = &Table> + Clone {
+        self.tables.iter().map(|it| &it.0)
+    }
+
+    /// A name from a query, as the source knows it.
+    pub fn resolved(&self, name: TableName) -> TableName {
+        match self.default_schema.clone().filter(|_| name.schema == UNQUALIFIED) {
+            Some(schema) => TableName { schema, ..name },
+            None => name,
+        }
+    }
+}
