@@ -38,6 +38,7 @@ impl Replica {
             line_bytes: 256,
             segment_bytes: 4096,
             group_from_bytes: 0,
+            pack_from_bytes: 0,
             ..Options::default()
         }
     }
@@ -49,10 +50,11 @@ impl Replica {
         Self { temporary: self.temporary, ..Self::open_in(self.dir, self.options) }
     }
 
-    /// Applies at most `count` more of the source's entries.
+    /// Applies at most `count` more of the source's entries. It packs two in three, as a leader would.
     pub fn apply(&self, source: &Source, count: usize) {
         for (index, entry) in source.entries_after(self.store.applied()).take(count) {
-            self.store.apply(index, entry).expect("the entry applies");
+            let packed = (index % 3 > 0).then(|| self.store.pack_entry(entry)).flatten();
+            self.store.apply(index, packed.as_ref().unwrap_or(entry)).expect("the entry applies");
         }
     }
 

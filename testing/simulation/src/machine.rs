@@ -191,6 +191,11 @@ impl Machine for SimMachine {
         self.store.apply(index, &batch).or_else(|error| self.unless_unfilled(error))
     }
 
+    fn pack(&self, shared: &Bytes) -> Option<Bytes> {
+        let (link, batch): (Link, Bytes) = decode(shared).ok()?;
+        Some(link.entry(&self.store.pack_entry(&batch)?).shared)
+    }
+
     fn applied(&self) -> u64 {
         self.store.applied().max(self.index.applied()).max(self.shared_chain().index)
     }

@@ -3,6 +3,13 @@
 //! A batch is never undone. Its ops and events stay invisible until a batch, the same or a later one,
 //! publishes a checkpoint. A large transaction is therefore many batches of which only the last publishes,
 //! and a new leader continues an unfinished run where it stopped.
+//!
+//! Ingest writes plain rows. The leader may then pack them, so that no store has to:
+//!
+//! ```text
+//! PLAIN  | header | (op | row's size | row)*
+//! PACKED | header | (op | row's size | packed size | packed row)* | dictionary | its size, in 4 bytes
+//! ```
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +20,8 @@ use crate::{
     WRITE_CHECKPOINT_PREFIX, WriteFloor,
 };
 
-const FORMAT: u8 = 1;
+const PLAIN: u8 = 1;
+const PACKED: u8 = 2;
 const INSERT: u8 = 0;
 const UPDATE: u8 = 1;
 const REMOVE: u8 = 2;
@@ -55,21 +63,29 @@ pub struct Batch {
     /// The leader's clock, in milliseconds since 1970. Only policies and metrics use it.
     pub time_ms: u64,
     pub events: Vec<Event>,
+    /// What a store needs to unpack the rows. `None` if they are plain.
+    pub dictionary: Option<Bytes>,
+    header: Bytes,
     ops: Bytes,
 }
 
 impl Batch {
     pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
-        if reader.u8()? != FORMAT {
-            return Err(Malformed("a log entry has an unknown format"));
-        }
+        let dictionary = match reader.u8()? {
+            PLAIN => None,
+            PACKED => Some(bytes.slice_ref(take_dictionary(&mut reader)?)),
+            _ => return Err(Malformed("a log entry has an unknown format")),
+        };
+        let body = reader.0;
         let batch = Self {
             after: OpId(reader.varint()?),
             op_count: reader.varint32()?,
             publishes: reader.u8()? != 0,
             time_ms: reader.varint()?,
             events: serde_json::from_slice(reader.bytes()?).map_err(|_| Malformed("an event is unknown"))?,
+            dictionary,
+            header: bytes.slice_ref(&body[..body.len() - reader.0.len()]),
             ops: bytes.slice_ref(reader.0),
         };
         if batch.after > OpId::MAX || batch.last_id() > OpId::MAX {
@@ -89,12 +105,74 @@ impl Batch {
     }
 
     pub fn ops(&self) -> impl Iterator<Item = Result<Op<'_>, Malformed>> {
+        let (mut reader, is_packed) = (Reader(&self.ops), self.dictionary.is_some());
+        let read = move |nth| read_op(&mut reader, self.after.plus(nth), is_packed).map(|(op, _)| op);
+        (1..=u64::from(self.op_count)).map(read)
+    }
+
+    /// Encodes it with the rows that `pack` appends. `dictionary` is called last, and appends what it takes to unpack them.
+    pub fn with_packed_rows<P>(
+        &self,
+        packer: &mut P,
+        mut pack: impl FnMut(&mut P, &Op, &mut Vec<u8>),
+        dictionary: impl FnOnce(&mut P, &mut Vec<u8>),
+    ) -> Result<Bytes, Malformed> {
+        let mut row = Vec::new();
+        let mut out = self.recode(PACKED, |op, out| {
+            row.clear();
+            pack(packer, op, &mut row);
+            put_bytes(out, &row);
+            Ok(())
+        })?;
+        let start = out.len();
+        dictionary(packer, &mut out);
+        out.extend_from_slice(&((out.len() - start) as u32).to_le_bytes());
+        // A memtable keeps it for seconds.
+        out.shrink_to_fit();
+        Ok(out.into())
+    }
+
+    /// Encodes it as it was before [`Batch::with_packed_rows`]. `unpack` appends each op's plain row.
+    pub fn with_plain_rows(
+        &self,
+        unpack: impl FnMut(&Op, &mut Vec<u8>) -> Result<(), Malformed>,
+    ) -> Result<Bytes, Malformed> {
+        self.recode(PLAIN, unpack).map(Bytes::from)
+    }
+
+    fn recode(
+        &self,
+        format: u8,
+        mut write_row: impl FnMut(&Op, &mut Vec<u8>) -> Result<(), Malformed>,
+    ) -> Result<Vec<u8>, Malformed> {
+        let mut out = Vec::with_capacity(1 + self.header.len() + self.ops.len());
+        out.push(format);
+        out.extend_from_slice(&self.header);
         let mut reader = Reader(&self.ops);
-        (1..=u64::from(self.op_count)).map(move |nth| read_op(&mut reader, self.after.plus(nth)))
+        for nth in 1..=u64::from(self.op_count) {
+            let (op, before_row) = read_op(&mut reader, self.after.plus(nth), self.dictionary.is_some())?;
+            out.extend_from_slice(before_row);
+            write_row(&op, &mut out)?;
+        }
+        Ok(out)
     }
 }
 
-fn read_op<'a>(reader: &mut Reader<'a>, id: OpId) -> Result<Op<'a>, Malformed> {
+/// Takes it off the end.
+fn take_dictionary<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
+    let mut take = || {
+        let (rest, len) = reader.0.split_last_chunk()?;
+        let dictionary;
+        (reader.0, dictionary) = rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?);
+        Some(dictionary)
+    };
+    take().ok_or(Malformed("a log entry's dictionary is cut short"))
+}
+
+/// Also returns its bytes through the row's size.
+#[inline(always)]
+fn read_op<'a>(reader: &mut Reader<'a>, id: OpId, is_packed: bool) -> Result<(Op<'a>, &'a [u8]), Malformed> {
+    let start = reader.0;
     let earlier = |reader: &mut Reader| match reader.varint()? {
         distance if (1..id.0).contains(&distance) => Ok(OpId(id.0 - distance)),
         _ => Err(Malformed("an op names one that is not before it")),
@@ -108,7 +186,10 @@ fn read_op<'a>(reader: &mut Reader<'a>, id: OpId) -> Result<Op<'a>, Malformed> {
         REMOVE => Change::Remove { replaces: replaced(reader)?, born: earlier(reader)? },
         _ => return Err(Malformed("an op has an unknown kind")),
     };
-    Ok(Op { id, change, bucket: reader.str()?, digest: Digest(reader.u64()?), row: reader.bytes()? })
+    let (bucket, digest, size) = (reader.str()?, Digest(reader.u64()?), reader.varint32()?);
+    let before_row = &start[..start.len() - reader.0.len()];
+    let row = if is_packed { reader.bytes()? } else { reader.take(size as usize)? };
+    Ok((Op { id, change, bucket, digest, size, row }, before_row))
 }
 
 /// Numbers ops and encodes them as a [`Batch`].
@@ -185,7 +266,7 @@ impl BatchBuilder {
     pub fn finish(self, publishes: bool, time_ms: u64) -> Option<(Bytes, OpId)> {
         let last_id = Some(self.last_id().plus(publishes.into())).filter(|id| *id <= OpId::MAX)?;
         let mut out = Vec::with_capacity(self.ops.len() + 32);
-        out.push(FORMAT);
+        out.push(PLAIN);
         put_varint(&mut out, self.after.0);
         put_varint(&mut out, self.op_count.into());
         out.push(publishes.into());
@@ -225,6 +306,23 @@ mod tests {
         assert_eq!(batch.events, [Event::ConfirmIncarnation { incarnation: 7, lost_before: None }]);
     }
 
+    /// Reverses each row.
+    fn packed(plain: &Bytes) -> Bytes {
+        let pack = |(): &mut (), op: &Op, out: &mut Vec<u8>| out.extend(op.row.iter().rev());
+        Batch::decode(plain).unwrap().with_packed_rows(&mut (), pack, |(), out| out.push(9)).unwrap()
+    }
+
+    #[test]
+    fn unpacking_gives_back_the_very_bytes() {
+        let batch = Batch::decode(&packed(&sample().0)).unwrap();
+        assert_eq!(batch.dictionary.as_deref(), Some(&[9][..]));
+        let plain = batch.with_plain_rows(|op, out| {
+            out.extend(op.row.iter().rev());
+            Ok(())
+        });
+        assert_eq!(plain, Ok(sample().0));
+    }
+
     #[test]
     fn no_batch_is_built_past_the_last_id() {
         assert!(BatchBuilder::new(OpId(OpId::MAX.0 - 1)).finish(true, 0).is_some());
@@ -233,8 +331,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_damaged_batch_is_refused_or_stays_in_range(at: prop::sample::Index, byte: u8) {
-            let mut bytes = sample().0.to_vec();
+        fn a_damaged_batch_is_refused_or_stays_in_range(at: prop::sample::Index, byte: u8, is_packed: bool) {
+            let mut bytes = if is_packed { packed(&sample().0) } else { sample().0 }.to_vec();
             *at.get_mut(&mut bytes) = byte;
             if let Ok(batch) = Batch::decode(&bytes.into()) {
                 for op in batch.ops().map_while(Result::ok) {

@@ -84,7 +84,9 @@ pub struct Op<'a> {
     pub bucket: &'a str,
     pub change: Change,
     pub digest: Digest,
-    /// The encoded row, which [`Row::decode`] reads.
+    /// The [`Row::size`].
+    pub size: u32,
+    /// The encoded row, which [`Row::decode`] reads unless the batch has a [dictionary](crate::Batch::dictionary).
     pub row: &'a [u8],
 }
 

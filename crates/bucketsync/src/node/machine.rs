@@ -13,6 +13,7 @@ use bucketsync_disk::{Dir, FileSet, Fill};
 use bucketsync_ingest::{DefinitionTotal, RowIndex};
 use bucketsync_model::{Batch, OpId};
 use bucketsync_store::{Failure, Store};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::activity::Activity;
@@ -94,6 +95,14 @@ impl bucketsync_cluster::Machine for Machine {
         // The store is first because tablets are waiting for it.
         self.apply_to_store(index, entry)?;
         self.index.apply(index, &entry.voters_only).map_err(io::Error::other)
+    }
+
+    fn pack(&self, shared: &Bytes) -> Option<Bytes> {
+        self.store.pack_entry(shared)
+    }
+
+    fn unpack(&self, shared: &Bytes) -> io::Result<Option<Bytes>> {
+        bucketsync_store::unpack_entry(shared).map_err(io::Error::other)
     }
 
     fn applied(&self) -> u64 {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bucketsync_disk::{Dir, Fill};
 pub use bucketsync_log::{Entry, MAX_ENTRY_BYTES};
 use bucketsync_transfer::Export;
+use bytes::Bytes;
 
 /// The state that committed entries are applied to. Every method may block.
 ///
@@ -17,6 +18,17 @@ use bucketsync_transfer::Export;
 pub trait Machine: Send + Sync + 'static {
     /// Applies a committed entry, unless the machine already has `index`.
     fn apply(&self, index: u64, entry: &Entry) -> io::Result<()>;
+
+    /// For the leader: the shared part of a new entry, in a form that means the same and is cheaper to apply. `None` leaves
+    /// it as it is. Calls run side by side.
+    fn pack(&self, _shared: &Bytes) -> Option<Bytes> {
+        None
+    }
+
+    /// Undoes any node's [`Machine::pack`], for a peer of the previous release. `None` if the part is not packed.
+    fn unpack(&self, _shared: &Bytes) -> io::Result<Option<Bytes>> {
+        Ok(None)
+    }
 
     /// The highest index that any part of the machine holds, or 0 if it is empty.
     fn applied(&self) -> u64;

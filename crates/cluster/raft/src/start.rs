@@ -26,6 +26,7 @@ use crate::membership::gossip::Gossip;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
+use crate::peer::revision::Unpacker;
 use crate::peer::{self, Credentials, Endpoint, Peers, TrafficClass};
 use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::Discovery;
@@ -131,7 +132,8 @@ pub fn start(
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
-    let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone()));
+    let unpacker = Unpacker { machine: machine.clone(), workers: workers.clone() };
+    let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), unpacker));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
     let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone()));
     let storage = Arc::new(Storage::new(log.clone(), applier.clone(), sync_state.clone()));

@@ -10,7 +10,7 @@ use std::thread;
 use bucketsync_model::{OpId, Row};
 use parking_lot::Mutex;
 
-use crate::codec::{BucketContext, Dictionary, Packer};
+use crate::codec::{BucketContext, Dictionary, Packer, Renumbering};
 use crate::disk::files::{DataFile, Files};
 use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
@@ -19,7 +19,7 @@ use crate::disk::segment::Segment;
 use crate::disk::segment_writer::LaneWriter;
 use crate::error::{Error, Result};
 use crate::key::{Key, LANES, Seed};
-use crate::memtable::{Memtable, Tail};
+use crate::memtable::{Memtable, Tail, TailOp};
 use crate::placement::{Readings, visit_granted};
 use crate::prefixes::Prefixes;
 use crate::timeline::Timeline;
@@ -99,10 +99,10 @@ impl Flusher {
         let mut lanes = [(); LANES].map(|()| Vec::with_capacity(keys.len() / (LANES - 2)));
         for ((name, tail), key) in memtable.tails().zip(keys) {
             let (prefix, count) = (prefixes.entry(name), tail.ops.len() as u64);
-            prefix.add(&tail.head_at(OpId::MAX), Some(memtable.row(&tail.ops[0])));
+            prefix.add(&tail.head(), !tail.has_table);
             (ops, lookup_ops) = (ops + count, lookup_ops + if prefix.is_lookup { count } else { 0 });
             if prefix.is_lookup && version.placement.current.is_some() {
-                note_grants(key, memtable, tail, version, &tree.readings)?;
+                note_grants(key, name, memtable, tail, version, &tree.readings)?;
             }
             let start = names.len();
             prefixes.pack_into(name, &mut names).expect("it has an entry");
@@ -110,7 +110,16 @@ impl Flusher {
         }
 
         let is_full = memtable.bytes >= options.flush_bytes;
-        let flush = LaneFlush { memtable, names: &names, published, seed: version.seed, files, options };
+        let renumberings: Vec<_> = memtable.dictionaries().iter().map(|it| self.packer.adopt(it)).collect();
+        let flush = LaneFlush {
+            memtable,
+            names: &names,
+            renumberings,
+            published,
+            seed: version.seed,
+            files,
+            options,
+        };
         let lanes = lanes.into_iter().filter(|buckets| !buckets.is_empty());
         let runs = match is_full && options.flush_threads > 1 {
             true => flush.write_in_parallel(lanes, &mut self.packer)?,
@@ -180,6 +189,8 @@ struct Bucket<'a> {
 struct LaneFlush<'a> {
     memtable: &'a Memtable,
     names: &'a [u8],
+    /// For each of the memtable's dictionaries.
+    renumberings: Vec<Renumbering>,
     published: OpId,
     seed: Seed,
     files: &'a Arc<Files>,
@@ -200,20 +211,45 @@ impl<'a> LaneFlush<'a> {
                 .sort_unstable_by(|a, b| a.key.cmp(&b.key).then_with(|| packed_name(a).cmp(packed_name(b))));
             let mut prefetcher = self.memtable.prefetcher(buckets.iter().map(|bucket| bucket.tail));
             for bucket in &buckets {
-                let (writer, context) = (runs.writer_for(bucket.key)?, BucketContext::of(bucket.name));
+                let writer = runs.writer_for(bucket.key)?;
                 builder.begin(Point::default());
                 for op in &bucket.tail.ops {
                     prefetcher.next();
                     if builder.size() >= self.options.page_bytes {
                         writer.page_of(&mut builder)?;
                     }
-                    builder.entry(&op.entry, |out| pack(self.memtable.row(op), context, out));
+                    let mut packed = Ok(());
+                    builder.entry(&op.entry, |out| packed = self.row(bucket.name, op, &mut pack, out));
+                    packed?;
                 }
                 let header = Header { heads: bucket.tail.heads(self.published), ..Header::default() };
                 writer.record(bucket.key, packed_name(bucket), header, &builder.finish())?;
             }
         }
         runs.finish()
+    }
+
+    /// Appends the op's row, packed.
+    #[inline]
+    fn row(
+        &self,
+        bucket: &str,
+        op: &TailOp,
+        mut pack: impl FnMut(&[u8], BucketContext, &mut Vec<u8>),
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let row = self.memtable.row(op);
+        match op.dictionary() {
+            Some(index) if self.renumberings[index].copy(row, out) => {}
+            Some(_) => {
+                let (row, context, buffer) =
+                    (self.memtable.shared_row(op), BucketContext::of(bucket), &mut vec![]);
+                let damaged = |reason| Error::Damaged(format!("op {}: {reason}", op.entry.id));
+                pack(row.plain(&op.entry, context, buffer).map_err(damaged)?, context, out);
+            }
+            None => pack(row, BucketContext::of(bucket), out),
+        }
+        Ok(())
     }
 
     /// Each thread takes the next lane. Only rows that teach the dictionary something go through the one `packer`.
@@ -224,7 +260,7 @@ impl<'a> LaneFlush<'a> {
     ) -> Result<Vec<(usize, Arc<Segment>)>> {
         let (lanes, packer) = (Mutex::new(lanes), Mutex::new(packer));
         let work = || {
-            let mut helper = packer.lock().helper();
+            let mut helper = Packer::helper_of(packer.lock().dictionary());
             self.write(std::iter::from_fn(|| lanes.lock().next()), |row, context, out| {
                 if !helper.pack_if_known(row, context, out) {
                     packer.lock().pack(row, context, out);
@@ -253,6 +289,7 @@ fn save(dictionary: &Dictionary, files: &Arc<Files>) -> Result<Arc<DataFile>> {
 /// Tells the next adoption of a lookup's new rows, if they or their reader have no group.
 fn note_grants(
     reader: Key,
+    name: &str,
     memtable: &Memtable,
     tail: &Tail,
     version: &Version,
@@ -263,9 +300,11 @@ fn note_grants(
     if tail.ops.len() > MOST_GRANTS {
         return Ok(());
     }
-    let mut granted = Vec::new();
+    let (mut granted, context, mut buffer) = (Vec::new(), BucketContext::of(name), Vec::new());
     for op in tail.ops.iter().filter(|op| !op.entry.is_remove()) {
-        let tuple = Row::decode(memtable.row(op)).map_or("", |row| row.data);
+        let row = memtable.shared_row(op);
+        let tuple =
+            row.plain(&op.entry, context, &mut buffer).and_then(Row::decode).map_or("", |row| row.data);
         visit_granted(version.seed, tuple, |affinity, _| granted.push(affinity));
     }
     let has_no_group = |key: &Key| key.group().is_default();

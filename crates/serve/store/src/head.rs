@@ -31,7 +31,7 @@ impl Head {
     /// The head of a stretch that holds only this op. It needs no read, since the op describes the PUT that it replaces.
     pub(crate) fn of(op: &Op) -> Self {
         let (rows, digest, bytes) = match op.change {
-            Change::Put { .. } => (1u32, op.digest, op.row.len() as u64),
+            Change::Put { .. } => (1u32, op.digest, u64::from(op.size)),
             Change::Remove { .. } => (0, Digest(0), 0),
         };
         let old = op.change.replaces();

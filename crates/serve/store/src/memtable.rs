@@ -1,15 +1,18 @@
 //! The ops of a stretch of the log, by bucket, until a flush has written them. The log is their write-ahead log, and
-//! their rows stay in its entries.
+//! their rows stay in its entries, packed if the leader did that.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Op, OpId};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+use crate::codec::{Dictionary, Excerpt};
 use crate::cpu_cache::prefetch;
-use crate::disk::page::Entry;
+use crate::disk::page::{Entry, TailRow};
 use crate::head::{Head, Heads};
 use crate::key::hash_name;
 
@@ -24,6 +27,10 @@ pub(crate) struct Memtable {
     /// What its ops add to the live rows and their bytes.
     pub total: Head,
     buffers: Vec<Bytes>,
+    /// Those of the packed entries. Adjoining entries share one for as long as they agree.
+    dictionaries: Vec<Arc<Dictionary>>,
+    /// Whether the last batch has packed rows.
+    is_batch_packed: bool,
     /// Those of the tails, back to back. In the entries each would cost a cache miss.
     names: String,
     tails: Vec<Tail>,
@@ -38,6 +45,8 @@ pub(crate) struct Tail {
     pub previous: Option<OpId>,
     /// Whether someone followed the bucket at any of these ops.
     is_followed: bool,
+    /// Whether its first row belongs to a table.
+    pub has_table: bool,
     pub ops: SmallVec<[TailOp; 1]>,
 }
 
@@ -48,6 +57,17 @@ pub(crate) struct TailOp {
     /// Of the tail through this op.
     pub head: Head,
     row: Span,
+    /// Among the memtable's, or [`PLAIN`].
+    dictionary: u32,
+}
+
+const PLAIN: u32 = u32::MAX;
+
+impl TailOp {
+    /// Which of [`Memtable::dictionaries`] its row is packed with, if any.
+    pub fn dictionary(&self) -> Option<usize> {
+        (self.dictionary != PLAIN).then_some(self.dictionary as usize)
+    }
 }
 
 /// A part of one of the memtable's buffers.
@@ -69,12 +89,20 @@ impl Tail {
         &self.ops[..self.ops.partition_point(|op| op.entry.id <= id)]
     }
 
+    pub fn head(&self) -> Head {
+        self.ops.last().map_or(Head::default(), |op| op.head)
+    }
+
     pub fn head_at(&self, id: OpId) -> Head {
         self.through(id).last().map_or(Head::default(), |op| op.head)
     }
 
     pub fn heads(&self, checkpoint: OpId) -> Heads {
-        Heads { newest: self.head_at(OpId::MAX), settled: self.head_at(checkpoint) }
+        let newest = self.head();
+        Heads {
+            newest,
+            settled: if newest.last_op <= checkpoint { newest } else { self.head_at(checkpoint) },
+        }
     }
 }
 
@@ -94,6 +122,7 @@ impl Memtable {
         if 2 * part.bytes >= self.bytes {
             return None;
         }
+        part.dictionaries.clone_from(&self.dictionaries);
         part.tails.reserve_exact(followed().count());
         let mut rows = Vec::new();
         for (name, tail) in followed() {
@@ -107,7 +136,7 @@ impl Memtable {
                 op.row = Span { buffer: part.buffers.len() as u32, start: rows.len() as u32, ..op.row };
                 rows.extend_from_slice(row);
             }
-            part.add_tail(hash_name(name), name, tail.previous, ops);
+            part.add_tail(hash_name(name), name, tail.previous, tail.has_table, ops);
         }
         part.buffers.push(rows.into());
         Some(part)
@@ -118,39 +147,66 @@ impl Memtable {
         hash: u64,
         name: &str,
         previous: Option<OpId>,
+        has_table: bool,
         ops: SmallVec<[TailOp; 1]>,
     ) -> usize {
         let (half, index, start) = (hash as u32, self.tails.len(), self.names.len());
         self.by_name.insert_unique(spread(half), (half, index as u32), |(half, _)| spread(*half));
         self.names.push_str(name);
-        self.tails.push(Tail { name: start..self.names.len(), previous, is_followed: false, ops });
+        self.tails.push(Tail { name: start..self.names.len(), previous, is_followed: false, has_table, ops });
         index
     }
 
-    /// Comes before the batch's ops.
-    pub fn begin_batch(&mut self, batch: &Batch) {
-        if batch.op_count > 0 {
-            self.buffers.push(batch.buffer().clone());
-            self.bytes += batch.buffer().len() + batch.op_count as usize * OP_BYTES;
+    /// Comes before the batch's ops. `excerpt` is its dictionary.
+    pub fn begin_batch(&mut self, batch: &Batch, excerpt: Option<&Excerpt>) {
+        if batch.op_count == 0 {
+            return;
+        }
+        self.buffers.push(batch.buffer().clone());
+        self.bytes += batch.buffer().len() + batch.dictionary.as_ref().map_or(0, Bytes::len);
+        self.bytes += batch.op_count as usize * OP_BYTES;
+        self.is_batch_packed = excerpt.is_some();
+        if let Some(excerpt) = excerpt
+            && !self.dictionaries.last_mut().is_some_and(|last| excerpt.add_to(last))
+        {
+            self.dictionaries.push(excerpt.to_dictionary());
         }
     }
 
     /// Adds adjoining ops of one bucket. `previous` is its last op before them, if that is known.
-    pub fn append(&mut self, hash: u64, ops: &[Op], previous: Option<OpId>) {
+    pub fn append(&mut self, hash: u64, ops: &[Op], previous: Option<OpId>) -> Result<(), Malformed> {
         let name = ops[0].bucket;
-        let index = self.index_of(hash, name);
-        let index =
-            index.unwrap_or_else(|| self.add_tail(hash, name, previous, SmallVec::with_capacity(ops.len())));
+        let index = match self.index_of(hash, name) {
+            Some(index) => index,
+            None => {
+                let has_table = match self.form_of(&ops[0]) {
+                    // An encoded row begins with the length of its table's name.
+                    (row, PLAIN) => row.first() != Some(&0),
+                    (row, dictionary) => self.dictionaries[dictionary as usize].has_table(row)?,
+                };
+                self.add_tail(hash, name, previous, has_table, SmallVec::with_capacity(ops.len()))
+            }
+        };
         self.tails[index].is_followed |= previous.is_some();
-        let (tail, buffer) = (&mut self.tails[index].ops, self.buffers.len() - 1);
-        let (mut head, base) =
-            (tail.last().map_or(Head::default(), |op| op.head), self.buffers[buffer].as_ptr());
-        tail.extend(ops.iter().map(|op| {
-            let (change, start) = (Head::of(op), op.row.as_ptr().addr() - base.addr());
+        self.tails[index].ops.reserve(ops.len());
+        let (buffer, mut head) = (self.buffers.len() - 1, self.tails[index].head());
+        for op in ops {
+            let ((row, dictionary), change) = (self.form_of(op), Head::of(op));
             (head, self.total) = (head.then(change), self.total.then(change));
-            let row = Span { buffer: buffer as u32, start: start as u32, len: op.row.len() as u32 };
-            TailOp { entry: Entry::of(op, head.checksum), head, row }
-        }));
+            let start = row.as_ptr().addr() - self.buffers[buffer].as_ptr().addr();
+            let row = Span { buffer: buffer as u32, start: start as u32, len: row.len() as u32 };
+            self.tails[index].ops.push(TailOp { entry: Entry::of(op, head.checksum), head, row, dictionary });
+        }
+        Ok(())
+    }
+
+    /// The row of an op of the last batch, and its dictionary.
+    fn form_of<'a>(&self, op: &Op<'a>) -> (&'a [u8], u32) {
+        match op.row {
+            row if !self.is_batch_packed => (row, PLAIN),
+            [0, row @ ..] => (row, PLAIN),
+            row => (row, self.dictionaries.len() as u32 - 1),
+        }
     }
 
     fn index_of(&self, hash: u64, name: &str) -> Option<usize> {
@@ -176,6 +232,11 @@ impl Memtable {
         &self.names[tail.name.clone()]
     }
 
+    pub fn dictionaries(&self) -> &[Arc<Dictionary>] {
+        &self.dictionaries
+    }
+
+    /// It is packed if the op has a [dictionary](TailOp::dictionary).
     pub fn row(&self, op: &TailOp) -> &[u8] {
         op.row.of(&self.buffers)
     }
@@ -197,7 +258,8 @@ impl Memtable {
         tails.flat_map(|tail| &tail.ops).skip(LEAD).map(|op| prefetch(self.row(op)))
     }
 
-    pub fn shared_row(&self, op: &TailOp) -> Bytes {
-        self.buffers[op.row.buffer as usize].slice_ref(self.row(op))
+    pub fn shared_row(&self, op: &TailOp) -> TailRow {
+        let bytes = self.buffers[op.row.buffer as usize].slice_ref(self.row(op));
+        TailRow { bytes, dictionary: op.dictionary().map(|index| self.dictionaries[index].clone()) }
     }
 }

@@ -12,6 +12,8 @@ pub struct Options {
     pub flush_interval: Duration,
     /// How many threads write a memtable that has filled up, as in a first copy. With one, files are numbered the same each time.
     pub flush_threads: usize,
+    /// The leader packs the rows of a log entry of this size. Each such entry carries up to a few kilobytes of its dictionary.
+    pub pack_from_bytes: usize,
     /// A merge writes files of about this size, one at a step. A merge of under an eighth of it waits for no larger one.
     pub segment_bytes: u64,
     /// Row bytes in a full page.
@@ -47,6 +49,7 @@ impl Default for Options {
             flush_bytes: 48 << 20,
             flush_interval: Duration::from_secs(5),
             flush_threads: 1,
+            pack_from_bytes: 32 << 10,
             segment_bytes: 256 << 20,
             page_bytes: 2 * crate::LINE_BYTES,
             line_bytes: crate::LINE_BYTES,

@@ -29,13 +29,11 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
-    /// Counts a stretch of one of its buckets. `row` is any of the stretch's.
-    pub fn add(&mut self, head: &Head, row: Option<&[u8]>) {
+    /// Counts a stretch of one of its buckets. A lookup's rows belong to no table.
+    pub fn add(&mut self, head: &Head, lacks_table: bool) {
         self.live_rows = self.live_rows.wrapping_add_signed(head.live_rows.cast_signed().into());
         self.live_bytes = self.live_bytes.wrapping_add(head.live_bytes);
-        // A lookup's rows belong to no table, and an encoded row begins with the length of its table's name.
-        self.is_lookup |=
-            row.is_some_and(|row| row.first() == Some(&0)) && self.name != WRITE_CHECKPOINT_PREFIX;
+        self.is_lookup |= lacks_table && self.name != WRITE_CHECKPOINT_PREFIX;
     }
 }
 

@@ -12,6 +12,7 @@ use bucketsync_model::{Catalog, Era, OpId, Row};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::codec::EntryPackers;
 use crate::compaction::policy::Pressure;
 use crate::compaction::{Claims, Compactor, Parts, Regrouping, Report, Work};
 use crate::disk::files::Files;
@@ -48,6 +49,7 @@ pub struct Store {
     compactor: Mutex<Compactor>,
     claims: Mutex<Claims>,
     flusher: Mutex<Flusher>,
+    entry_packers: EntryPackers,
     reserve: Reserve,
     durable: AtomicU64,
     rewinds: AtomicU64,
@@ -81,6 +83,7 @@ impl Store {
             compactor: Mutex::default(),
             claims: Mutex::default(),
             flusher: Flusher::resume(tree.version()).into(),
+            entry_packers: EntryPackers::default(),
             durable: tree.version().timeline.applied.into(),
             tree,
             rewinds: 0.into(),
@@ -91,6 +94,13 @@ impl Store {
         // The node may have stopped for a full disk, and has files to write before it can run again.
         store.tend_reserve();
         Ok(store)
+    }
+
+    /// For the leader: an entry that means the same, and whose rows no store has to pack. `None` if that would not pay.
+    /// [`unpack_entry`](crate::unpack_entry) undoes it.
+    pub fn pack_entry(&self, entry: &Bytes) -> Option<Bytes> {
+        let dictionary = self.tree.version().dictionary.clone();
+        (entry.len() >= self.options.pack_from_bytes).then(|| self.entry_packers.pack(&dictionary, entry))?
     }
 
     /// Applies one log entry, unless the store already holds it. Calls come in log order.
@@ -283,6 +293,7 @@ impl Store {
             self.note(self.compactor.lock().purge(parts, lane, fold_all, &mut report, free_room))?;
         }
         self.note(self.compactor.lock().finish_sweep(self.parts(), began_ms))?;
+        self.entry_packers.clear();
         self.flush()?;
         Ok(Report { disk_bytes_after: self.tree.version().bytes(), ..report })
     }

@@ -9,6 +9,7 @@ use bucketsync_model::{Batch, Catalog, Holds, Op, OpId, WireId, WriteFloor, buck
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
+use crate::codec::Excerpt;
 use crate::error::Result;
 use crate::fallback::Checkpoint;
 use crate::follow::{Followed, Follower, Followers};
@@ -143,7 +144,8 @@ impl Tree {
     pub fn apply(&self, index: u64, entry: &Bytes) -> Result<Applied, Malformed> {
         // Readers wait for the lock, so all that can be done without it comes first.
         let batch = Batch::decode(entry)?;
-        let mut ops = Vec::with_capacity((batch.op_count as usize).min(entry.len() / size_of::<Op>()));
+        let excerpt = batch.dictionary.as_deref().map(Excerpt::decode).transpose()?;
+        let mut ops = Vec::with_capacity((batch.op_count as usize).min(entry.len() / 12));
         batch.ops().try_for_each(|op| op.map(|op| ops.push(op)))?;
         let by_bucket = ops.chunk_by(|op, next| op.bucket == next.bucket);
         let by_bucket: Vec<_> = by_bucket.map(|ops| (hash_name(ops[0].bucket), ops)).collect();
@@ -153,7 +155,7 @@ impl Tree {
             return Ok(Applied::default());
         }
         state.timeline.check(&batch)?;
-        if let Err(reason) = self.append(&state, &batch, &by_bucket) {
+        if let Err(reason) = self.append(&state, &batch, excerpt.as_ref(), &by_bucket) {
             // Some heads have moved past the checkpoint. Without a catalog, no reader uses them.
             state.timeline.catalog = None;
             return Err(reason);
@@ -168,15 +170,21 @@ impl Tree {
         Ok(Applied { ops: ops.len(), publishes: batch.publishes })
     }
 
-    fn append(&self, state: &State, batch: &Batch, by_bucket: &[(u64, &[Op])]) -> Result<(), Malformed> {
+    fn append(
+        &self,
+        state: &State,
+        batch: &Batch,
+        excerpt: Option<&Excerpt>,
+        by_bucket: &[(u64, &[Op])],
+    ) -> Result<(), Malformed> {
         let mut memtable = state.layers.active().table.write();
-        memtable.begin_batch(batch);
+        memtable.begin_batch(batch, excerpt);
         for (hash, ops) in by_bucket {
             if ops[0].bucket.is_empty() {
                 return Err(Malformed("a bucket has no name"));
             }
             let previous = self.followers.apply(*hash, ops, state.timeline.published)?;
-            memtable.append(*hash, ops, previous);
+            memtable.append(*hash, ops, previous)?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::errors::{ClientWriteError, ForwardReason};
@@ -20,9 +21,10 @@ use crate::consensus::adapter::Raft;
 use crate::consensus::voter::Voter;
 use crate::host::Workers;
 use crate::packed::Data;
+use crate::storage::apply::Applier;
 use crate::tasks::until;
 use crate::types::{LogId, Types, term_of};
-use crate::{Entry, Error, MAX_ENTRY_BYTES};
+use crate::{Entry, Error, MAX_ENTRY_BYTES, Machine};
 
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -40,6 +42,7 @@ pub struct Leader {
     proposals: mpsc::UnboundedSender<Proposal>,
     successors: mpsc::UnboundedSender<Vec<String>>,
     applied: watch::Receiver<u64>,
+    machine: Arc<dyn Machine>,
     workers: Arc<dyn Workers>,
     ended: CancellationToken,
 }
@@ -49,7 +52,7 @@ impl Leader {
     pub(crate) fn begin(
         voter: &Voter,
         first: LogId,
-        applied: watch::Receiver<u64>,
+        applier: &Applier,
         workers: Arc<dyn Workers>,
     ) -> (Self, impl Future<Output = ()>) {
         let ((proposals, queue), ended) = (mpsc::unbounded_channel(), CancellationToken::new());
@@ -62,7 +65,11 @@ impl Leader {
                 () = hand_over_on_request(voter, wishes) => {}
             }
         });
-        (Self { term, incarnation, proposals, successors, applied, workers, ended }, proposing.map(drop))
+        let (applied, machine) = (applier.watch(), applier.machine());
+        (
+            Self { term, incarnation, proposals, successors, applied, machine, workers, ended },
+            proposing.map(drop),
+        )
     }
 
     pub(crate) fn end(&self) {
@@ -83,13 +90,16 @@ impl Leader {
     /// Queues `entry` behind earlier calls, at once. The future gives its index when it is committed and
     /// applied here. A failure ends the leadership, and what has landed is then a prefix of the calls.
     ///
-    /// Entries are compressed side by side. The caller bounds how much is in flight.
+    /// Entries are packed and compressed side by side. The caller bounds how much is in flight.
     pub fn append(&self, entry: Entry) -> BoxFuture<'static, Result<u64, Error>> {
         let data = match entry.shared.len() + entry.voters_only.len() {
             size if size > MAX_ENTRY_BYTES => Err(Error::refused(format!(
                 "an entry of {size} bytes is over the limit of {MAX_ENTRY_BYTES}"
             ))),
-            _ => Ok(self.workers.run(move || Data::new(&entry)).boxed()),
+            _ => {
+                let machine = self.machine.clone();
+                Ok(self.workers.run(move || Data::new(&packed(&*machine, entry))).boxed())
+            }
         };
         let (accepted, commit) = oneshot::channel::<Commit>();
         let refusal = data.as_ref().err().cloned();
@@ -123,6 +133,11 @@ impl Leader {
     pub async fn ended(&self) {
         self.ended.cancelled().await;
     }
+}
+
+fn packed(machine: &dyn Machine, entry: Entry) -> Entry {
+    let fits = |shared: &Bytes| shared.len() + entry.voters_only.len() <= MAX_ENTRY_BYTES;
+    Entry { shared: machine.pack(&entry.shared).filter(fits).unwrap_or(entry.shared), ..entry }
 }
 
 async fn hand_over_on_request(voter: &Voter, mut wishes: mpsc::UnboundedReceiver<Vec<String>>) {

@@ -90,8 +90,13 @@ impl VoterCatchUp {
 
     async fn fetch(&self, name: &str, source: &str, from: u64) -> Option<(Vec<LogEntry>, u64)> {
         let log = self.storage.log();
-        let request =
-            CatchUp { caller: name.to_owned(), incarnation: log.incarnation()?, from, end: log.range().end };
+        let request = CatchUp {
+            caller: name.to_owned(),
+            incarnation: log.incarnation()?,
+            from,
+            end: log.range().end,
+            reads_packed: true,
+        };
         let call = self.peers.call(source, TrafficClass::Copy, Request::CatchUp(request));
         let Ok(Ok(Reply::Entries { entries, committed })) = timeout(PATIENCE, call).await else {
             return None;

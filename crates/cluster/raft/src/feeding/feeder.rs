@@ -15,7 +15,7 @@ use crate::log::Log;
 use crate::peer::{CatchUp, Peers, Pull, Pulled, Reply};
 use crate::storage::sync_state::SLOW_DISK;
 use crate::tasks::until;
-use crate::types::Payload;
+use crate::types::{LogEntry, Payload};
 
 /// Read replicas that one node feeds, unless there is no room anywhere.
 pub const FAN_OUT: usize = 4;
@@ -71,6 +71,17 @@ impl Feeder {
         self.batching.release(end);
     }
 
+    async fn records(
+        &self,
+        mut entries: Vec<LogEntry>,
+        reads_packed: bool,
+    ) -> Result<Vec<EntryRecord>, Error> {
+        if !reads_packed {
+            entries = self.peers.unpacker.unpack(entries).await.map_err(Error::unavailable)?;
+        }
+        entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)
+    }
+
     pub async fn answer_voter(&self, request: CatchUp) -> Result<Reply, Error> {
         let check = || {
             let voter =
@@ -84,8 +95,7 @@ impl Feeder {
         }
         self.pins.renew(&request.caller, from, SLOW_DISK);
         let entries = self.log.read_retained(from..committed).await.map_err(Error::unavailable)?;
-        let entries =
-            entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let entries = self.records(entries, request.reads_packed).await?;
         check().map(|()| Reply::Entries { entries, committed })
     }
 
@@ -120,8 +130,7 @@ impl Feeder {
                 data.drop_voter_part();
             }
         }
-        let entries =
-            entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let entries = self.records(entries, pull.reads_packed).await?;
         // Checked again, in case the log changed hands during the wait.
         Ok(Pulled { entries, path: self.path_for(&pull)?, leader: self.lifecycle.leader_name() })
     }

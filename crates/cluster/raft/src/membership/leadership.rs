@@ -106,7 +106,7 @@ impl Leadership {
         applier.reach(first.index + 1).await;
         assert!(voter.has_caught_up(), "a leader's log has reached its admission point");
 
-        let (leader, proposing) = Leader::begin(voter, first, applier.watch(), self.workers.clone());
+        let (leader, proposing) = Leader::begin(voter, first, applier, self.workers.clone());
         let _withdrawal = Withdrawal(&self.handle);
         tracing::info!(term, "leading");
         let earlier = self.handle.send_replace(Some(leader));

@@ -29,6 +29,8 @@ pub struct RaftCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RaftRequest {
     Append(Append),
+    /// The same, but its entries may be [packed](crate::Machine::pack). Release 0.3 refuses it.
+    AppendPacked(Append),
     Vote(Candidacy),
     PreVote(Candidacy),
     Transfer(Transfer),

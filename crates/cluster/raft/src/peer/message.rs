@@ -239,6 +239,9 @@ pub struct Pull {
     pub incarnation: u64,
     pub from: u64,
     pub even_if_full: bool,
+    /// Whether the caller can apply [packed](crate::Machine::pack) entries. Release 0.3 cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reads_packed: bool,
 }
 
 /// Asks a voter for committed entries with their voters' part.
@@ -249,6 +252,9 @@ pub struct CatchUp {
     /// The entries start as soon after this as they can, and no later than `end`.
     pub from: u64,
     pub end: u64,
+    /// Whether the caller can apply [packed](crate::Machine::pack) entries. Release 0.3 cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reads_packed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ pub use message::{
     Reply, Request, Rumour,
 };
 
+use self::revision::Unpacker;
 use crate::leases::Leases;
 use crate::log::Log;
 use crate::{Error, MAX_ENTRY_BYTES};
@@ -33,15 +34,22 @@ pub struct Peers {
     log: Arc<Log>,
     /// Each peer's process that has been probed for its release, and whether it passed.
     probed: Leases<(u64, bool)>,
+    pub unpacker: Unpacker,
 }
 
 impl Peers {
-    pub fn new(endpoint: Option<Endpoint>, detector: Arc<FailureDetector>, log: Arc<Log>) -> Self {
+    pub fn new(
+        endpoint: Option<Endpoint>,
+        detector: Arc<FailureDetector>,
+        log: Arc<Log>,
+        unpacker: Unpacker,
+    ) -> Self {
         Self {
             connections: endpoint.map(bucketsync_transport::Peers::new),
             detector,
             log,
             probed: Leases::default(),
+            unpacker,
         }
     }
 

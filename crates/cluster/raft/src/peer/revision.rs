@@ -1,12 +1,18 @@
 //! Which releases may run in one cluster: this one, and the one before it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_transport::CallError;
 
 use super::message::{Call, Request};
+use crate::Machine;
+use crate::host::Workers;
 use crate::leases::Leases;
+use crate::packed::{Data, Packed};
+use crate::types::{LogEntry, Payload};
 
 /// Rises with each release. It is 0 for release 0.3.
 pub const REVISION: u32 = 1;
@@ -39,14 +45,42 @@ impl EarlierNodes {
     }
 }
 
+/// Undoes [`Machine::pack`] for a peer of release 0.3. So the log need not wait for the end of an upgrade, or know when
+/// that is.
+pub struct Unpacker {
+    pub machine: Arc<dyn Machine>,
+    pub workers: Arc<dyn Workers>,
+}
+
+impl Unpacker {
+    pub async fn unpack(&self, mut entries: Vec<LogEntry>) -> io::Result<Vec<LogEntry>> {
+        let machine = self.machine.clone();
+        let unpack = move || {
+            for entry in &mut entries {
+                if let Payload::Normal(Data::Loaded { shared, .. }) = &mut entry.payload
+                    && let Some(plain) = machine.unpack(&shared.unpack()?)?
+                {
+                    *shared = Packed::new(&plain)?;
+                }
+            }
+            Ok(entries)
+        };
+        self.workers.run(unpack).await
+    }
+}
+
 /// Releases up to 0.3 all leave out their revision. Of those, only 0.3 knows this request, which changes nothing.
 pub fn probe() -> Request {
     Request::Replicas { forget: Vec::new() }
 }
 
-/// Goes by the words with which those releases answer a request that they do not know.
 pub fn fails_probe(error: &CallError) -> bool {
-    matches!(error, CallError::Failed(why) if why.contains("it cannot read the request"))
+    matches!(error, CallError::Failed(why) if is_unknown_request(why))
+}
+
+/// Goes by the words with which every release answers a request that it does not know.
+pub fn is_unknown_request(why: &str) -> bool {
+    why.contains("it cannot read the request")
 }
 
 /// Only a node with a history makes these calls, and since release 0.3 it names that history.

@@ -117,8 +117,13 @@ impl Replica {
         }
         log.commit(log.range().end);
 
-        let pull =
-            |even_if_full| Pull { caller: name.clone(), incarnation, from: log.range().end, even_if_full };
+        let pull = |even_if_full| Pull {
+            caller: name.clone(),
+            incarnation,
+            from: log.range().end,
+            even_if_full,
+            reads_packed: true,
+        };
         let mut feeders = feeders();
         let is_choosy = feeders[0].is_good_feeder(&late)
             && self.attempts.refusals.fetch_add(1, Relaxed) < SURVEYS_FOR_ROOM;

@@ -13,6 +13,10 @@ use super::shape::Shape;
 use super::symbols::{Codes, Symbols};
 use super::value::BucketContext;
 
+const UNKNOWN_SHAPE: Malformed = Malformed("a row has an unknown shape");
+/// Rows of any further shape are stored as they are.
+pub(super) const MAX_SHAPES: usize = 1 << 16;
+
 /// By number. `None` where the number is free.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dictionary(pub(super) Vec<Option<Entry>>);
@@ -23,9 +27,30 @@ pub(super) struct Entry {
     pub symbols: Arc<Symbols>,
 }
 
+impl Entry {
+    /// Whether it reads whatever `other` does, and alike.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.shape == other.shape && self.symbols.covers(&other.symbols)
+    }
+
+    /// Whether filling its blanks would make it cover `other`.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.shape == other.shape && self.symbols.agrees_with(&other.symbols)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.shape.encode(out);
+        self.symbols.encode(out);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { shape: Shape::decode(reader)?.into(), symbols: Symbols::decode(reader)?.into() })
+    }
+}
+
 /// The shapes that some rows have, by number, and the codes that they use of each.
 #[derive(Debug, Default)]
-pub struct Usage(HashMap<u32, Codes>);
+pub struct Usage(pub(super) HashMap<u32, Codes>);
 
 impl Usage {
     pub fn add(&mut self, other: &Self) {
@@ -45,6 +70,16 @@ impl Dictionary {
         self.unpack_noting(packed, len, context, out, |_| {})
     }
 
+    pub(super) fn get(&self, number: usize) -> Option<&Entry> {
+        self.0.get(number)?.as_ref()
+    }
+
+    /// Whether a packed row belongs to a table. A lookup's rows do not.
+    pub fn has_table(&self, packed: &[u8]) -> Result<bool, Malformed> {
+        let number = (Reader(packed).varint32()? as usize).wrapping_sub(1);
+        Ok(!self.get(number).ok_or(UNKNOWN_SHAPE)?.shape.object_type.is_empty())
+    }
+
     /// Adds what it takes to unpack the row. `scratch` is overwritten.
     pub fn note_usage(
         &self,
@@ -53,10 +88,22 @@ impl Dictionary {
         usage: &mut Usage,
         scratch: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
+        scratch.clear();
+        self.unpack_using(packed, len, BucketContext::ANY, usage, scratch)
+    }
+
+    /// As [`Dictionary::unpack`], and adds what that took.
+    pub(super) fn unpack_using(
+        &self,
+        packed: &[u8],
+        len: usize,
+        context: BucketContext,
+        usage: &mut Usage,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
         let Some(number) = Reader(packed).varint32()?.checked_sub(1) else { return Ok(()) };
         let codes = usage.0.entry(number).or_default();
-        scratch.clear();
-        self.unpack_noting(packed, len, BucketContext::ANY, scratch, |code| codes.insert(code))
+        self.unpack_noting(packed, len, context, out, |code| codes.insert(code))
     }
 
     #[inline(always)]
@@ -75,9 +122,7 @@ impl Dictionary {
                 packed.0.len()
             }
             Some(number) => {
-                let Some(Some(Entry { shape, symbols })) = self.0.get(number) else {
-                    return Err(Malformed("a row has an unknown shape"));
-                };
+                let Entry { shape, symbols } = self.get(number).ok_or(UNKNOWN_SHAPE)?;
                 out.resize(start + len + SLACK, 0);
                 let text = &mut out[start..];
                 let decoder =
@@ -105,17 +150,13 @@ impl Dictionary {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         let free = Entry { shape: Shape::of_no_row().into(), symbols: Arc::default() };
-        for Entry { shape, symbols } in self.0.iter().map(|entry| entry.as_ref().unwrap_or(&free)) {
-            shape.encode(out);
-            symbols.encode(out);
-        }
+        self.0.iter().for_each(|entry| entry.as_ref().unwrap_or(&free).encode(out));
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let (mut reader, mut entries, free) = (Reader(bytes), Vec::new(), Shape::of_no_row());
         while !reader.is_empty() {
-            let (shape, symbols) = (Shape::decode(&mut reader)?, Symbols::decode(&mut reader)?);
-            entries.push((shape != free).then(|| Entry { shape: shape.into(), symbols: symbols.into() }));
+            entries.push(Some(Entry::decode(&mut reader)?).filter(|entry| *entry.shape != free));
         }
         Ok(Self(entries))
     }

@@ -8,17 +8,25 @@
 //! 0         | the row as the log has it
 //! shape + 1 | id | subkey | each value
 //! ```
+//!
+//! The leader packs the rows of a large log entry, and adds an [`Excerpt`] of its dictionary. Each store adds that to its
+//! own, and then only changes the shape's number.
 
 mod compressor;
 mod decoder;
 mod dictionary;
 mod encoder;
+mod entry;
+mod excerpt;
 mod packer;
 mod shape;
 mod symbols;
 mod value;
 
 pub(crate) use dictionary::{Dictionary, Usage};
+pub(crate) use entry::EntryPackers;
+pub use entry::unpack_entry;
+pub(crate) use excerpt::{Excerpt, Renumbering};
 pub(crate) use packer::Packer;
 pub(crate) use value::{BucketContext, pack_parameters, unpack_parameters};
 

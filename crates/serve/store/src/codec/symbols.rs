@@ -65,6 +65,22 @@ impl Symbols {
         Self::by_code(|code| self.get(code).filter(|_| used.contains(code)))
     }
 
+    /// Whether no code means one thing here and another there.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).all(|(own, other)| own == other || *own == BLANK || *other == BLANK)
+    }
+
+    /// Whether it reads whatever `other` does, and alike.
+    pub fn covers(&self, other: &Self) -> bool {
+        let own = self.0.iter().chain(std::iter::repeat(&BLANK));
+        own.zip(&other.0).all(|(own, other)| own == other || *other == BLANK)
+    }
+
+    /// Fills the blanks from `other`.
+    pub fn filled_from(&self, other: &Self) -> Self {
+        Self::by_code(|code| self.get(code).or_else(|| other.get(code)))
+    }
+
     fn get(&self, code: u8) -> Option<Symbol> {
         self.0.get(usize::from(code)).copied().filter(|symbol| *symbol != BLANK)
     }
@@ -82,12 +98,13 @@ impl Symbols {
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        let symbols = (0..reader.u8()?).map(|_| {
-            let (symbol, mut bytes) = (reader.bytes()?, [0; 8]);
+        let mut symbols = vec![BLANK; reader.u8()?.into()];
+        for (bytes, len) in &mut symbols {
+            let symbol = reader.bytes()?;
             bytes.get_mut(..symbol.len()).ok_or(Malformed("a symbol is too long"))?.copy_from_slice(symbol);
-            Ok((bytes, symbol.len() as u8))
-        });
-        symbols.collect::<Result<_, _>>().map(Self)
+            *len = symbol.len() as u8;
+        }
+        Ok(Self(symbols))
     }
 }
 

@@ -18,6 +18,7 @@ use bucketsync_model::{Change, Checksum, Era, Op, OpId};
 use bytes::Bytes;
 
 use super::files::{DataFile, Urgency};
+use crate::codec::{BucketContext, Dictionary};
 use crate::error::{At, Result};
 
 pub(super) const IS_REMOVE: u64 = 1;
@@ -55,7 +56,7 @@ impl Entry {
             sum,
             replaces: op.change.replaces().map_or(OpId::ZERO, |replaced| replaced.id),
             born: if let Change::Remove { born, .. } = op.change { born } else { OpId::ZERO },
-            row_len: op.row.len() as u32,
+            row_len: op.size,
         }
     }
 
@@ -216,19 +217,41 @@ pub struct Page {
 
 #[derive(Debug)]
 enum Body {
-    Tail(Vec<Bytes>),
+    Tail(Vec<TailRow>),
     Stored { page: PageRef, urgency: Urgency, row_ends: Vec<u32>, rows: OnceCell<Bytes> },
+}
+
+/// A row in a memtable.
+#[derive(Debug)]
+pub struct TailRow {
+    pub bytes: Bytes,
+    /// `None` if it is plain.
+    pub dictionary: Option<Arc<Dictionary>>,
+}
+
+impl TailRow {
+    /// `buffer` may be overwritten.
+    pub fn plain<'a>(
+        &'a self,
+        entry: &Entry,
+        context: BucketContext,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], Malformed> {
+        let Some(dictionary) = &self.dictionary else { return Ok(&self.bytes) };
+        buffer.clear();
+        dictionary.unpack(&self.bytes, entry.row_len as usize, context, buffer).map(|()| &buffer[..])
+    }
 }
 
 /// An entry's row.
 pub enum StoredRow<'a> {
-    /// As the log has it.
     Plain(&'a [u8]),
-    Packed(&'a [u8]),
+    /// With this dictionary, or else with its version's.
+    Packed(&'a [u8], Option<&'a Dictionary>),
 }
 
 impl Page {
-    pub fn of_tail(start: Point, entries: Vec<Entry>, rows: Vec<Bytes>) -> Self {
+    pub fn of_tail(start: Point, entries: Vec<Entry>, rows: Vec<TailRow>) -> Self {
         let end = entries.last().map_or(start, Entry::point);
         Self { start, end, entries, body: Body::Tail(rows) }
     }
@@ -243,7 +266,12 @@ impl Page {
     /// The first call reads them all.
     pub fn row(&self, index: usize) -> Result<StoredRow<'_>> {
         let (page, urgency, ends, rows) = match &self.body {
-            Body::Tail(rows) => return Ok(StoredRow::Plain(&rows[index])),
+            Body::Tail(rows) => {
+                return Ok(match &rows[index] {
+                    TailRow { bytes, dictionary: None } => StoredRow::Plain(bytes),
+                    TailRow { bytes, dictionary } => StoredRow::Packed(bytes, dictionary.as_deref()),
+                });
+            }
             Body::Stored { page, urgency, row_ends, rows } => (page, *urgency, row_ends, rows),
         };
         let rows = match (&page.sections[Part::Rows as usize], rows.get()) {
@@ -254,7 +282,7 @@ impl Page {
             }
         };
         let end = ends[index] as usize;
-        Ok(StoredRow::Packed(&rows[end - self.packed_len(index)..end]))
+        Ok(StoredRow::Packed(&rows[end - self.packed_len(index)..end], None))
     }
 
     /// Zero in a tail.
@@ -266,8 +294,8 @@ impl Page {
     /// For a page that came from a run.
     pub fn packed_row(&self, index: usize) -> Result<&[u8]> {
         match self.row(index)? {
-            StoredRow::Packed(row) => Ok(row),
-            StoredRow::Plain(_) => unreachable!("a tail is never merged"),
+            StoredRow::Packed(row, None) => Ok(row),
+            _ => unreachable!("a tail is never merged"),
         }
     }
 

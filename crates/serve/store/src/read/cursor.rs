@@ -160,8 +160,8 @@ impl Cursor {
             self.dead = Some((Dead::among(&read, after, through), layers.imports));
         }
         let mut line = self.pick(store, key, read, unread)?;
-        line.packing =
-            self.has_read_runs.then(|| (layers.version.dictionary.clone(), BucketContext::of(key.name())));
+        line.dictionary = self.has_read_runs.then(|| layers.version.dictionary.clone());
+        line.context = BucketContext::of(key.name());
         self.close(store, key, line)
     }
 

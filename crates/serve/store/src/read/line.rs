@@ -27,8 +27,10 @@ pub struct DataLine {
     pub suits: Range<OpId>,
     pub(super) name_hash: u64,
     pub(super) pages: Vec<Page>,
-    /// How to unpack the rows that came from runs, and those rows back to back once they are.
-    pub(super) packing: Option<(Arc<Dictionary>, BucketContext)>,
+    /// For the rows that came from runs.
+    pub(super) dictionary: Option<Arc<Dictionary>>,
+    pub(super) context: BucketContext,
+    /// The packed rows back to back, once they are unpacked.
     pub(super) unpacked: OnceCell<Unpacked>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
@@ -76,7 +78,7 @@ impl DataLine {
             let entry = &page.entries[index];
             let bytes = match page.row(index)? {
                 StoredRow::Plain(bytes) => bytes,
-                StoredRow::Packed(_) => {
+                StoredRow::Packed(..) => {
                     unpacked.split_off(..entry.row_len as usize).expect("it was unpacked")
                 }
             };
@@ -104,15 +106,15 @@ impl DataLine {
     }
 
     fn unpacked_rows(&self) -> Result<&[u8]> {
-        let Some((dictionary, context)) = &self.packing else { return Ok(&[]) };
         if let Some(rows) = self.unpacked.get() {
             return Ok(&rows.0);
         }
         let mut rows = Unpacked::with_capacity(self.row_bytes + 64);
         for &(page, index) in &self.picks {
             let (entry, row) = (&self.pages[page].entries[index], self.pages[page].row(index)?);
-            if let StoredRow::Packed(row) = row {
-                let unpacked = dictionary.unpack(row, entry.row_len as usize, *context, &mut rows.0);
+            if let StoredRow::Packed(row, dictionary) = row {
+                let dictionary = dictionary.or(self.dictionary.as_deref()).expect("it has read runs");
+                let unpacked = dictionary.unpack(row, entry.row_len as usize, self.context, &mut rows.0);
                 unpacked.map_err(|reason| damaged(entry, reason))?;
             }
         }

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::log::BucketLog;
 use super::{Cursor, Prefetched, Step, TabletPosition};
+use crate::codec::BucketContext;
 use crate::disk::page::{Page, Point};
 use crate::disk::record::Horizons;
 use crate::error::{Error, Result};
@@ -95,6 +96,7 @@ impl View {
     ) -> bool {
         let mut reached = Point { id: from.last_op, sum: from.checksum };
         let Some(log) = BucketLog::recent(&self.layers, key, reached) else { return false };
+        let (context, mut buffer) = (BucketContext::of(key.name()), Vec::new());
         while reached.id < to.last_op {
             // In pieces, since applying waits for the memtable.
             let mut ops = Vec::new();
@@ -105,7 +107,9 @@ impl View {
             let Some((last, _)) = ops.last() else { return false };
             reached = last.point();
             for (entry, row) in &ops {
-                let Ok(row) = Row::decode(row) else { return false };
+                let Ok(row) = row.plain(entry, context, &mut buffer).and_then(Row::decode) else {
+                    return false;
+                };
                 visit(entry.id, row, entry.is_remove());
             }
         }

@@ -116,7 +116,7 @@ impl Upgrade {
             let (writer, context, prefix) =
                 (lanes.writer_for(key)?, BucketContext::of(&bucket.name), prefixes.entry(&bucket.name));
             let (mut held, mut end) = (held.into_iter(), Point::default());
-            prefix.add(&bucket.heads.newest, None);
+            prefix.add(&bucket.heads.newest, false);
             builder.begin(end);
             for stored in &bucket.pages {
                 let bytes = held.next().map_or_else(|| segments.read(stored), Ok)?;
@@ -130,7 +130,7 @@ impl Upgrade {
                             if entry.id <= bucket.horizons.stripped {
                                 entry.replaces = OpId::ZERO;
                             }
-                            prefix.add(&Default::default(), Some(row));
+                            prefix.add(&Default::default(), row.first() == Some(&0));
                             builder.entry(&entry, |out| packer.pack(row, context, out));
                         }
                     }

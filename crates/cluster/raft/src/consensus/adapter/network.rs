@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -12,12 +13,17 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use crate::peer::revision::is_unknown_request;
 use crate::peer::roster::Roster;
 use crate::peer::{
     Append, Candidacy, Peers, RaftCall, RaftReply, RaftRequest, Reply, Request, TrafficClass, Transfer,
 };
 use crate::types::{Types, Vote};
+
+/// For how long a voter that has refused packed entries is sent none.
+const UNPACKING_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -31,7 +37,7 @@ pub struct Dialer {
 
 impl Dialer {
     fn client(&self, node: &BasicNode, append_class: TrafficClass) -> Client {
-        Client { dialer: self.clone(), name: node.addr.clone(), append_class }
+        Client { dialer: self.clone(), name: node.addr.clone(), append_class, refused_packed_at: None }
     }
 }
 
@@ -51,6 +57,7 @@ pub struct Client {
     dialer: Dialer,
     name: String,
     append_class: TrafficClass,
+    refused_packed_at: Option<Instant>,
 }
 
 fn unreachable(reason: impl ToString) -> RPCError<Types> {
@@ -73,6 +80,26 @@ impl Client {
         }
     }
 
+    async fn append(
+        &mut self,
+        mut request: AppendEntriesRequest<Types>,
+    ) -> Result<RaftReply, RPCError<Types>> {
+        if !request.entries.is_empty() {
+            if self.refused_packed_at.is_none_or(|at| at.elapsed() > UNPACKING_TIME) {
+                let packed = RaftRequest::AppendPacked(Append::of(request.clone()).map_err(unreachable)?);
+                match self.call(self.append_class, packed).await {
+                    Err(error) if is_unknown_request(&error.to_string()) => {
+                        self.refused_packed_at = Some(Instant::now());
+                    }
+                    reply => return reply,
+                }
+            }
+            request.entries =
+                self.dialer.peers.unpacker.unpack(request.entries).await.map_err(unreachable)?;
+        }
+        self.call(self.append_class, RaftRequest::Append(Append::of(request).map_err(unreachable)?)).await
+    }
+
     async fn poll(&self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.call(TrafficClass::Control, request).await? {
             RaftReply::Vote(ballot) => Ok(ballot.into_raft()),
@@ -89,8 +116,7 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let request = RaftRequest::Append(Append::of(request).map_err(unreachable)?);
-        match self.call(self.append_class, request).await? {
+        match self.append(request).await? {
             RaftReply::Append(appended) => Ok(appended.into_raft()),
             _ => Err(unexpected()),
         }

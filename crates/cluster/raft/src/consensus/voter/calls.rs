@@ -26,7 +26,7 @@ impl Voter {
         let too_short = || Error::unavailable("the candidate may lack entries that the peer once held");
         let (raft, stopped) = (&self.raft, Error::unavailable);
         Ok(match request {
-            RaftRequest::Append(append) => {
+            RaftRequest::Append(append) | RaftRequest::AppendPacked(append) => {
                 let request = append.into_raft().map_err(Error::refused)?;
                 let term = request.vote.leader_id.term;
                 if term >= self.term() {
