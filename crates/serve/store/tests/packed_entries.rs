@@ -108,7 +108,8 @@ impl Source {
 fn a_packed_entry_is_smaller_and_unpacks_to_the_same_bytes() {
     let entry = Source::new().write(notes(1, 0..2000));
     let packed = Node::knowing(1).pack(&entry);
-    let row_bytes = |entry| Batch::decode(entry).unwrap().ops().map(|op| op.unwrap().row.len()).sum::<usize>();
+    let row_bytes =
+        |entry| Batch::decode(entry).unwrap().ops().map(|op| op.unwrap().row.len()).sum::<usize>();
     assert!(2 * row_bytes(&packed) < row_bytes(&entry));
     assert_eq!(unpack_entry(&packed), Ok(Some(entry.clone())));
     assert_eq!(unpack_entry(&entry), Ok(None));

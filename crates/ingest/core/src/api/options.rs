@@ -17,6 +17,8 @@ pub struct Options {
     pub copy_connections: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
     pub checkpoint_interval: Duration,
+    /// The same, while entries are large.
+    pub busy_checkpoint_interval: Duration,
     /// How often the source's catalog is read while no commit arrives to prompt that.
     pub catalog_interval: Duration,
     /// How often a marker is sent through the source, to measure staleness from end to end.
@@ -63,6 +65,7 @@ impl Default for Options {
             table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
             checkpoint_interval: Duration::from_millis(5),
+            busy_checkpoint_interval: Duration::from_millis(20),
             catalog_interval: Duration::from_secs(1),
             heartbeat_interval: Duration::from_secs(1),
             clients_per_user: 50_000,

@@ -39,9 +39,8 @@ use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
 /// An entry costs every node a round of packets and thread switches, whatever its size. One with this much in it shows
-/// that the stream is busy, and may take several checkpoint intervals to fill.
+/// that the stream is busy, so it and the next wait for the busy interval.
 const BUSY_ENTRY_BYTES: usize = 128 << 10;
-const BUSY_INTERVALS: u32 = 4;
 /// An entry that only moves the source position is in no hurry.
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -66,6 +65,9 @@ pub struct Writer {
     waypoints: Waypoints,
     sealed_at: Instant,
     checkpoint_interval: Duration,
+    busy_interval: Duration,
+    /// The size of the last batch that was sealed.
+    sealed_bytes: usize,
     batch: BatchBuilder,
     overlay: Overlay,
     backlog: Backlog,
@@ -123,6 +125,8 @@ impl Writer {
             waypoints: Waypoints::default(),
             sealed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
+            busy_interval: options.busy_checkpoint_interval,
+            sealed_bytes: 0,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
             backlog: Backlog::load(index)?,
@@ -361,9 +365,13 @@ impl Writer {
         let wants_checkpoint =
             self.progress.unpublished || !self.awaiting_checkpoint.is_empty() || self.new_holds().is_some();
         let is_pressing = wants_checkpoint && self.publish_gate() == PublishGate::Publish;
-        if is_pressing || !self.awaiting_commit.is_empty() || self.state_changed {
-            let intervals = if self.batch.size() >= BUSY_ENTRY_BYTES { BUSY_INTERVALS } else { 1 };
-            return Some(self.sealed_at + self.checkpoint_interval * intervals);
+        let is_awaited = !self.awaiting_commit.is_empty() || self.state_changed;
+        if is_pressing || is_awaited {
+            let is_busy =
+                self.batch.size().max(if is_awaited { 0 } else { self.sealed_bytes }) >= BUSY_ENTRY_BYTES;
+            return Some(
+                self.sealed_at + if is_busy { self.busy_interval } else { self.checkpoint_interval },
+            );
         }
         (self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
             .then(|| self.sealed_at + QUIET_INTERVAL)
@@ -407,6 +415,7 @@ impl Writer {
         let (shared, last_id) =
             batch.finish(publishes, self.now.unix_ms()).expect("ingest stops well before the last id");
         self.batch = BatchBuilder::new(last_id);
+        self.sealed_bytes = shared.len();
         self.batch.reserve(shared.len().min(ENTRY_BYTES) * 5 / 4);
         self.progress.last_id = last_id;
         if publishes {
