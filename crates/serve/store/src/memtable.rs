@@ -21,6 +21,9 @@ const OP_BYTES: usize = 144;
 /// About the size of a log entry, so that the allocator can use the memory of either for the other.
 const PART_BUFFER_BYTES: usize = 64 << 10;
 
+/// How many buckets' lines stay in the processor's first cache.
+pub(crate) const WARMED_TOGETHER: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct Memtable {
     pub bytes: usize,
@@ -155,6 +158,17 @@ impl Memtable {
         self.names.push_str(name);
         self.tails.push(Tail { name: start..self.names.len(), previous, is_followed: false, has_table, ops });
         index
+    }
+
+    /// Fetches what appending to these buckets will touch. Each step is taken for all of them, so the misses overlap.
+    pub fn warm(&self, hashes: impl Iterator<Item = u64>) {
+        let find = |hash: u64| self.by_name.find(spread(hash as u32), |(half, _)| *half == hash as u32);
+        let tails = hashes.filter_map(find).map(|(_, index)| &self.tails[*index as usize]);
+        let tails: SmallVec<[_; WARMED_TOGETHER]> = tails.inspect(|tail| prefetch(*tail)).collect();
+        for tail in tails {
+            prefetch(&self.names.as_bytes()[tail.name.clone()]);
+            tail.ops.last().inspect(|last| prefetch(*last));
+        }
     }
 
     /// Comes before the batch's ops. `excerpt` is its dictionary.

@@ -8,6 +8,7 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Holds, Op, OpId, WireId, WriteFloor, bucket_prefix};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use smallvec::SmallVec;
 
 use crate::codec::Excerpt;
 use crate::error::Result;
@@ -16,7 +17,7 @@ use crate::follow::{Followed, Follower, Followers};
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
 use crate::maintenance::Bell;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, WARMED_TOGETHER};
 use crate::placement::Readings;
 use crate::read::Prefetched;
 use crate::timeline::Timeline;
@@ -179,12 +180,18 @@ impl Tree {
     ) -> Result<(), Malformed> {
         let mut memtable = state.layers.active().table.write();
         memtable.begin_batch(batch, excerpt);
-        for (hash, ops) in by_bucket {
-            if ops[0].bucket.is_empty() {
-                return Err(Malformed("a bucket has no name"));
+        for buckets in by_bucket.chunks(WARMED_TOGETHER) {
+            memtable.warm(buckets.iter().map(|(hash, _)| *hash));
+            // Each of these takes a lock, which would wait for the memtable's stores if they took turns.
+            let follow = |(hash, ops): &(u64, &[Op])| match ops[0].bucket {
+                "" => Err(Malformed("a bucket has no name")),
+                _ => self.followers.apply(*hash, ops, state.timeline.published),
+            };
+            let previous: SmallVec<[_; WARMED_TOGETHER]> =
+                buckets.iter().map(follow).collect::<Result<_, _>>()?;
+            for ((hash, ops), previous) in buckets.iter().zip(previous) {
+                memtable.append(*hash, ops, previous)?;
             }
-            let previous = self.followers.apply(*hash, ops, state.timeline.published)?;
-            memtable.append(*hash, ops, previous)?;
         }
         Ok(())
     }
