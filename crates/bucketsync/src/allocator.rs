@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// A stream of wide rows can leave 20 MB of freed blocks in this time.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// So a process with this much room can skip one, and a wake with it.
+const BYTES_PER_INTERVAL: u64 = 32 << 20;
+const MOST_INTERVALS: u64 = 20;
 /// jemalloc's default.
 const USUAL_DECAY_MS: isize = 10_000;
 
@@ -31,7 +34,8 @@ pub async fn keep_within(budget: u64) {
         if wanted != decay_ms && set_decay_of_large_blocks(wanted) {
             decay_ms = wanted;
         }
-        tokio::time::sleep(WATCH_INTERVAL).await;
+        let intervals = (limit.saturating_sub(resident as u64) / BYTES_PER_INTERVAL).clamp(1, MOST_INTERVALS);
+        tokio::time::sleep(WATCH_INTERVAL * intervals as u32).await;
     }
 }
 
