@@ -133,10 +133,7 @@ impl FileHandle for fs::File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        /// The kernel caches a larger write in whole free blocks, which a virtual machine may have given back to its host.
-        const PIECE_BYTES: usize = 512 << 10;
-        let mut pieces = (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
-        pieces.try_for_each(|(offset, piece)| self.write_all_at(piece, offset))
+        self.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
