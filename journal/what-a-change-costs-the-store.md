@@ -116,3 +116,5 @@ in each era avoids that, and adds a shape for each table each hour, which old ro
 | Entries at zstd level -1 | On 322 real entries, 0.81 µs to pack a change and 0.22 to unpack it, against 1.15 and 0.36. But it is 174 bytes, not 136, on every link and disk. Not taken. |
 | The same, with Huffman codes | 0.99 and 0.35, and 140 bytes. That is within the noise of that measurement. |
 | A full memtable is flushed by up to four threads | No less CPU, but a store [fills](merging-in-segments.md#measured) 1.8 times as fast. Kept. Each thread has a copy of the dictionary, and hands any row that would teach it something to the one that learns. |
+
+Rows have since been [packed on the leader](packing-on-the-leader.md).

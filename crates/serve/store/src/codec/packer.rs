@@ -179,8 +179,6 @@ impl Packer {
     ) -> bool {
         let start = out.len();
         let is_packed = self.try_pack(row, context, out).is_some() && {
-            self.check.clear();
-            self.check.shrink_to(1 << 20);
             let (packed, check) = (&out[start..], &mut self.check);
             let unpacked = match usage {
                 Some(usage) => self.dictionary.unpack_using(packed, row.len(), context, usage, check),
@@ -188,6 +186,8 @@ impl Packer {
             };
             unpacked.is_ok() && check == row
         };
+        self.check.clear();
+        self.check.shrink_to(1 << 20);
         if !is_packed {
             out.truncate(start);
         }
