@@ -125,7 +125,11 @@ impl Shared {
     }
 
     fn command(&self) -> Command {
-        let mut command = Command::new(&self.binary);
+        self.command_of(&self.binary)
+    }
+
+    fn command_of(&self, binary: &Path) -> Command {
+        let mut command = Command::new(binary);
         command.env("BUCKETSYNC_CLUSTER_SECRET", &self.cluster_secret).env("NO_COLOR", "1");
         // No load balancer needs time to notice, unless a test has one and says so.
         command.env("BUCKETSYNC_DRAIN_NOTICE", "0");

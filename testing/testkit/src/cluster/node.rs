@@ -38,6 +38,7 @@ pub struct Node {
     index: usize,
     port: Port,
     peer_address: Mutex<SocketAddr>,
+    binary: Mutex<PathBuf>,
 }
 
 pub(super) fn host_name(index: usize) -> String {
@@ -48,6 +49,7 @@ impl Node {
     pub(super) fn new(shared: Arc<Shared>, index: usize, peer_address: SocketAddr) -> Result<Self> {
         Ok(Self {
             running: Mutex::new(None),
+            binary: shared.binary.clone().into(),
             shared,
             index,
             port: Port::reserve()?,
@@ -71,6 +73,11 @@ impl Node {
     /// Takes effect at the next start.
     pub fn set_peer_address(&self, address: SocketAddr) {
         *self.peer_address.lock() = address;
+    }
+
+    /// Takes effect at the next start.
+    pub fn set_binary(&self, binary: PathBuf) {
+        *self.binary.lock() = binary;
     }
 
     /// See [`ClusterBuilder::host_names`](super::ClusterBuilder::host_names).
@@ -108,7 +115,7 @@ impl Node {
     pub fn start(&self) -> Result<()> {
         let mut running = self.running.lock();
         ensure!(running.is_none(), "node {} is already running", self.index);
-        let mut serve = self.shared.command();
+        let mut serve = self.shared.command_of(&self.binary.lock());
         serve.arg("serve").arg("--config").arg(self.shared.config_path());
         serve.arg("--data-dir").arg(self.data_dir()).args(["--listen", &self.address().to_string()]);
         if let Some(peers) = &self.shared.peers {

@@ -67,6 +67,8 @@ impl Costs {
         let figure = |name| measured.iter().find(|figure| figure.name == name).map(|figure| figure.value);
         list.add("share.wave_p99_ms", figure("wave.p99_ms"), None);
         list.add("share.commit_to_tablet_p99_ms", figure("wave.commit_to_tablet_p99_ms"), None);
+        list.add("share.live_p99_ms", figure("steady.commit_to_tablet_p99_ms"), None);
+        list.add("share.herd_commit_to_tablet_p99_ms", figure("herd.commit_to_tablet_p99_ms"), None);
         // From the herd's start, since a node that does all handshakes first finishes the middle of the herd faster.
         let finished = report.sections.get(&Phase::Herd).map(|herd| &herd.tally.finished_after);
         let rate = finished.and_then(|after| Some(0.99 * after.count() as f64 / p99_ms(after)? * 1e3));

@@ -14,17 +14,19 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use futures::FutureExt;
+use tokio::fs::File;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::sleep;
 
 use self::company::Company;
-use self::costs::Costs;
+use self::costs::{Costs, Spent};
 use self::floors::Floors;
 use self::sample::Sample;
 use self::stage::{Stage, Victim};
 use super::flags::{Output, Wire, positive, seconds, share};
-use super::launch::Launch;
+use super::launch::{Launch, server_binary};
 use super::{HEAD_START, compaction, history, step};
-use crate::bench::{Bench, Phase, Report, Section, Shard};
+use crate::bench::{Bench, Figure, Phase, Report, Section, Shard};
 use crate::simulator::lot;
 use crate::{Arrival, Class, Device, Fleet, Layout, Pace, Rules, Shape, Writer};
 
@@ -45,6 +47,8 @@ enum Part {
     Wave,
     /// Every tablet returns within 5 s, or sooner on more cores
     Herd,
+    /// Writes, that, and then live updates for its tablets. It is a quick stand-in for the wave
+    Live,
     /// A large bucket is compacted under connected tablets, on a node of its own
     Compaction,
 }
@@ -54,6 +58,10 @@ pub struct Share {
     /// The server's binary [default: bucketsync, beside this program]
     #[arg(long, value_name = "PATH")]
     bucketsync: Option<PathBuf>,
+    /// Measure the replica once for each binary that a line of this file names, on the same data, and print a line of
+    /// figures for each. The file may be a pipe
+    #[arg(long, value_name = "FILE", conflicts_with = "kill")]
+    replica_builds: Option<PathBuf>,
     /// What to measure
     #[arg(long, value_delimiter = ',', default_value = "wave,herd,compaction")]
     only: Vec<Part>,
@@ -137,16 +145,43 @@ impl Share {
         let devices = self.fall_behind(stage, bench, company).await?;
         step("restarting each node on its own cores", stage.pin_nodes(bench)).await?;
         bench.database = bench.database.with_mix(company.day());
-        if self.wants(Part::Wave) {
+        if self.wants(Part::Wave) || self.wants(Part::Live) {
             let sample = Sample::take(&bench.service, &devices).await?;
             costs.floors =
                 Some(step("floors", async { stage.on_replicas_cores(|| Floors::measure(&sample)) }).await?);
         }
+        let Some(list) = &self.replica_builds else { return self.play(stage, bench, &devices, costs).await };
+        let mut builds = BufReader::new(File::open(list).await?).lines();
+        while let Some(build) = builds.next_line().await? {
+            stage.replica().set_binary(server_binary(Some(build.as_str().into()))?);
+            if self.wants(Part::Changes) || self.wants(Part::Wave) {
+                step("restarting the replica", stage.restart_replica(bench)).await?;
+            }
+            let mut earlier = std::mem::replace(&mut bench.report, Report::new(&company.layout));
+            let mut costs = Costs { floors: costs.floors, ..Costs::default() };
+            let outcome = self.play(stage, bench, &devices, &mut costs).await;
+            let figures = costs.figures(&bench.report);
+            earlier.section(Phase::Sync).tally.merge(&bench.report.total());
+            bench.report = earlier;
+            outcome?;
+            let fields = figures.iter().flat_map(Figure::json).chain([("build".into(), build.into())]);
+            println!("{}", serde_json::Value::Object(fields.collect()));
+        }
+        Ok(())
+    }
+
+    /// The timed parts.
+    async fn play(
+        &self,
+        stage: &Stage,
+        bench: &mut Bench,
+        devices: &[Device],
+        costs: &mut Costs,
+    ) -> Result<()> {
         if self.wants(Part::Changes) || self.wants(Part::Wave) {
-            let copies = bench.copy(&devices).await?;
+            let copies = bench.copy(devices).await?;
             let writer = self.write(bench).await?;
-            costs.changes =
-                step("changes", stage.time("changes", &writer, sleep(self.seconds).map(Ok))).await?.1;
+            costs.changes = self.changes(stage, &writer).await?;
             let fleets = match self.wants(Part::Wave) {
                 true => self.wave(stage, bench, copies, &writer, costs).await?,
                 // Something must show that the changes were applied rightly.
@@ -154,18 +189,48 @@ impl Share {
             };
             step("judging", finish(bench, writer, fleets)).await?;
         }
-        if self.wants(Part::Herd) {
+        if self.wants(Part::Herd) || self.wants(Part::Live) {
+            let devices = bench.copy(devices).await?;
             step("restarting the replica", stage.restart_replica(bench)).await?;
             let writer = self.write(bench).await?;
+            let has_live = self.wants(Part::Live) && !self.wants(Part::Wave);
+            if has_live && costs.changes.is_none() {
+                costs.changes = self.changes(stage, &writer).await?;
+            }
             stage.replica().drop_page_cache()?;
             let over = HERD / u32::from(self.cores);
             let herd =
                 stage.time("herd", &writer, bench.wave_as(Phase::Herd, devices, SystemTime::now(), over));
             let (fleet, spent) = step("the herd", herd).await?;
             costs.herd = spent;
-            step("judging", finish(bench, writer, vec![fleet])).await?;
+            let fleets = vec![fleet];
+            if has_live {
+                sleep(HEAD_START).await;
+                gather(bench, Phase::Sync, &fleets);
+                costs.live = self.live(stage, bench, &writer, &fleets).await?;
+            }
+            step("judging", finish(bench, writer, fleets)).await?;
         }
         Ok(())
+    }
+
+    async fn changes(&self, stage: &Stage, writer: &Writer) -> Result<Option<Spent>> {
+        Ok(step("changes", stage.time("changes", writer, sleep(self.seconds).map(Ok))).await?.1)
+    }
+
+    /// Times the writes with every tablet connected.
+    async fn live(
+        &self,
+        stage: &Stage,
+        bench: &mut Bench,
+        writer: &Writer,
+        fleets: &[Fleet],
+    ) -> Result<Option<Spent>> {
+        let last = fleets.last().expect("there are tablets");
+        let live = stage.time("live", writer, bench.hold(Phase::Steady, last, self.seconds));
+        let spent = step("live updates", live).await?.1;
+        gather(bench, Phase::Steady, fleets);
+        Ok(spent)
     }
 
     /// Makes the history that each class of tablets has missed.
@@ -224,10 +289,7 @@ impl Share {
             sleep(RECOVERY).await;
         }
         gather(bench, Phase::Wave, &fleets);
-
-        let live = stage.time("live", writer, bench.hold(Phase::Steady, &fleets[1], self.seconds));
-        costs.live = step("live updates", live).await?.1;
-        gather(bench, Phase::Steady, &fleets);
+        costs.live = self.live(stage, bench, writer, &fleets).await?;
         Ok(fleets)
     }
 
