@@ -6,6 +6,7 @@ mod records;
 mod tests;
 mod tickets;
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
@@ -18,7 +19,7 @@ use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub use self::config::{config, provider};
-use self::records::{Outgoing, Records};
+use self::records::{Outgoing, Output, Records};
 
 /// The most that one write takes. Nothing more is taken until the socket has had it all.
 pub const MAX_WRITE_BYTES: usize = 64 << 10;
@@ -26,6 +27,17 @@ const READ_BYTES: usize = 8 << 10;
 /// How long the ticket waits for a request. Most clients send theirs right behind their last handshake message. One with
 /// Nagle's algorithm sends nothing until that message is acknowledged, which the ticket does.
 const REQUEST_WAIT: Duration = Duration::from_millis(5);
+
+/// A thread's writes all pass through the same memory, which is then neither allocated, zeroed nor cold.
+#[derive(Default)]
+struct Scratch {
+    joined: Vec<u8>,
+    sealed: Output,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
 
 pub struct TlsStream<S> {
     socket: S,
@@ -96,7 +108,30 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
 
     fn process(&mut self, outgoing: Outgoing) -> io::Result<()> {
         self.holds_ticket &= matches!(outgoing, Outgoing::Nothing);
-        self.records.process(outgoing, &mut self.decrypted.bytes, &mut self.unsent.bytes)
+        SCRATCH.with_borrow_mut(|Scratch { sealed, .. }| {
+            sealed.clear();
+            let outcome = self.records.process(outgoing, &mut self.decrypted.bytes, sealed);
+            self.unsent.bytes.extend_from_slice(sealed.bytes());
+            outcome
+        })
+    }
+
+    /// Keeps only what the socket does not take at once.
+    fn send(&mut self, cx: &mut Context<'_>, data: &[u8], sealed: &mut Output) -> io::Result<()> {
+        sealed.clear();
+        sealed.extend(std::mem::take(&mut self.unsent).rest());
+        self.holds_ticket = false;
+        let outcome = self.records.process(Outgoing::Data(data), &mut self.decrypted.bytes, sealed);
+        let mut rest = sealed.bytes();
+        if outcome.is_ok()
+            && let Poll::Ready(written) = Pin::new(&mut self.socket).poll_write(cx, rest)?
+        {
+            rest = &rest[written..];
+        }
+        self.unsent.bytes.extend_from_slice(rest);
+        outcome?;
+        let _ = self.poll_send(cx)?;
+        Ok(())
     }
 
     /// Reads the socket once. An end that TLS has not announced is an error.
@@ -156,16 +191,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
         let this = self.get_mut();
         ready!(this.poll_send(cx))?;
         let len = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(MAX_WRITE_BYTES);
-        if let [data] = pieces {
-            this.process(Outgoing::Data(&data[..len]))?;
-        } else {
-            let mut data = Vec::with_capacity(len);
-            pieces
-                .iter()
-                .for_each(|piece| data.extend_from_slice(&piece[..piece.len().min(len - data.len())]));
-            this.process(Outgoing::Data(&data))?;
-        }
-        let _ = this.poll_send(cx)?;
+        SCRATCH.with_borrow_mut(|Scratch { joined, sealed }| {
+            if let [data] = pieces {
+                return this.send(cx, &data[..len], sealed);
+            }
+            joined.clear();
+            for piece in pieces {
+                joined.extend_from_slice(&piece[..piece.len().min(len - joined.len())]);
+            }
+            this.send(cx, joined, sealed)
+        })?;
         Poll::Ready(Ok(len))
     }
 

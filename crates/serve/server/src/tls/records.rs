@@ -52,7 +52,7 @@ impl Records {
         &mut self,
         outgoing: Outgoing,
         plain: &mut Vec<u8>,
-        unsent: &mut Vec<u8>,
+        unsent: &mut Output,
     ) -> io::Result<()> {
         match outgoing {
             Outgoing::Close if std::mem::replace(&mut self.has_closed, true) => return Ok(()),
@@ -71,7 +71,7 @@ impl Records {
         &mut self,
         outgoing: Outgoing,
         plain: &mut Vec<u8>,
-        unsent: &mut Vec<u8>,
+        unsent: &mut Output,
     ) -> io::Result<()> {
         let (mut done, mut failure) = (0, None);
         // After a failure, only its alert is left to encode.
@@ -87,7 +87,7 @@ impl Records {
                     }
                 }
                 Ok(ConnectionState::EncodeTlsData(mut data)) => {
-                    append(unsent, |room| match data.encode(room) {
+                    unsent.append(|room| match data.encode(room) {
                         Err(EncodeError::InsufficientSize(size)) => Ok(size.required_size),
                         written => written.map_err(io::Error::other),
                     })?
@@ -100,7 +100,7 @@ impl Records {
                         Outgoing::Data(data) => traffic.encrypt(data, room),
                         Outgoing::Close => traffic.queue_close_notify(room),
                     };
-                    append(unsent, |room| match seal(room) {
+                    unsent.append(|room| match seal(room) {
                         Err(EncryptError::InsufficientSize(size)) => Ok(size.required_size),
                         written => written.map_err(io::Error::other),
                     })?;
@@ -121,14 +121,37 @@ impl Records {
     }
 }
 
-/// `write` returns the length of what it has to write, and does so only if it is given that much room.
-fn append(out: &mut Vec<u8>, mut write: impl FnMut(&mut [u8]) -> io::Result<usize>) -> io::Result<()> {
-    let start = out.len();
-    loop {
-        let (written, had) = (write(&mut out[start..]), out.len());
-        out.resize(start + written.as_ref().map_or(0, |&len| len), 0);
-        if out.len() <= had {
-            return written.map(drop);
+/// Bytes for the socket. It keeps its room when it is cleared, since rustls writes only to memory that is initialised.
+#[derive(Default)]
+pub struct Output {
+    room: Vec<u8>,
+    len: usize,
+}
+
+impl Output {
+    pub fn clear(&mut self) {
+        self.len = 0;
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.room[..self.len]
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        let end = self.len + bytes.len();
+        self.room.resize(self.room.len().max(end), 0);
+        self.room[std::mem::replace(&mut self.len, end)..end].copy_from_slice(bytes);
+    }
+
+    /// `write` returns the length of what it has to write, and does so only if it is given that much room.
+    fn append(&mut self, mut write: impl FnMut(&mut [u8]) -> io::Result<usize>) -> io::Result<()> {
+        loop {
+            let end = self.len + write(&mut self.room[self.len..])?;
+            if end <= self.room.len() {
+                self.len = end;
+                return Ok(());
+            }
+            self.room.resize(end, 0);
         }
     }
 }
