@@ -1,11 +1,21 @@
 //! When a stream tells its client how long its token has left. That line is also the keepalive.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bucketsync_wire::Line;
 use tokio::time::Instant;
 
 use crate::referral::RENEWAL_NOTICE;
+
+/// Keepalives fall due together, this often in a period. Otherwise 15,000 streams' timers wake the node 750 times a second.
+const TICKS_PER_PERIOD: u32 = 128;
+
+fn last_tick(at: Instant, tick: Duration) -> Instant {
+    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    let past = at.into_std().duration_since(*ORIGIN).as_nanos() % tick.as_nanos().max(1);
+    at - Duration::from_nanos(past as u64)
+}
 
 /// A notice is due after each keepalive period, when it is time to renew, and at expiry. None is due at once,
 /// since a client whose tokens are short-lived would then reconnect in a tight loop.
@@ -45,6 +55,7 @@ impl Notices {
     pub fn postpone(&mut self, now: Instant) {
         // Tablets that came in one wave should not stay in step.
         let periodic = now + self.period.mul_f32(rand::random_range(0.9..1.1));
+        let periodic = last_tick(periodic, self.period / TICKS_PER_PERIOD);
         let renew = self.token_expires.checked_sub(RENEWAL_NOTICE);
         let renew = renew.filter(|&renew| renew > now + Duration::from_secs(1));
         self.next = periodic.min(renew.unwrap_or(self.token_expires));
@@ -65,6 +76,14 @@ mod tests {
         let lines = [(); 2].map(|()| notices.take(notices.next(), false));
         assert!(matches!(lines, [Some(Line::TokenExpiresIn(27..=32)), Some(Line::TokenExpiresIn(20))]));
         assert!(notices.next() <= notices.token_expires());
+    }
+
+    #[test]
+    fn many_streams_keepalives_are_due_at_a_few_times() {
+        let start = Instant::now();
+        let due = |_| Notices::new(start, start + 100 * PERIOD, PERIOD).next();
+        let times = std::collections::BTreeSet::from_iter((0..1000).map(due));
+        assert!((20..30).contains(&times.len()), "{}", times.len());
     }
 
     #[test]
