@@ -121,7 +121,7 @@ pub async fn secure(shared: &Shared, tcp: TcpStream) -> Option<Socket> {
     // The client answers with three packets, so those come in a burst too.
     let delay = shared.overload.decisions().write_delay;
     if !delay.is_zero() {
-        tcp.batch_next_write(&shared.streaming.other_writes, delay);
+        tcp.batch_next_write(Some((&shared.streaming.other_writes, delay)));
     }
     let handshake = timeout(shared.timeouts.request, Box::pin(TlsStream::accept(tls, tcp)));
     Some(Socket::Right(handshake.await.ok()?.ok()?))

@@ -1,14 +1,16 @@
 //! Writes many sockets' live updates and handshakes back to back.
 //!
 //! A lone packet wakes the network's whole path, in this machine and under it. On small virtual machines it costs four times
-//! what one of a burst does, and more than making the update did. So a busy node seals each update at its turn, parks it
-//! with its socket, and writes all that are parked together.
+//! what one of a burst does, and more than making the update did. So each update is sealed at its turn and parked
+//! with its socket, and all that are parked are written together.
 //!
 //! Parked bytes count as written, as if the kernel had them. A socket has at most one parked write, and any later write or
 //! shutdown sends that first. So bytes keep their order, and a client that does not read still blocks its stream.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -20,11 +22,15 @@ use tokio::net::TcpStream;
 /// A longer write is not parked. Its bytes cost more than its packet.
 const MAX_PARKED_BYTES: usize = 16 << 10;
 /// A batch of this many is written at once. It keeps a thread for 5 to 20 ms.
-const MAX_SOCKETS: usize = 512;
+const MAX_SOCKETS: usize = 1024;
 
 /// The sockets that have a parked write.
 #[derive(Default)]
-pub struct WriteBatch(Mutex<Vec<Arc<Mutex<Inner>>>>);
+pub struct WriteBatch {
+    sockets: Mutex<Vec<Arc<Mutex<Inner>>>>,
+    /// Whether a task is waiting to write them.
+    has_timer: AtomicBool,
+}
 
 /// A TCP connection whose next write can be left to a [`WriteBatch`].
 pub struct BatchedTcp {
@@ -36,37 +42,46 @@ pub struct BatchedTcp {
 struct Inner {
     tcp: TcpStream,
     parked: Vec<u8>,
-    /// The socket's task, while its parked bytes wait for their batch. Any that are left after that are the task's to send.
-    task: Option<Waker>,
+    /// Whether the parked bytes wait for their batch. Any that are left after that are the task's to send.
+    is_waiting: bool,
+    /// It stays between writes, since cloning it is a cache miss.
+    task: Waker,
 }
 
 impl WriteBatch {
     fn add(self: Arc<Self>, socket: Arc<Mutex<Inner>>, delay: Duration) {
-        let mut sockets = self.0.lock();
+        let mut sockets = self.sockets.lock();
         sockets.push(socket);
         if sockets.len() >= MAX_SOCKETS {
             let full = std::mem::take(&mut *sockets);
             tokio::spawn(async move { write_all(full) });
-        } else if sockets.len() == 1 {
+        } else if sockets.len() == 1 && !self.has_timer.swap(true, SeqCst) {
             drop(sockets);
             tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                let due = std::mem::take(&mut *self.0.lock());
-                write_all(due);
+                self.has_timer.store(false, SeqCst);
+                self.write_all();
             });
         }
+    }
+
+    pub fn write_all(&self) {
+        let due = std::mem::take(&mut *self.sockets.lock());
+        write_all(due);
     }
 }
 
 fn write_all(sockets: Vec<Arc<Mutex<Inner>>>) {
     for socket in sockets {
         let mut socket = socket.lock();
-        let Some(task) = socket.task.take() else { continue };
+        if !std::mem::take(&mut socket.is_waiting) {
+            continue;
+        }
         // The task meets any error itself.
         let written = send(&socket.tcp, &socket.parked).unwrap_or(0);
         socket.advance(written);
         if !socket.parked.is_empty() {
-            task.wake();
+            socket.task.wake_by_ref();
         }
     }
 }
@@ -87,7 +102,7 @@ impl Inner {
 
     /// Sends what is parked, without waiting for its batch.
     fn poll_unpark(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.task = None;
+        self.is_waiting = false;
         while !self.parked.is_empty() {
             match ready!(Pin::new(&mut self.tcp).poll_write(cx, &self.parked))? {
                 0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
@@ -100,13 +115,14 @@ impl Inner {
 
 impl BatchedTcp {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { inner: Arc::new(Mutex::new(Inner { tcp, parked: Vec::new(), task: None })), batch: None }
+        let inner = Inner { tcp, parked: Vec::new(), is_waiting: false, task: Waker::noop().clone() };
+        Self { inner: Arc::new(inner.into()), batch: None }
     }
 
-    /// Has the next write go with `batch`, after at most `delay`. The task must go on reading, which sends whatever the batch
+    /// Has the next write go with a batch, after at most that delay. The task must go on reading, which sends whatever the batch
     /// finds no room for.
-    pub fn batch_next_write(&mut self, batch: &Arc<WriteBatch>, delay: Duration) {
-        self.batch = Some((Arc::downgrade(batch), delay));
+    pub fn batch_next_write(&mut self, batch: Option<(&Arc<WriteBatch>, Duration)>) {
+        self.batch = batch.map(|(batch, delay)| (Arc::downgrade(batch), delay));
     }
 
     pub fn prefetch(&self) {
@@ -121,7 +137,7 @@ impl BatchedTcp {
 impl AsyncRead for BatchedTcp {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let mut inner = self.inner.lock();
-        if inner.task.is_none() {
+        if !inner.is_waiting {
             let _ = inner.poll_unpark(cx)?;
         }
         Pin::new(&mut inner.tcp).poll_read(cx, out)
@@ -159,7 +175,8 @@ impl AsyncWrite for BatchedTcp {
         };
         inner.parked.reserve_exact(len);
         pieces.iter().for_each(|piece| inner.parked.extend_from_slice(piece));
-        inner.task = Some(cx.waker().clone());
+        inner.is_waiting = true;
+        inner.task.clone_from(cx.waker());
         drop(inner);
         batch.add(shared.clone(), delay);
         Poll::Ready(Ok(len))
@@ -203,7 +220,7 @@ mod tests {
     async fn a_parked_write_goes_when_its_batch_is_due_or_full_and_before_any_later_bytes() {
         let ((mut server, mut client), batch) = (pair().await, Arc::default());
         let park = async |server: &mut BatchedTcp, batch, delay, byte| {
-            server.batch_next_write(batch, delay);
+            server.batch_next_write(Some((batch, delay)));
             server.write_u8(byte).await.unwrap();
         };
         park(&mut server, &batch, Duration::from_millis(1), 1).await;
@@ -231,18 +248,18 @@ mod tests {
         let mut sent = Vec::new();
         while server.inner.lock().parked.is_empty() {
             let data: Vec<u8> = (0..10_000).map(|_| rand::random()).collect();
-            server.batch_next_write(&batch, NEVER);
+            server.batch_next_write(Some((&batch, NEVER)));
             server.write_all(&data).await.unwrap();
             sent.extend(data);
-            write_all(std::mem::take(&mut *batch.0.lock()));
+            batch.write_all();
             tokio::task::yield_now().await;
         }
-        server.batch_next_write(&batch, NEVER);
+        server.batch_next_write(Some((&batch, NEVER)));
         sent.extend(server.write_u8(7).now_or_never().map(|_| 7));
         assert!(server.inner.lock().parked.len() <= 10_000);
 
         let _reader = tokio::spawn(async move { server.read_u8().await });
-        write_all(std::mem::take(&mut *batch.0.lock()));
+        batch.write_all();
         let mut received = vec![0; sent.len()];
         client.read_exact(&mut received).await.unwrap();
         assert!(received == sent);

@@ -113,8 +113,8 @@ impl Link {
     }
 
     /// As [`BatchedTcp::batch_next_write`](crate::write_batch::BatchedTcp::batch_next_write).
-    pub fn batch_next_write(&mut self, batch: &Arc<WriteBatch>, delay: Duration) {
-        socket::tcp(&mut self.socket).batch_next_write(batch, delay);
+    pub fn batch_next_write(&mut self, batch: Option<(&Arc<WriteBatch>, Duration)>) {
+        socket::tcp(&mut self.socket).batch_next_write(batch);
     }
 
     /// Bytes that wait for room in the socket, or for credit.

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::bandwidth::Bandwidth;
 use super::load::{Counts, Load};
-use super::meters::{LatenessMeter, TabletQueue, UsageMeter, WaitMeter};
+use super::meters::{LatenessMeter, TabletQueue, Usage, UsageMeter, WaitMeter};
 use super::referrals::{MANY_PEERS, NoRoom, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
 use super::thread_times::Demand;
 
@@ -24,10 +24,11 @@ pub const PERIOD: Duration = Duration::from_millis(100);
 pub const LEAST_GAP: Duration = Duration::from_millis(20);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
-/// For how long a busy node parks an update. It halves what the packets cost.
+/// For how long a busy node parks its half of a handshake. It halves what the packets cost.
 const BUSY_WRITE_DELAY: Duration = Duration::from_millis(25);
-/// The same for a crowd's update past capacity. It takes two thirds off.
-const LONGEST_WRITE_DELAY: Duration = Duration::from_millis(100);
+/// An idle node's lap, for each small update a second and core. Fieldline's 1,500 make it 30 ms, and 150 on a busy node.
+const LAP_PER_UPDATE: Duration = Duration::from_micros(20);
+const LONGEST_LAP: Duration = Duration::from_millis(150);
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
 const MOST_CROWD_DELAY: Duration = Duration::from_millis(1250);
@@ -69,6 +70,8 @@ pub struct Measurements {
     pub steps_waiting: usize,
     /// For how long the oldest live update has been ready to go.
     pub update_wait: Duration,
+    /// Those that were called for, and go to no crowd.
+    pub small_updates: u64,
     pub streams: usize,
     /// A limit that few more streams would reach.
     pub nearly_out_of: Option<Resource>,
@@ -103,10 +106,10 @@ pub struct Decisions {
     pub live_gap: Duration,
     /// How long a change that wakes many tablets is held back, so that later changes share its writes.
     pub crowd_delay: Duration,
-    /// A live update that is made waits up to this long, to be [written with others](crate::write_batch).
+    /// The least time from one lap of live updates to the next.
+    pub lap: Duration,
+    /// Our half of a handshake waits up to this long, to be [written with others](crate::write_batch).
     pub write_delay: Duration,
-    /// The same for an update that goes to a crowd.
-    pub crowd_write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
     /// Whether its threads run, or wait to, for nearly all of its cores' time.
@@ -177,7 +180,6 @@ impl Controller {
         };
         let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
-        let write_delay = if is_busy { BUSY_WRITE_DELAY } else { Duration::ZERO };
         let crowd_delay = if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO };
         Decisions {
             load: self.load,
@@ -198,10 +200,8 @@ impl Controller {
             },
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
             crowd_delay,
-            write_delay,
-            crowd_write_delay: crowd_delay
-                .saturating_sub(SHORT_CROWD_DELAY)
-                .clamp(write_delay, LONGEST_WRITE_DELAY),
+            lap: lap(&usage),
+            write_delay: if is_busy { BUSY_WRITE_DELAY } else { Duration::ZERO },
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
             lacks_cpu,
@@ -211,6 +211,13 @@ impl Controller {
             short_of: now.nearly_out_of.or(bottleneck.filter(|_| is_overloaded)),
         }
     }
+}
+
+/// Waiting saves CPU only if many updates gather meanwhile, and is worth the more, the less CPU is left. A crowd's updates
+/// do not count, since they are a batch already. So a bystander beside a crowd does not wait.
+fn lap(usage: &Usage) -> Duration {
+    let spare = (1.0 - usage.serving - usage.other).max(0.2);
+    LAP_PER_UPDATE.mul_f64(usage.update_rate / spare).min(LONGEST_LAP)
 }
 
 /// Holding a crowd's update for h seconds saves a share 1 - 1 / (1 + rh) of a tablet's writes, where r is its crowds' changes

@@ -5,6 +5,8 @@
 //! only when its turn has come. A turn must not be held while the task waits for anything.
 //!
 //! One turn covers a batch of live updates, so most tasks sleep through their own: see [`Ticket`].
+//!
+//! Live updates go in *laps*. A lap takes all that were due when it began, and they are written back to back at its end.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -47,6 +49,11 @@ struct Waiting<T> {
     /// Whether a turn for live updates has been given, and has not taken its batch yet. No other is given meanwhile.
     is_gathering: bool,
     crowd_delay: Duration,
+    /// The least time from the start of one lap to that of the next.
+    lap: Duration,
+    lap_began: Instant,
+    /// How many have been queued so far.
+    small_updates: u64,
     alarm: Option<Instant>,
 }
 
@@ -87,12 +94,16 @@ impl<T> Waiting<T> {
         Some(*self.tickets.first_key(class)? + self.delay(class))
     }
 
+    fn first_dues(&self) -> impl Iterator<Item = Instant> {
+        (SMALL_UPDATES..CLASSES).filter_map(|class| self.first_due(class))
+    }
+
     /// Gives a turn to the next ticket, if one is free and wanted. Returns the task to wake.
-    fn grant(&mut self, now: Instant) -> Option<Waker> {
+    fn grant(&mut self) -> Option<Waker> {
         let delays: [_; CLASSES] = std::array::from_fn(|class| self.delay(class));
         while self.free_turns > 0 {
             let is_due = |class, since: &Instant| {
-                class == HANDSHAKES || !self.is_gathering && *since + delays[class] <= now
+                class == HANDSHAKES || !self.is_gathering && *since + delays[class] <= self.lap_began
             };
             let (Queued { ticket, .. }, receipt) = self.tickets.pop(is_due)?;
             if let Some(task) = ticket.grant(receipt) {
@@ -118,8 +129,17 @@ impl<T> Gate<T> {
     pub fn new(turns: usize) -> Arc<Self> {
         // Before its handshake, a probe or an upload cannot be told from the herd ahead of it.
         let tickets = FairQueue::default().with_both_ends(HANDSHAKES, 1);
-        let (is_gathering, crowd_delay, alarm) = Default::default();
-        let waiting = Waiting { tickets, turns, free_turns: turns, is_gathering, crowd_delay, alarm };
+        let waiting = Waiting {
+            tickets,
+            turns,
+            free_turns: turns,
+            is_gathering: false,
+            crowd_delay: Duration::ZERO,
+            lap: Duration::ZERO,
+            lap_began: Instant::now(),
+            small_updates: 0,
+            alarm: None,
+        };
         Arc::new(Self { waiting: waiting.into(), clock: Notify::new() })
     }
 
@@ -130,8 +150,16 @@ impl<T> Gate<T> {
     /// For how long the oldest live update has been ready to go.
     pub fn longest_update_wait(&self) -> Duration {
         let waiting = self.waiting.lock();
-        let oldest = (SMALL_UPDATES..CLASSES).filter_map(|class| waiting.first_due(class)).min();
-        oldest.map_or(Duration::ZERO, |due| due.elapsed())
+        waiting.first_dues().min().map_or(Duration::ZERO, |due| (due + waiting.lap).elapsed())
+    }
+
+    /// How many have been called for so far.
+    pub fn small_updates(&self) -> u64 {
+        self.waiting.lock().small_updates
+    }
+
+    pub fn set_lap(&self, lap: Duration) {
+        self.update(|waiting, _| waiting.lap = lap);
     }
 
     /// Holds back all but small updates for this long.
@@ -162,7 +190,8 @@ impl<T> Gate<T> {
     pub(super) fn queue_update(&self, ticket: Arc<Ticket<T>>, wish: &Wish) {
         self.update(|waiting, now| {
             // Past capacity, its own changes wait for the crowd's too. Those of a tablet in no crowd never do.
-            let joins_crowd = wish.was_of_crowd && waiting.crowd_delay > SHORT_CROWD_DELAY;
+            let joins_crowd = wish.was_of_crowd && waiting.crowd_delay + waiting.lap > SHORT_CROWD_DELAY;
+            waiting.small_updates += u64::from(!wish.is_of_crowd());
             let class = wish.class().max(SMALL_UPDATES + usize::from(joins_crowd));
             // A change that came while the tablet was being served has had that much of its delay already.
             let delay = waiting.delay(class);
@@ -179,13 +208,16 @@ impl<T> Gate<T> {
     fn update(&self, change: impl FnOnce(&mut Waiting<T>, Instant)) {
         let (mut waiting, now) = (self.waiting.lock(), Instant::now());
         change(&mut waiting, now);
-        while let Some(task) = waiting.grant(now) {
+        if now >= waiting.lap_began + waiting.lap && waiting.first_dues().any(|due| due <= now) {
+            waiting.lap_began = now;
+        }
+        while let Some(task) = waiting.grant() {
             MutexGuard::unlocked(&mut waiting, || task.wake());
         }
         // Otherwise another call is coming.
         if !waiting.is_gathering {
-            let dues = (SMALL_UPDATES..CLASSES).filter_map(|class| waiting.first_due(class));
-            let alarm = dues.filter(|&due| due > now).chain(waiting.alarm).min();
+            let later = waiting.first_dues().filter(|&due| due > waiting.lap_began);
+            let alarm = later.map(|due| due.max(waiting.lap_began + waiting.lap)).chain(waiting.alarm).min();
             if std::mem::replace(&mut waiting.alarm, alarm) != alarm {
                 self.clock.notify_one();
             }
@@ -206,16 +238,22 @@ impl<T> Pass<T> {
     /// Takes the updates that are next in its class, to go with one whose last was of this many bytes.
     pub(super) fn gather(&mut self, last_bytes: usize) -> Vec<Queued<T>> {
         let (class, mut batch, mut bytes) = (self.receipt.class(), Vec::new(), WRITE_AS_BYTES + last_bytes);
-        self.gate.update(|waiting, now| {
-            let delay = waiting.delay(class);
+        self.gate.update(|waiting, _| {
+            let (delay, lap_began) = (waiting.delay(class), waiting.lap_began);
             let mut fits = |queued: &Queued<T>| {
                 bytes += queued.bytes;
-                bytes <= BATCH_BYTES && queued.since + delay <= now
+                bytes <= BATCH_BYTES && queued.since + delay <= lap_began
             };
             batch.extend(std::iter::from_fn(|| waiting.tickets.pop_more(self.receipt, &mut fits)));
             waiting.is_gathering &= !std::mem::take(&mut self.is_gathering);
         });
         batch
+    }
+
+    /// Whether the lap has no more updates of its class to give out.
+    pub(super) fn ends_lap(&self) -> bool {
+        let waiting = self.gate.waiting.lock();
+        waiting.first_due(self.receipt.class()).is_none_or(|due| due > waiting.lap_began)
     }
 
     /// Returns some of those to their places.

@@ -18,6 +18,8 @@ pub struct Usage {
     pub other: f64,
     /// The share of downloads' time that was spent waiting for the disk.
     pub blocked: f64,
+    /// Small live updates a second, for each core.
+    pub update_rate: f64,
 }
 
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub struct UsageMeter {
     other: Recent,
     downloads_in_steps: Recent,
     downloads_runnable: Recent,
+    small_updates: Recent,
 }
 
 impl UsageMeter {
@@ -41,6 +44,7 @@ impl UsageMeter {
             other: add(&mut self.other, now.demand.other) / core_time,
             // A few slow reads on a quiet node say nothing.
             blocked: (in_steps - runnable).max(0.0) / in_steps.max(core_time / 4.0),
+            update_rate: self.small_updates.add(now.small_updates as f64, now.elapsed) / core_time,
         }
     }
 }

@@ -79,6 +79,7 @@ struct Totals {
     at: Instant,
     downloads: catch_up::Totals,
     tablets: Counts,
+    small_updates: u64,
 }
 
 impl Totals {
@@ -86,6 +87,7 @@ impl Totals {
         Self {
             at: Instant::now(),
             downloads: shared.catch_ups.totals(),
+            small_updates: shared.overload.gate.small_updates(),
             tablets: Counts {
                 arrivals: shared.metrics.streams_asked.load(Relaxed),
                 sessions: shared.metrics.streams_started.load(Relaxed),
@@ -112,7 +114,9 @@ pub async fn control(shared: &Shared) {
         if decisions.puts_off_merges {
             shared.hub.store().give_way();
         }
-        shared.overload.gate.delay_crowds(decisions.crowd_delay);
+        shared.overload.gate.set_lap(decisions.lap);
+        // A crowd's wait for its lap is part of its hold.
+        shared.overload.gate.delay_crowds(decisions.crowd_delay.saturating_sub(decisions.lap));
         shared.backend.set_busy(decisions.lacks_cpu);
         shared.backend.report_load(shared.readiness().is_ok().then_some(decisions.load));
         shared.registry.dismiss_some(decisions.streams_to_shed, End::Referred);
@@ -127,6 +131,7 @@ fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Me
         cores: shared.limits.catch_up_threads.max(1),
         handshakes_waiting: gate.handshakes_waiting(),
         update_wait: gate.longest_update_wait(),
+        small_updates: now.small_updates - before.small_updates,
         applicants: shared.metrics.applicants.get(),
         tablets: Counts {
             arrivals: now.tablets.arrivals - before.tablets.arrivals,

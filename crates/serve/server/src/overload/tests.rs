@@ -8,6 +8,7 @@ use super::controller::*;
 use super::load::Load;
 use super::referrals::NoRoom;
 use super::simulation::*;
+use super::thread_times::Demand;
 
 const ROOMY: Load =
     Load { wait: Duration::ZERO, is_closed: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
@@ -355,4 +356,20 @@ fn a_node_of_half_the_usual_speed_does_not_let_its_handshakes_pile_up() {
     nodes.iter_mut().for_each(|node| node.costs = Costs::FIELDLINE);
     let outcome = wave(&mut nodes, 300_000.0, 5000.0);
     assert!(outcome.p99 < 2.0, "{outcome:?}");
+}
+
+#[test]
+fn a_lap_is_long_only_if_many_small_updates_gather_in_it_and_cpu_is_short() {
+    let lap_ms = |(per_second, busy): (u64, f64)| {
+        let demand = Demand { runtime: PERIOD.mul_f64(2.0 * busy), ..Demand::default() };
+        let now = Measurements {
+            elapsed: PERIOD,
+            cores: 2,
+            small_updates: per_second / 10,
+            demand,
+            ..Measurements::default()
+        };
+        Controller::default().decide(&now).lap.as_secs_f64().mul_add(1e3, 0.5) as u64
+    };
+    assert_eq!([(0, 1.0), (20, 1.0), (3000, 0.0), (3000, 0.5), (9000, 3.0)].map(lap_ms), [0, 1, 30, 60, 150]);
 }

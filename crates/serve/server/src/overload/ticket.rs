@@ -30,8 +30,11 @@ pub trait Resting: Send + Sized + 'static {
     /// Starts to bring what an update reads into the processor's cache. Each depth may read what the one before fetched.
     fn prefetch(&self, depth: usize);
 
-    /// Makes a live update and writes it, without waiting. None if the stream's own task must go on with it.
+    /// Makes a live update, without waiting. None if the stream's own task must go on with it.
     fn update(&mut self, node: &Self::Node, is_for_crowd: bool, task: &mut Context<'_>) -> Option<Rest>;
+
+    /// Writes the updates of this kind that have been made, at the end of a lap.
+    fn write_all(_: &Self::Node, _is_for_crowd: bool) {}
 }
 
 /// What a stream's next update depends on.
@@ -231,6 +234,8 @@ fn take_turn<T: Resting>(node: &T::Node, mut pass: Pass<T>, own: Loan<T>, last_b
     loans.flatten().for_each(|mut loan| loan.then = Phase::Queued);
     if left > 0 {
         pass.put_back(batch.split_off(batch.len() - left));
+    } else if pass.ends_lap() {
+        T::write_all(node, pass.is_for_crowd());
     }
 }
 

@@ -19,6 +19,8 @@ use crate::registry::End;
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;
+/// How long an update waits for the end of a lap that is slow to come.
+const LONGEST_PARKING: Duration = Duration::from_millis(25);
 /// How long a held tablet that is connected waits for a review. Most holds end sooner.
 const REVIEW_DELAY: Duration = Duration::from_secs(2);
 
@@ -110,6 +112,10 @@ impl Resting for Pump {
         prefetch(&output.body);
     }
 
+    fn write_all(node: &Streaming, is_for_crowd: bool) {
+        node.writes(is_for_crowd).write_all();
+    }
+
     fn update(&mut self, node: &Streaming, is_for_crowd: bool, task: &mut Context<'_>) -> Option<Rest> {
         self.begin_update();
         self.check_clock(true).ok()?;
@@ -120,15 +126,17 @@ impl Resting for Pump {
         let mut outcome =
             self.output().step(&mut reservation, Step::LIVE).map_err(|failure| self.fail(failure));
         if let Ok(Progress::Idle) = outcome {
-            let decisions = node.overload.decisions();
-            self.queue_body(node, &decisions, is_for_crowd);
-            if let Poll::Ready(Err(_)) = self.stream.link.poll_output(task) {
+            self.queue_body(Some((node.writes(is_for_crowd), LONGEST_PARKING)));
+            let written = self.stream.link.poll_output(task);
+            // What waits for credit has missed the lap.
+            self.stream.link.batch_next_write(None);
+            if let Poll::Ready(Err(_)) = written {
                 outcome = Err(End::ClientLeft);
             } else if self.stream.link.is_flushed() && !self.output().session().is_held() {
                 self.stream.count_written(&node.metrics);
                 self.note_completion(&node.metrics);
                 // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.
-                let not_before = std::time::Instant::now() + decisions.live_gap;
+                let not_before = std::time::Instant::now() + node.overload.decisions().live_gap;
                 return Some(Rest { last_bytes: self.end_update(&node.metrics), not_before });
             }
         }

@@ -10,6 +10,7 @@ mod output;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bucketsync_stream::Progress;
 use bucketsync_wire::Body;
@@ -24,7 +25,7 @@ use crate::enrollment::Enrollment;
 use crate::metrics::Metrics;
 use crate::open_stream::OpenStream;
 use crate::opening::StreamPermit;
-use crate::overload::{Decisions, Overload};
+use crate::overload::Overload;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
 use crate::write_batch::WriteBatch;
@@ -40,6 +41,12 @@ pub struct Streaming {
     pub crowd_writes: Arc<WriteBatch>,
     /// A batch of their own, so that a bystander does not wait with a crowd.
     pub other_writes: Arc<WriteBatch>,
+}
+
+impl Streaming {
+    fn writes(&self, is_for_crowd: bool) -> &Arc<WriteBatch> {
+        if is_for_crowd { &self.crowd_writes } else { &self.other_writes }
+    }
 }
 
 /// A session that has taken its first step.
@@ -207,7 +214,10 @@ impl Pump {
         memory: Option<Reservation>,
         timer: Pin<&mut Sleep>,
     ) -> Result<(), End> {
-        self.queue_body(node, &node.overload.decisions(), false);
+        // While handshakes are batched, so are keepalives and the updates that a lap has left over.
+        let delay = node.overload.decisions().write_delay;
+        let is_batched = self.update_bytes.is_some() && !delay.is_zero();
+        self.queue_body(is_batched.then_some((&node.other_writes, delay)));
         self.stream.write_now().await?;
         if !self.stream.link.is_flushed() {
             self.was_blocked = true;
@@ -219,15 +229,10 @@ impl Pump {
         Ok(())
     }
 
-    fn queue_body(&mut self, node: &Streaming, decisions: &Decisions, is_for_crowd: bool) {
+    fn queue_body(&mut self, batch: Option<(&Arc<WriteBatch>, Duration)>) {
         let chunks = self.output().body.take();
-        let (batch, delay) = if is_for_crowd {
-            (&node.crowd_writes, decisions.crowd_write_delay)
-        } else {
-            (&node.other_writes, decisions.write_delay)
-        };
-        if !(delay.is_zero() || chunks.is_empty()) && self.update_bytes.is_some() {
-            self.stream.link.batch_next_write(batch, delay);
+        if batch.is_some() && !chunks.is_empty() {
+            self.stream.link.batch_next_write(batch);
         }
         self.stream.link.queue(chunks);
     }

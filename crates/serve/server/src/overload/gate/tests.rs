@@ -16,13 +16,18 @@ const HOUR: Duration = Duration::from_secs(3600);
 struct Stream(Box<dyn FnMut() -> Option<Rest> + Send>);
 
 impl Resting for Stream {
-    type Node = ();
+    /// Counts the laps that have ended.
+    type Node = AtomicUsize;
     const PREFETCH_DEPTHS: usize = 0;
 
     fn prefetch(&self, _: usize) {}
 
-    fn update(&mut self, (): &(), _: bool, _: &mut Context<'_>) -> Option<Rest> {
+    fn update(&mut self, _: &AtomicUsize, _: bool, _: &mut Context<'_>) -> Option<Rest> {
         self.0()
+    }
+
+    fn write_all(laps: &AtomicUsize, _: bool) {
+        laps.fetch_add(1, SeqCst);
     }
 }
 
@@ -42,7 +47,8 @@ async fn update(ticket: &Arc<Ticket<Stream>>, rest: Rest, mut note: impl FnMut()
         note();
         None
     }))));
-    assert!(matches!(ticket.rest(&(), &mut slot, rest, |_, _| Poll::<()>::Pending).await, Woken::ForUpdate));
+    let woken = ticket.rest(&0.into(), &mut slot, rest, |_, _| Poll::<()>::Pending).await;
+    assert!(matches!(woken, Woken::ForUpdate));
 }
 
 fn ends_at_once(wait: impl Future) -> bool {
@@ -139,6 +145,38 @@ async fn an_update_that_is_early_goes_when_it_is_due_even_if_a_later_one_came_fi
 }
 
 #[tokio::test]
+async fn updates_wait_for_their_lap_and_are_written_once_at_its_end() {
+    const STREAMS: usize = 300;
+    let (gate, mut tasks) = (Gate::new(1), JoinSet::new());
+    let [laps, made] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    gate.set_lap(HOUR);
+    for _ in 0..STREAMS {
+        let (gate, laps, made, follower) = (gate.clone(), laps.clone(), made.clone(), changed());
+        tasks.spawn(async move {
+            let written = laps.clone();
+            let mut slot = Some(Box::new(Stream(Box::new(move || {
+                made.fetch_add((written.load(SeqCst) == 0).into(), SeqCst);
+                None
+            }))));
+            let ticket = gate.ticket(Arc::downgrade(&follower));
+            ticket.rest(&*laps, &mut slot, rest(0), |_, _| Poll::<()>::Pending).await;
+        });
+    }
+    while gate.small_updates() < STREAMS as u64 {
+        yield_now().await;
+    }
+    drop(gate.handshake().await);
+    assert_eq!((made.load(SeqCst), gate.longest_update_wait()), (0, Duration::ZERO));
+
+    gate.set_lap(Duration::from_millis(30));
+    tokio::select! {
+        () = gate.keep_time() => {}
+        _ = tasks.join_all() => {}
+    }
+    assert_eq!([made, laps].map(|count| count.load(SeqCst)), [STREAMS, 1]);
+}
+
+#[tokio::test]
 async fn a_panic_ends_only_its_stream_and_the_one_whose_turn_it_was() {
     let (gate, follower) = (Gate::new(1), changed());
     let (held, mut tasks) = (gate.handshake().await, Vec::new());
@@ -180,7 +218,7 @@ async fn no_change_is_missed_and_most_tasks_sleep_through_their_updates() {
         };
         tasks.spawn(async move {
             loop {
-                ticket.rest(&(), &mut slot, rest(0), &watch).await;
+                ticket.rest(&0.into(), &mut slot, rest(0), &watch).await;
             }
         });
     }
