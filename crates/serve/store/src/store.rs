@@ -208,6 +208,18 @@ impl Store {
         self.note(self.tree.follow(key, follower, prefetched))
     }
 
+    /// Follows many buckets in one pass with no read, and gives their heads in `view`. `None` stands for one that is left to
+    /// [`Store::follow`], since it needs a read or has changed after the view.
+    pub fn follow_known<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a BucketKey>,
+        follower: &Arc<Follower>,
+        prefetched: &Prefetched,
+        view: &View,
+    ) -> Vec<Option<(Followed, Head)>> {
+        self.tree.follow_known(keys, follower, (prefetched, view))
+    }
+
     /// Does the reads that following these buckets would do, in far less time than one by one. The store learns from it
     /// which buckets are read together.
     pub fn prefetch<'a>(&self, buckets: impl Iterator<Item = &'a BucketKey>) -> Result<Prefetched> {
@@ -221,7 +233,7 @@ impl Store {
             self.tree.readings.lock().add_session(&reading);
         }
         let unfollowed =
-            buckets.into_iter().zip(keys).filter(|(bucket, _)| !self.tree.followers.is_followed(bucket));
+            buckets.into_iter().zip(keys).filter(|(bucket, _)| !self.tree.followers.prefetch(bucket.hash));
         self.note(Prefetched::of(version, &unfollowed.collect::<Vec<_>>(), is_scattered))
     }
 

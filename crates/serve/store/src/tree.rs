@@ -38,6 +38,8 @@ pub(crate) struct State {
     retired: Vec<String>,
     /// Whether the version has changed since it was last taken for a commit.
     is_unsaved: bool,
+    /// See [`CheckpointGuard::broadcasts`].
+    broadcasts: u64,
 }
 
 /// Everything that holds ops. Whoever holds one can go on reading it, whatever is flushed or compacted meanwhile.
@@ -103,8 +105,8 @@ pub(crate) struct Applied {
 impl Tree {
     pub fn new(version: Version) -> Self {
         let timeline = Timeline::clone(&version.timeline);
-        let state =
-            State { timeline, layers: Layers::new(version, 0), retired: Vec::new(), is_unsaved: false };
+        let layers = Layers::new(version, 0);
+        let state = State { timeline, layers, retired: Vec::new(), is_unsaved: false, broadcasts: 0 };
         Self {
             state: state.into(),
             followers: Followers::default(),
@@ -164,7 +166,7 @@ impl Tree {
         let concerns_all = state.timeline.advance(index, &batch);
         let mut woken = if batch.publishes { self.followers.announce() } else { Vec::new() };
         if concerns_all {
-            woken.extend(self.followers.mark_all());
+            woken.extend(self.broadcast(&mut state));
         }
         drop(state);
         woken.iter().for_each(|follower| follower.wake());
@@ -196,6 +198,12 @@ impl Tree {
         Ok(())
     }
 
+    /// Marks every follower. Returns those to wake once the lock is released.
+    fn broadcast(&self, state: &mut State) -> Vec<Arc<Follower>> {
+        state.broadcasts += 1;
+        self.followers.mark_all()
+    }
+
     /// Reads the bucket's head from the disk, unless it has followers already.
     pub fn follow(
         &self,
@@ -215,9 +223,35 @@ impl Tree {
                 && layers.version.timeline.last_id() == read.version.timeline.last_id()
             {
                 let heads = add_tails(stored, layers.unflushed(), &key, timeline.published);
-                return Ok(self.followers.add(key, heads, timeline.published, follower));
+                return Ok(self.followers.add(&key, heads, timeline.published, follower));
             }
         }
+    }
+
+    /// See [`Store::follow_known`](crate::Store::follow_known).
+    pub fn follow_known<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a BucketKey>,
+        follower: &Arc<Follower>,
+        (prefetched, view): (&Prefetched, &View),
+    ) -> Vec<Option<(Followed, Head)>> {
+        let State { timeline: Timeline { published, .. }, layers, .. } = &*self.state.read();
+        let follow = |key| {
+            let followed = match prefetched.known_heads(&layers.version, key) {
+                Some(stored) => {
+                    let heads = add_tails(stored, layers.unflushed(), key, *published);
+                    self.followers.add(key, heads, *published, follower)
+                }
+                None => self.followers.join(key, follower)?,
+            };
+            let head = followed.head_at(*published);
+            if head.last_op > view.checkpoint {
+                self.followers.leave(followed);
+                return None;
+            }
+            Some((followed, head))
+        };
+        keys.map(follow).collect()
     }
 
     /// Begins a new memtable. Returns the one before it, and the timeline at its end.
@@ -287,11 +321,12 @@ impl Tree {
         let layers = Layers::new(version, state.layers.imports + 1);
         let reloaded =
             self.followers.reload(timeline.published, |key| layers.heads(key, timeline.published).map(Some));
-        *state = State { timeline, layers, retired: Vec::new(), is_unsaved: false };
+        *state =
+            State { timeline, layers, retired: Vec::new(), is_unsaved: false, broadcasts: state.broadcasts };
         if reloaded.is_err() {
             state.timeline.catalog = None;
         }
-        let woken = self.followers.mark_all();
+        let woken = self.broadcast(&mut state);
         drop(state);
         woken.iter().for_each(|follower| follower.wake());
         reloaded
@@ -358,6 +393,11 @@ impl CheckpointGuard<'_> {
     /// Whether a download that was cut off at this position may have aimed at a checkpoint that is known to be lost.
     pub fn may_have_lost_aim(&self, position: WireId) -> bool {
         self.0.timeline.may_have_lost_aim(position)
+    }
+
+    /// How often something has concerned every follower. One that followed no bucket at the time was not woken.
+    pub fn broadcasts(&self) -> u64 {
+        self.0.broadcasts
     }
 
     /// The last checkpoint at which a cold start began or was confirmed.

@@ -233,10 +233,15 @@ impl Buckets {
         self.all.reserve_exact(new.len());
         while !new.is_empty() {
             let last = new.drain(new.len().saturating_sub(PREFETCHED_BUCKETS)..);
-            self.prefetched = following.hub.store().prefetch(last.as_slice().iter().map(|(key, _)| key))?;
-            for (key, terms) in last {
-                self.all.push(self.new_bucket(key, terms, following, view)?);
-            }
+            let keys = last.as_slice().iter().map(|(key, _)| key);
+            self.prefetched = following.hub.store().prefetch(keys.clone())?;
+            let mut known = following.watch_known(keys, view, &self.prefetched).into_iter();
+            let added = last.zip(&mut known).try_for_each(|((key, terms), watched)| {
+                self.new_bucket(key, terms, watched, following, view).map(|bucket| self.all.push(bucket))
+            });
+            // Some are left only after an error.
+            known.flatten().for_each(|watched| following.unwatch(watched));
+            added?;
         }
         if !stays_sorted {
             self.all.sort_by_cached_key(|bucket| bucket.watched.name().into_owned());
@@ -279,7 +284,7 @@ impl Buckets {
                 Err(at) => {
                     let (key, terms) =
                         (BucketKey::new(name), (priority, reasons, paths, rules.meter(grant.definition)));
-                    self.all.insert(at, self.new_bucket(key, terms, following, view)?)
+                    self.all.insert(at, self.new_bucket(key, terms, None, following, view)?)
                 }
             }
             self.granted_bytes += bytes;
@@ -307,12 +312,13 @@ impl Buckets {
         &self,
         key: BucketKey,
         (priority, reasons, paths, meter): (u8, u32, u32, Meter),
+        watched: Option<Watched>,
         following: &Following,
         view: &View,
     ) -> Result<Bucket, Error> {
         let claim = self.claims.get(key.name()).copied();
         let position = claim.map_or(TabletPosition::EMPTY, TabletPosition::claimed);
-        let watched = following.watch_prefetched(key, view, &self.prefetched)?;
+        let watched = watched.map_or_else(|| following.watch_prefetched(key, view, &self.prefetched), Ok)?;
         Ok(Bucket { watched, position, priority, meter, reasons, paths, is_listed: false, is_changed: true })
     }
 

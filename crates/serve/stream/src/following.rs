@@ -114,6 +114,17 @@ impl Following {
         }
     }
 
+    /// Those of the buckets that take no read, which are nearly all that have been prefetched.
+    pub fn watch_known<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a BucketKey>,
+        view: &View,
+        prefetched: &Prefetched,
+    ) -> Vec<Option<Watched>> {
+        let known = self.hub.store().follow_known(keys, &self.follower, prefetched, view);
+        known.into_iter().map(|known| known.map(|(followed, head)| Watched { followed, head })).collect()
+    }
+
     pub fn unwatch(&self, watched: Watched) {
         self.hub.store().unfollow(watched.followed);
     }

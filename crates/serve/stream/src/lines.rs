@@ -158,7 +158,7 @@ impl<'a> Sender<'a> {
     }
 
     pub fn join(&self, long: &mut LongLine, line: &DataLine) -> Result<(), Error> {
-        self.count(line);
+        self.count_reset(line);
         long.push(self.following.hub.store(), line)
     }
 
@@ -182,9 +182,7 @@ impl<'a> Sender<'a> {
     pub fn send_kept(&mut self, line: &Encoded) -> Option<usize> {
         self.has_room_for(line.block.len()).then(|| {
             line.append_to(self.body);
-            let counters = &self.following.hub.counters;
-            counters.ops_sent.fetch_add(line.op_count as u64, Relaxed);
-            counters.shared_lines.fetch_add(1, Relaxed);
+            self.following.hub.counters.shared_lines.fetch_add(1, Relaxed);
             line.op_count
         })
     }
@@ -239,7 +237,7 @@ impl<'a> Sender<'a> {
     ) -> Result<(), Error> {
         let hub = &*self.following.hub;
         let (store, counters, op_count) = (hub.store(), &hub.counters, line.op_count());
-        self.count(line);
+        self.count_reset(line);
         let (name, is_terse) = (key.name(), self.is_terse);
         let (format, encoding, effort) = (self.body.format(), self.body.encoding(), self.body.effort);
         let stands_alone = line.row_bytes >= WORTH_COMPRESSING_ALONE;
@@ -295,9 +293,8 @@ impl<'a> Sender<'a> {
             || self.following.hub.store().shared_fraction() >= OFTEN_SHARED
     }
 
-    fn count(&self, line: &DataLine) {
+    fn count_reset(&self, line: &DataLine) {
         let counters = &self.following.hub.counters;
-        counters.ops_sent.fetch_add(line.op_count() as u64, Relaxed);
         if line.resets {
             counters.resets.fetch_add(1, Relaxed);
             counters.restarted_downloads.fetch_add(line.restarts.into(), Relaxed);

@@ -120,7 +120,6 @@ impl Passages {
         }
         body.block(&passage.lines);
         passage.is_wanted.store(true, Relaxed);
-        counters.ops_sent.fetch_add(passage.op_count as u64, Relaxed);
         counters.shared_lines.fetch_add(1, Relaxed);
         Found::Sent(passage.op_count, passage.tally.clone())
     }

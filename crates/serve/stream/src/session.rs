@@ -66,6 +66,7 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn open(hub: Arc<Hub>, mut request: StreamRequest, claims: JsonObject) -> Result<Self, Error> {
+        let broadcasts = hub.store().snapshot().broadcasts();
         let rules = hub.rules.of(&hub.store().catalog().ok_or(Error::NoConfig)?)?;
         let following = Following::new(hub);
         let write_bucket = match claims.get("sub").unwrap_or(&Value::Null) {
@@ -96,20 +97,11 @@ impl Session {
             session.bookmark.withhold();
         }
         session.aim(true)?;
-        session.catch_missed_wake();
-        Ok(session)
-    }
-
-    /// A deploy, a cold start or the end of a hold wakes only sessions that follow something, which a new one does not yet
-    /// when it first aims.
-    fn catch_missed_wake(&self) {
-        let snapshot = self.following.hub.store().snapshot();
-        let is_unconcerned = !self.is_held()
-            && snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, self.grants.catalog()))
-            && self.bookmark.history().is_of(&snapshot);
-        if !is_unconcerned && snapshot.checkpoint() != self.following.checkpoint {
-            self.following.follower.recheck(&BucketKey::new(""));
+        // It followed nothing when it aimed, so a broadcast just then has not woken it.
+        if session.following.hub.store().snapshot().broadcasts() != broadcasts {
+            session.following.follower.recheck(&BucketKey::new(""));
         }
+        Ok(session)
     }
 
     /// Appends whole lines until the allowance is spent or the tablet is up to date. It may read the disk. It stops short

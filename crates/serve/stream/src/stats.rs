@@ -30,7 +30,6 @@ pub struct Stats {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub checkpoints_completed: AtomicU64,
-    pub ops_sent: AtomicU64,
     pub resets: AtomicU64,
     pub restarted_downloads: AtomicU64,
     pub retargets: AtomicU64,
@@ -45,7 +44,7 @@ impl Counters {
         let cache_misses = self.cache_misses.load(Relaxed);
         Stats {
             checkpoints_completed: self.checkpoints_completed.load(Relaxed),
-            ops_sent: self.ops_sent.load(Relaxed),
+            ops_sent: self.traffic.ops(),
             resets: self.resets.load(Relaxed),
             restarted_downloads: self.restarted_downloads.load(Relaxed),
             retargets: self.retargets.load(Relaxed),

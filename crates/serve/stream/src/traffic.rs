@@ -1,7 +1,7 @@
 //! Counts the ops and bytes that are sent for each stream of the sync config.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -9,6 +9,14 @@ use smallvec::SmallVec;
 /// Deploys may bring new names for ever. Those past the limit share the last meter.
 const METERS: usize = 1024;
 const OTHERS: &str = "(others)";
+/// Every line is counted, so threads keep to different memory.
+const STRIPES: usize = 16;
+
+fn own_stripe() -> usize {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed) % STRIPES);
+    STRIPE.with(|stripe| *stripe)
+}
 
 /// The pair of counters that a bucket's lines go to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,12 +55,13 @@ pub struct StreamTraffic {
 
 pub(crate) struct Traffic {
     names: Mutex<Vec<String>>,
+    /// Each of the [`STRIPES`] has all the meters.
     counts: Box<[[AtomicU64; 2]]>,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { names: Mutex::default(), counts: (0..METERS).map(|_| Default::default()).collect() }
+        Self { names: Mutex::default(), counts: (0..STRIPES * METERS).map(|_| Default::default()).collect() }
     }
 }
 
@@ -68,19 +77,24 @@ impl Traffic {
 
     pub fn count(&self, tally: &Tally) {
         for &(Meter(at), ops, bytes) in &tally.0 {
-            let [all_ops, all_bytes] = &self.counts[usize::from(at)];
+            let [all_ops, all_bytes] = &self.counts[own_stripe() * METERS + usize::from(at)];
             all_ops.fetch_add(ops, Relaxed);
             all_bytes.fetch_add(bytes, Relaxed);
         }
     }
 
     pub fn report(&self) -> Vec<StreamTraffic> {
-        let describe = |(name, [ops, bytes]): (&String, &[AtomicU64; 2])| StreamTraffic {
-            stream: name.clone(),
-            ops: ops.load(Relaxed),
-            bytes: bytes.load(Relaxed),
+        let describe = |(meter, name): (usize, &String)| {
+            let stripes = self.counts[meter..].iter().step_by(METERS);
+            let [ops, bytes] = [0, 1].map(|which| stripes.clone().map(|it| it[which].load(Relaxed)).sum());
+            StreamTraffic { stream: name.clone(), ops, bytes }
         };
-        self.names.lock().iter().zip(&self.counts).map(describe).collect()
+        self.names.lock().iter().enumerate().map(describe).collect()
+    }
+
+    /// Of all streams.
+    pub fn ops(&self) -> u64 {
+        self.report().iter().map(|stream| stream.ops).sum()
     }
 }
 

@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::key::Key;
 
 /// A piece ends at the first new key past this size, and at twice this size in any case.
-const PIECE_BYTES: usize = 8 << 10;
+pub(super) const PIECE_BYTES: usize = 8 << 10;
 
 /// Where a part of a block begins that can be read and checked by itself. A block's first piece has none of these.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bucketsync_model::filter::Signature;
 use smallvec::SmallVec;
 
-use super::block::{Block, Extent, Piece};
+use super::block::{Block, Extent, PIECE_BYTES, Piece};
 use super::files::Urgency;
 use super::footer::{BlockRef, Index};
 use super::head_index::Indexed;
@@ -18,6 +18,7 @@ use crate::key::{Key, Seed};
 
 /// On a cloud volume a read costs as much as 42 kB, so one goes on over this many pieces that nobody wants.
 const MOST_SKIPPED_PIECES: usize = 4;
+const MOST_WHOLE_BYTES: usize = MOST_BLOCK_BYTES / 4 * 5;
 
 /// How to find a bucket in any run of one version.
 pub struct Probe<'a> {
@@ -34,6 +35,11 @@ impl<'a> Probe<'a> {
     pub fn new(key: Key, name: &'a [u8], seed: Seed, wants_group: bool) -> Self {
         let name_hash = seed.hash(name);
         Self { key, name, name_hash, signature: Signature::of(name_hash), wants_group }
+    }
+
+    /// Whether a block of this length is read whole, wherever in it the bucket is.
+    fn wants_whole(&self, len: usize) -> bool {
+        len <= PIECE_BYTES || self.wants_group && len <= MOST_WHOLE_BYTES
     }
 
     fn is_at_or_after(&self, piece: &Piece) -> bool {
@@ -88,6 +94,8 @@ impl<'i> Pieces<'i> {
     fn new(index: &'i Index, number: usize) -> Self {
         let (block, all) = (index.blocks[number], &index.pieces);
         let later = &all[all.partition_point(|piece| piece.offset <= block.offset)..];
+        // The block's length bounds their number.
+        let later = &later[..later.len().min(block.len as usize / PIECE_BYTES)];
         Self(block, &later[..later.partition_point(|piece| piece.offset < block.end())])
     }
 
@@ -128,8 +136,8 @@ impl<'i> Pieces<'i> {
             chosen = first..=next;
         }
         // Other readers can share a whole block in the cache.
-        let is_most = probe.wants_group || 2 * self.extent(&chosen).len as usize >= len;
-        (!is_most || len > MOST_BLOCK_BYTES / 4 * 5).then_some(chosen)
+        let is_most = 2 * self.extent(&chosen).len as usize >= len;
+        (!is_most || len > MOST_WHOLE_BYTES).then_some(chosen)
     }
 }
 
@@ -188,15 +196,18 @@ impl Segment {
         let upcoming = upcoming
             .iter()
             .take_while(|next| keys.contains(&next.key) && next.key.lane() == probe.key.lane());
-        let pieces = Pieces::new(&index, number);
-        let chosen = pieces.choose(probe, upcoming.filter(|next| self.may_hold(next)));
-        let extent = chosen.as_ref().map_or(whole, |chosen| pieces.extent(chosen));
+        // Finding a block's pieces takes a dozen cache misses.
+        let pieces = (!probe.wants_whole(whole.len as usize)).then(|| Pieces::new(&index, number));
+        let chosen = pieces.and_then(|pieces| {
+            let chosen = pieces.choose(probe, upcoming.filter(|next| self.may_hold(next)))?;
+            Some((pieces.extent(&chosen), pieces.bounds(&chosen).map(|piece| piece.cloned())))
+        });
+        let (extent, bounds) = chosen.unwrap_or((whole, [None, None]));
         let load = || {
             let bytes = file.read(extent.offset, extent.len as usize, Urgency::Tablet)?;
             Block::decode(bytes, &extent).at(file.path())
         };
         let block = cache.get_or_load((serial, extent.offset, extent.len), load)?;
-        let bounds = chosen.map_or([None, None], |chosen| pieces.bounds(&chosen).map(|piece| piece.cloned()));
         Ok(Some((Opened { serial, keys, bounds, block }, extent.len as usize)))
     }
 }

@@ -195,7 +195,7 @@ impl Topic {
 
     /// With its reference counts and its place in a table.
     fn bytes(&self) -> usize {
-        size_of::<Self>() + 32 + self.name.heap_bytes()
+        size_of::<Self>() + 44 + self.name.heap_bytes()
     }
 }
 
@@ -220,10 +220,17 @@ impl Pins {
     }
 }
 
+/// Each topic is beside its hash, so that neither a search nor growing has to fetch the others.
+type Shard = HashTable<(u64, Arc<Topic>)>;
+
+fn find<'a>(shard: &'a Shard, hash: u64, name: &str) -> Option<&'a Arc<Topic>> {
+    shard.find(hash, |(other, topic)| *other == hash && topic.name.is(name)).map(|(_, topic)| topic)
+}
+
 /// Calls that read or change heads are made under the store's state lock, so that a snapshot shows all heads at one
 /// checkpoint, and no change without its mark.
 pub(crate) struct Followers {
-    shards: [Mutex<HashTable<Arc<Topic>>>; SHARDS],
+    shards: [Mutex<Shard>; SHARDS],
     prefixes: SharedPrefixes,
     /// The buckets with ops that are not published yet, and their hashes.
     unannounced: Mutex<Vec<(Arc<Topic>, u64)>>,
@@ -255,13 +262,13 @@ impl Followers {
         self.shared_buckets.load(Relaxed) as f32 / self.buckets.load(Relaxed).max(1) as f32
     }
 
-    fn shard(&self, hash: u64) -> &Mutex<HashTable<Arc<Topic>>> {
+    fn shard(&self, hash: u64) -> &Mutex<Shard> {
         // The table itself uses the lowest and the highest bits.
         &self.shards[(hash >> 32) as usize % SHARDS]
     }
 
     fn with<T>(&self, hash: u64, name: &str, visit: impl FnOnce(&Arc<Topic>) -> T) -> Option<T> {
-        self.shard(hash).lock().find(hash, |topic| topic.name.is(name)).map(visit)
+        find(&self.shard(hash).lock(), hash, name).map(visit)
     }
 
     /// The count that a bucket enters as it reaches this many followers.
@@ -274,7 +281,9 @@ impl Followers {
     }
 
     fn all(&self) -> impl Iterator<Item = Arc<Topic>> {
-        self.shards.iter().flat_map(|shard| shard.lock().iter().cloned().collect::<Vec<_>>())
+        self.shards
+            .iter()
+            .flat_map(|shard| Vec::from_iter(shard.lock().iter().map(|(_, topic)| topic.clone())))
     }
 
     pub fn is_any_pinned_before(&self, id: OpId) -> bool {
@@ -282,8 +291,13 @@ impl Followers {
         self.all().any(|topic| topic.state.lock().followers().any(is_behind))
     }
 
-    pub fn is_followed(&self, key: &BucketKey) -> bool {
-        self.with(key.hash, key.name(), |_| ()).is_some()
+    /// Whether a bucket with this hash is followed. It starts to bring that bucket into the processor's cache.
+    pub fn prefetch(&self, hash: u64) -> bool {
+        let shard = self.shard(hash).lock();
+        shard
+            .find(hash, |(other, _)| *other == hash)
+            .inspect(|(_, topic)| crate::prefetch(&**topic))
+            .is_some()
     }
 
     /// Joins a bucket that has followers already.
@@ -292,9 +306,9 @@ impl Followers {
     }
 
     /// Joins a bucket whose heads have just been read.
-    pub fn add(&self, key: BucketKey, heads: Heads, published: OpId, follower: &Arc<Follower>) -> Followed {
+    pub fn add(&self, key: &BucketKey, heads: Heads, published: OpId, follower: &Arc<Follower>) -> Followed {
         let mut shard = self.shard(key.hash).lock();
-        if let Some(topic) = shard.find(key.hash, |topic| topic.name.is(key.name())) {
+        if let Some(topic) = find(&shard, key.hash, key.name()) {
             return topic.join(self, key.hash, follower);
         }
         let mut state = TopicState::default();
@@ -302,11 +316,7 @@ impl Followers {
         let topic = Arc::new(Topic { name: self.prefixes.name(key.name()), state: state.into() });
         let followed = topic.join(self, key.hash, follower);
         self.bytes.fetch_add(topic.bytes(), Relaxed);
-        if shard.len() == shard.capacity() {
-            // Growing reads each topic's name. In a plain loop the cache misses overlap.
-            std::hint::black_box(shard.iter().fold(0, |all, topic| all ^ topic.name.len()));
-        }
-        shard.insert_unique(key.hash, topic.clone(), |topic| topic.hash());
+        shard.insert_unique(key.hash, (key.hash, topic.clone()), |(hash, _)| *hash);
         if is_unpublished {
             let mut unannounced = self.unannounced.lock();
             if unannounced.len() == unannounced.capacity() {
@@ -327,7 +337,7 @@ impl Followers {
         self.count_with(state.follower_count()).inspect(|count| _ = count.fetch_sub(1, Relaxed));
         state.remove(slot);
         if state.follower_count() == 0
-            && let Ok(entry) = shard.find_entry(hash, |other| Arc::ptr_eq(other, &topic))
+            && let Ok(entry) = shard.find_entry(hash, |(_, other)| Arc::ptr_eq(other, &topic))
         {
             entry.remove();
             self.bytes.fetch_sub(topic.bytes(), Relaxed);
@@ -420,7 +430,7 @@ mod tests {
     fn just_those_who_stay_are_marked_whichever_follower_leaves() {
         for leavers in 0..16 {
             let (followers, all) = (Followers::default(), [(); 4].map(|()| Follower::new()));
-            let follow = |each| followers.add(BucketKey::new("a[]"), Heads::default(), OpId(1), each);
+            let follow = |each| followers.add(&BucketKey::new("a[]"), Heads::default(), OpId(1), each);
             let leaves = |at: usize| leavers >> at & 1 == 1;
             for (at, followed) in all.each_ref().map(follow).into_iter().enumerate() {
                 if leaves(at) {
@@ -440,7 +450,7 @@ mod tests {
         let unpublished = Heads { newest: Head { last_op: OpId(2), ..Head::default() }, ..Heads::default() };
         let names = (0..800).map(|user| format!("own[{user}]")).chain(["other[1]".into()]);
         let _followed = Vec::from_iter(
-            names.map(|name| followers.add(BucketKey::new(name), unpublished, OpId(1), &Follower::new())),
+            names.map(|name| followers.add(&BucketKey::new(name), unpublished, OpId(1), &Follower::new())),
         );
         let crowds = Vec::from_iter(followers.announce().iter().map(|follower| follower.crowd()));
         assert_eq!((crowds[0], crowds[799], crowds[800]), (100, 100, 1));
@@ -449,7 +459,7 @@ mod tests {
     #[test]
     fn a_bucket_counts_as_shared_while_it_has_two_followers() {
         let (followers, follower) = (Followers::default(), Follower::new());
-        let follow = |name| followers.add(BucketKey::new(name), Heads::default(), OpId(1), &follower);
+        let follow = |name| followers.add(&BucketKey::new(name), Heads::default(), OpId(1), &follower);
         let mut fractions = Vec::new();
         for followed in ["a[]", "a[]", "b[]", "a[]"].map(follow) {
             fractions.push(followers.shared_fraction());
@@ -462,7 +472,7 @@ mod tests {
     fn tablets_that_come_and_go_during_a_long_transaction_leave_nothing_behind() {
         let (followers, stays) = (Followers::default(), Follower::new());
         let unpublished = Heads { newest: Head { last_op: OpId(2), ..Head::default() }, ..Heads::default() };
-        let follow = |name, follower| followers.add(BucketKey::new(name), unpublished, OpId(1), follower);
+        let follow = |name, follower| followers.add(&BucketKey::new(name), unpublished, OpId(1), follower);
         let (_followed, goes) = (follow("a[]", &stays), Follower::new());
         (0..10_000).for_each(|_| followers.leave(follow("b[]", &goes)));
         assert!(followers.unannounced.lock().len() < 100);

@@ -94,7 +94,8 @@ impl Cursor {
         accept: impl FnOnce(&DataLine) -> bool,
     ) -> Result<Option<Step>> {
         let before = (self.position, self.scanned, self.reset_from, self.alike.clone());
-        let step = store.note(self.try_step(store, &store.tree.layers(), key, prefetched))?;
+        let layers = prefetched.layers(store, self.checkpoint);
+        let step = store.note(self.try_step(store, &layers, key, prefetched))?;
         if matches!(&step, Step::Line(line) if !accept(line)) {
             (self.position, self.scanned, self.reset_from, self.alike) = before;
             return Ok(None);

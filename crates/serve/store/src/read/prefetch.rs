@@ -5,15 +5,18 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use crate::BucketKey;
+use bucketsync_model::OpId;
+
 use crate::disk::find::OpenBlocks;
 use crate::disk::record::BucketRecord;
 use crate::error::Result;
 use crate::head::{Head, Heads};
 use crate::key::Key;
+use crate::tree::Layers;
 use crate::version::{Version, heads_of};
+use crate::{BucketKey, Store, View};
 
 /// Once the blocks that are held come to this much, the next bucket that needs another is the last.
 const MAX_BYTES: usize = 1 << 20;
@@ -21,7 +24,11 @@ const MAX_BYTES: usize = 1 << 20;
 /// It only saves time: a bucket that it lacks, or that a flush or a merge has since touched, is found anew. It keeps
 /// blocks and files alive, so never hold it while waiting for a tablet.
 #[derive(Default)]
-pub struct Prefetched(Option<Box<Found>>);
+pub struct Prefetched {
+    found: Option<Box<Found>>,
+    /// As of the first step that used it.
+    view: OnceLock<View>,
+}
 
 struct Found {
     version: Arc<Version>,
@@ -82,7 +89,7 @@ impl Prefetched {
         let lines = records.iter().flat_map(|record| record.encoded.iter().step_by(64).take(16));
         std::hint::black_box(lines.fold(0, |all, byte| all | byte));
         buckets.sort_unstable_by_key(|bucket| bucket.hash);
-        Ok(Self(Some(Box::new(Found { version, buckets, names, records }))))
+        Ok(Self { found: Some(Box::new(Found { version, buckets, names, records })), view: OnceLock::new() })
     }
 
     /// As [`Version::records`].
@@ -95,14 +102,28 @@ impl Prefetched {
 
     /// Those of the bucket's records.
     pub(crate) fn heads(&self, version: &Arc<Version>, key: &BucketKey) -> Result<Heads> {
-        match self.held(version, key) {
-            Some((_, &Kept::Head(head))) => Ok(Heads { newest: head, settled: head }),
-            _ => Ok(heads_of(&*self.records(version, key)?, version.sealed())),
+        let read = || Ok(heads_of(&version.records(key.name())?, version.sealed()));
+        self.known_heads(version, key).map_or_else(read, Ok)
+    }
+
+    /// The same, unless that takes a read.
+    pub(crate) fn known_heads(&self, version: &Arc<Version>, key: &BucketKey) -> Option<Heads> {
+        Some(match self.held(version, key)? {
+            (_, &Kept::Head(head)) => Heads { newest: head, settled: head },
+            (found, Kept::Records(range)) => heads_of(&found.records[range.clone()], version.sealed()),
+        })
+    }
+
+    /// Layers that hold the checkpoint. Taking them anew for each bucket would write to memory that all threads share.
+    pub(crate) fn layers(&self, store: &Store, checkpoint: OpId) -> Cow<'_, Arc<Layers>> {
+        match self.view.get_or_init(|| store.view()) {
+            view if view.checkpoint >= checkpoint => Cow::Borrowed(&view.layers),
+            _ => Cow::Owned(store.tree.layers()),
         }
     }
 
     fn held(&self, version: &Arc<Version>, key: &BucketKey) -> Option<(&Found, &Kept)> {
-        let found = self.0.as_deref().filter(|found| Arc::ptr_eq(&found.version, version))?;
+        let found = self.found.as_deref().filter(|found| Arc::ptr_eq(&found.version, version))?;
         let bucket = &found.buckets[found.buckets.binary_search_by_key(&key.hash, |each| each.hash).ok()?];
         (found.names[bucket.name.clone()] == *key.name()).then_some((found, &bucket.held))
     }
