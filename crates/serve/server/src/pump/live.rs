@@ -14,13 +14,13 @@ use super::output::{SHORT_STEP_BYTES, Step};
 use super::{Pump, Streaming};
 use crate::budget::Reservation;
 use crate::metrics::Metrics;
-use crate::overload::{Rest, Resting, Stage, Ticket, Woken};
+use crate::overload::{Decisions, Rest, Resting, Stage, Ticket, Woken};
 use crate::registry::End;
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;
-/// How long an update waits for the end of a lap that is slow to come.
-const LONGEST_PARKING: Duration = Duration::from_millis(25);
+/// How long an update waits for the end of a lap that is slow to come, unless half a lap is longer.
+const PARKING: Duration = Duration::from_millis(25);
 /// How long a held tablet that is connected waits for a review. Most holds end sooner.
 const REVIEW_DELAY: Duration = Duration::from_secs(2);
 
@@ -126,7 +126,8 @@ impl Resting for Pump {
         let mut outcome =
             self.output().step(&mut reservation, Step::LIVE).map_err(|failure| self.fail(failure));
         if let Ok(Progress::Idle) = outcome {
-            self.queue_body(Some((node.writes(is_for_crowd), LONGEST_PARKING)));
+            let Decisions { lap, live_gap, .. } = node.overload.decisions();
+            self.queue_body(Some((node.writes(is_for_crowd), PARKING.max(lap / 2))));
             let written = self.stream.link.poll_output(task);
             // What waits for credit has missed the lap.
             self.stream.link.batch_next_write(None);
@@ -136,7 +137,7 @@ impl Resting for Pump {
                 self.stream.count_written(&node.metrics);
                 self.note_completion(&node.metrics);
                 // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.
-                let not_before = std::time::Instant::now() + node.overload.decisions().live_gap;
+                let not_before = std::time::Instant::now() + live_gap;
                 return Some(Rest { last_bytes: self.end_update(&node.metrics), not_before });
             }
         }
