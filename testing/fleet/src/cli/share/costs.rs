@@ -1,5 +1,6 @@
 //! Works out what each kind of work costs, from parts that each add one kind to the part before.
 
+use super::events::Events;
 use super::floors::Floors;
 use super::threads::Cpu;
 use crate::Latencies;
@@ -15,6 +16,7 @@ const NOTABLE_CORES: f64 = 0.005;
 pub struct Spent {
     pub seconds: f64,
     pub changes: u64,
+    pub events: Option<Events>,
     pub replica: Cpu,
     /// Absent if it died.
     pub leader: Option<Cpu>,
@@ -65,6 +67,9 @@ impl Costs {
         let floor = |of: fn(Floors) -> f64| self.floors.map(|floors| of(floors) * 1e6);
         let measured = report.figures();
         let figure = |name| measured.iter().find(|figure| figure.name == name).map(|figure| figure.value);
+        self.events_of("cold_tablet", &self.herd, figure("herd.tablets"), &mut list);
+        let updates = report.sections.get(&Phase::Steady).map(|it| it.tally.counters.checkpoints as f64);
+        self.events_of("live_update", &self.live, updates, &mut list);
         list.add("share.wave_p99_ms", figure("wave.p99_ms"), None);
         list.add("share.commit_to_tablet_p99_ms", figure("wave.commit_to_tablet_p99_ms"), None);
         list.add("share.live_p99_ms", figure("steady.commit_to_tablet_p99_ms"), None);
@@ -95,6 +100,16 @@ impl Costs {
             );
         }
         list.0
+    }
+
+    /// Adds the events of a part, beyond those of the writes alone, for each of `count`.
+    fn events_of(&self, name: &str, part: &Option<Spent>, count: Option<f64>, list: &mut List) {
+        let each = |of: fn(Events) -> f64| {
+            let (part, changes) = (part.as_ref()?, self.changes.as_ref()?);
+            Some((of(part.events?) - of(changes.events?) * part.seconds / changes.seconds) / count?)
+        };
+        list.add(format!("share.{name}_switches"), each(|events| events.switches), None);
+        list.add(format!("share.{name}_packets"), each(|events| events.packets), None);
     }
 
     fn by_thread(&self, list: &mut List) {
@@ -158,7 +173,7 @@ mod tests {
 
     fn spent(seconds: f64, threads: &[(&str, f64)]) -> Option<Spent> {
         let replica = Cpu(threads.iter().map(|&(name, cpu)| (name.to_owned(), cpu)).collect());
-        Some(Spent { seconds, changes: (seconds * 25_000.0) as u64, replica, leader: None })
+        Some(Spent { seconds, changes: (seconds * 25_000.0) as u64, events: None, replica, leader: None })
     }
 
     #[test]

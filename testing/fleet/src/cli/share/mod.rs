@@ -3,6 +3,7 @@
 mod company;
 mod cores;
 mod costs;
+mod events;
 mod floors;
 mod sample;
 mod stage;

@@ -18,6 +18,7 @@ use super::Share;
 use super::company::Company;
 use super::cores::{self, Cores};
 use super::costs::Spent;
+use super::events::Events;
 use super::threads::Threads;
 use crate::bench::{Bench, Meter, Source};
 use crate::{Rules, Writer};
@@ -116,12 +117,14 @@ impl Stage {
         let (replica, leader) = ids.context("a node is not running")?;
         let observe = |command| Observer::start(command, part, replica, leader);
         let _observer = self.observe.as_deref().map(observe).transpose()?;
+        let (process, events) = (replica, Events::read(replica));
         let (began, changes, [replica, leader]) =
             (Instant::now(), writer.changes(), [replica, leader].map(Threads::read));
         let outcome = work.await?;
         let spent = replica.and_then(Threads::since).map(|replica| Spent {
             seconds: began.elapsed().as_secs_f64(),
             changes: writer.changes() - changes,
+            events: Events::read(process).zip(events).map(|(now, before)| now.since(before)),
             replica,
             leader: leader.and_then(Threads::since),
         });
