@@ -28,7 +28,9 @@ true time as an annotation that sorts, such as `9999-12-31[far=0022000…]`. Par
 No other value's key changes, and no fingerprint. After an upgrade, a table is checked once in the background if a float, `numeric` or time column
 of it is a key or a lookup's result, or if a condition could tell its stand-ins apart. `deleted_at IS NULL` cannot. Only rows that differ get ops.
 
-## What is left
+## What was left
+
+[A later fix](bug-infinity-was-the-end-of-9999.md) replaced the stand-in of times, and ended both of these.
 
 - `infinity` is still the last second of 9999, and equals it. Tablets get it so, and configs compare with that text. Functions of times, such as
   `date_trunc`, take every far time for that infinity, so a key that they compute still confuses them.

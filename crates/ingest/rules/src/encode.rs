@@ -3,7 +3,7 @@
 //! These forms are stored and sent to tablets. Changing one changes the contents of buckets, and so calls for
 //! a new `selection::SEMANTICS`.
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 
 use crate::expr::{Failure, exact_integer, json};
 
@@ -40,6 +40,7 @@ pub fn push_key(out: &mut String, value: &Value) {
         Value::Real(real) if let Some(whole) = exact_integer(*real) => {
             push_value(out, &Value::Integer(whole))
         }
+        _ if let Some(far) = FarTime::of(value) => push_string(out, far.text),
         _ => push_value(out, value),
     }
 }
@@ -138,6 +139,12 @@ mod tests {
             prop::sample::select(vec![-0.0, 0.5, f64::INFINITY, f64::NEG_INFINITY]).prop_map(Value::Real),
             prop::num::f64::NORMAL.prop_map(Value::Real),
             r#"[01"\\]{0,2}"#.prop_map(|text| Value::Text(text.into())),
+            prop::sample::select(vec!["infinity", "12000-01-01", "12000-01-01 00:00:00"]).prop_flat_map(
+                |text| prop::sample::select(vec![
+                    Value::Text(text.into()),
+                    FarTime { text, synced: "" }.value()
+                ])
+            ),
             prop::collection::vec(48..50u8, 0..2).prop_map(|blob| Value::Blob(blob.into())),
         ]
     }

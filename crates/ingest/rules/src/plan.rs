@@ -33,16 +33,18 @@ pub struct Plan {
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
 /// so an upgrade never changes its meaning.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Revision {
     /// As in bucketsync 0.1.0.
     Original = 0,
     /// Follows PowerSync's editions.
     Editions = 1,
-    /// Adds joins at ingest, time, trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query. A config that needs nothing of it is stored
-    /// as [`Revision::Editions`], which nodes of 0.3.0 can read.
+    /// Adds joins at ingest, time, trees, denials, `with` entries that use others, `fixed_booleans_in_json`, and buckets of its own for a repeated query.
+    Joins = 2,
+    /// Joins more forms, lets nodes end a synced row that is a grant, and tells the end of 9999 from `infinity` in constants. A config
+    /// that needs nothing since [`Revision::Editions`] is stored as that, which nodes of 0.3.0 can read.
     #[default]
-    Current = 2,
+    Current = 3,
 }
 
 impl Plan {
@@ -54,7 +56,8 @@ impl Plan {
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
     /// [`Plan::faults`].
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
-        let mut revisions = [Revision::Original, Revision::Editions, Revision::Current].into_iter();
+        let mut revisions =
+            [Revision::Original, Revision::Editions, Revision::Joins, Revision::Current].into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
             Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins),
             None => Err(Diagnostics(vec![Diagnostic {

@@ -133,7 +133,7 @@ impl Deploys {
             if !writer.state().tables.is_filed_anew() {
                 writer.state_mut().tables.check_earlier_filing(&deploys.rules);
             }
-            if !writer.state().tables.has_exact_keys() {
+            if !writer.state().tables.has_exact_times() {
                 writer.state_mut().tables.check_stand_ins(&deploys.rules);
             }
             deploys.show(writer.state(), None);

@@ -32,9 +32,9 @@ pub struct Tables {
     /// False in a state of release 0.2, which filed some rows wrongly: see [`Self::check_earlier_filing`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_filed_anew: bool,
-    /// False in a state of release 0.3, which took NaN and far times for infinities: see [`Self::check_stand_ins`].
+    /// False in a state that took NaN and far times for infinities, or those for the end of 9999: see [`Self::check_stand_ins`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_exact_keys: bool,
+    has_exact_times: bool,
     #[serde(skip)]
     layout_version: u64,
 }
@@ -59,7 +59,7 @@ impl Deref for Tables {
 impl Tables {
     /// The tables of a log that has never been written to.
     pub fn new() -> Self {
-        Self { tidies_values: true, is_filed_anew: true, has_exact_keys: true, ..Self::default() }
+        Self { tidies_values: true, is_filed_anew: true, has_exact_times: true, ..Self::default() }
     }
 
     /// Adds the tables that were stored one by one.
@@ -210,13 +210,13 @@ impl Tables {
         });
     }
 
-    pub fn has_exact_keys(&self) -> bool {
-        self.has_exact_keys
+    pub fn has_exact_times(&self) -> bool {
+        self.has_exact_times
     }
 
-    /// Has each table checked in which NaN or a far time may have been filed as an infinity, or not at all.
+    /// Has each table checked in which NaN or a far time may have been filed as another value, or not at all.
     pub fn check_stand_ins(&mut self, rules: &Rules) {
-        self.has_exact_keys = true;
+        self.has_exact_times = true;
         self.require(CopyReason::Check, "an earlier release may have filed its rows otherwise", |table| {
             table.description.as_ref().is_some_and(|description| {
                 let columns = columns_with_stand_ins(description);

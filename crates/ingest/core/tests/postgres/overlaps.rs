@@ -169,7 +169,7 @@ async fn a_table_whose_keys_an_earlier_release_may_have_confused_is_checked_once
     let config =
         format!("config: {{edition: 3}}\nstreams: {{t: {{auto_subscribe: true, queries: {queries}}}}}");
     let first = Rig::start(schema, &config).await;
-    let mut rig = with_stored_text_swapped(first, ["has_exact_keys", "was_not_stored"]).await;
+    let mut rig = with_stored_text_swapped(first, ["has_exact_times", "was_not_stored_"]).await;
     for rows in [100, 0] {
         rig.lead();
         rig.verify(false).await;

@@ -41,10 +41,7 @@ pub fn assemble(config: &Config, planning: Revision, report: &mut Report) -> Pla
             (*report, repeats) = (before.clone(), Repeats::default());
             continue;
         }
-        if config.revision != Revision::Current
-            || report.has_errors()
-            || !repeats.set_apart(&plan.definitions)
-        {
+        if config.revision < Revision::Joins || report.has_errors() || !repeats.set_apart(&plan.definitions) {
             return plan;
         }
         *report = before.clone();

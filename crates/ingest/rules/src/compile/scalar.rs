@@ -98,6 +98,9 @@ impl Lowerer<'_, '_, '_> {
             _ => {}
         }
         self.report.spend(1 + arguments.len(), span)?;
+        if !is_constant {
+            self.keep_finite(function, &mut arguments);
+        }
         let call = Expr::Call(function, arguments);
         if is_constant {
             let folded = Expr::literal(call.eval(&|_| Ok(Value::Null)).map_err(fails)?);

@@ -68,7 +68,7 @@ impl<'a> Lowerer<'a, '_, '_> {
             Some(_) if self.entries_named(name, all).any(is_own) => Ok(None),
             Some(_) if self.context.is_named => {
                 let level = all.iter().position(|entries| entries.values().any(is_own));
-                let level = level.filter(|_| self.context.revision == Revision::Current).unwrap_or(all.len());
+                let level = level.filter(|_| self.context.revision >= Revision::Joins).unwrap_or(all.len());
                 self.entries_named(name, &all[level..]).next().map(Some).ok_or_else(|| {
                     let message =
                         format!("a `with` entry of the config cannot use a stream's, and `{name}` is one");

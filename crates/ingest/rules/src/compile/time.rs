@@ -12,6 +12,7 @@ use super::query::{Condition, ItemKind, Query, Scalar, Source};
 use super::report::{Checked, Problem, Span};
 use super::scalar::{UNPLACED, refuse};
 use super::sql;
+use crate::Revision;
 use crate::expr::{Clock, Expr, Function as F, Interval, check_constant};
 
 /// Each step can add to the times at which a comparison has to be tried.
@@ -298,6 +299,22 @@ impl Lowerer<'_, '_, '_> {
             trial.eval_at(Some(&Clock::at(0)), &|_| Ok(Value::Null)).map_err(fails)?;
         }
         Ok(call)
+    }
+
+    /// Marks the constants at the end of 9999 that a column is compared with. Earlier revisions, like PowerSync, take them for `infinity` too.
+    pub fn keep_finite(&mut self, function: F, arguments: &mut [Scalar]) {
+        if self.context.revision < Revision::Current
+            || !(function.is_comparison() || matches!(function, F::InList | F::Nullif))
+            || arguments.iter().any(|it| matches!(it, Expr::Call(function, _) if !function.knows_far_times()))
+        {
+            return;
+        }
+        for argument in arguments {
+            if matches!(argument.as_literal(), Some(Value::Text(text)) if text.starts_with("9999-12-31")) {
+                *argument = argument.clone().wrapped(F::Finite);
+                self.report.needs_current_revision = true;
+            }
+        }
     }
 
     /// Where a time is wanted, `due + 7` and `start + length` are sums of times.

@@ -3,7 +3,9 @@
 //! Each operation is a [`Step`], which also knows [where its result crosses a value](Step::crossings). So a condition on
 //! the clock can be solved for the times at which it changes.
 
-use bucketsync_model::Value;
+use std::ops::Range;
+
+use bucketsync_model::{FarTime, Value};
 use jiff::civil::{self, DateTime};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
@@ -13,8 +15,17 @@ use super::Failure;
 use super::interval::{DAY, Interval, SECOND};
 
 const EPOCH: DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
-/// From the year 1 to the last day but two of 9999. Rows have the days beyond for the infinities.
-const FINITE: std::ops::Range<i64> = -719_162 * DAY..2_932_895 * DAY;
+/// The years 1 to 9999. Any other time is a [`FarTime`].
+const ORDINARY: Range<i128> = days(-719_162)..days(2_932_897);
+/// The calendar repeats every 400 years, and so do zones before their first rule and after their last.
+const CYCLE: i128 = days(146_097);
+const CYCLE_MONTHS: i64 = 400 * 12;
+/// The years 800 to 8999, from which a step of under a cycle leads to a time that `jiff` has.
+const WORKABLE: Range<i128> = days(-427_335)..days(2_567_655);
+
+const fn days(count: i64) -> i128 {
+    count as i128 * DAY as i128
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -29,7 +40,7 @@ pub enum Kind {
 pub struct Time {
     pub kind: Kind,
     /// Since 1970. The least and the greatest are the infinities.
-    pub micros: i64,
+    pub micros: i128,
 }
 
 impl Time {
@@ -45,9 +56,13 @@ impl Time {
 
     fn read(text: &str, heeds_offset: bool) -> Result<Self, Failure> {
         let Ok(pieces) = Pieces::parse(text.trim()) else {
+            if let Some((ordinary, shift)) = in_an_ordinary_year(text.trim()) {
+                return Self::read(&ordinary, heeds_offset)
+                    .map(|it| Self { micros: it.micros + shift, ..it });
+            }
             let micros = match text.to_ascii_lowercase().as_str() {
-                "infinity" | "+infinity" => i64::MAX,
-                "-infinity" => i64::MIN,
+                "infinity" | "+infinity" => i128::MAX,
+                "-infinity" => i128::MIN,
                 "epoch" => 0,
                 "now" | "today" | "tomorrow" | "yesterday" => {
                     return Err(
@@ -66,34 +81,73 @@ impl Time {
             _ => Kind::Instant,
         };
         let local = micros_of(pieces.date().to_datetime(pieces.time().unwrap_or_default()));
-        Ok(Self { kind, micros: bounded(local - offset.unwrap_or(0)) })
+        Ok(Self { kind, micros: (local - offset.unwrap_or(0)).into() })
     }
 
     pub fn of_epoch(seconds: f64) -> Self {
-        Self { kind: Kind::Instant, micros: bounded((seconds * 1e6).round() as i64) }
+        // Postgres has no time that is farther off.
+        let seconds = if seconds.abs() < 1e15 { seconds } else { seconds * f64::INFINITY };
+        Self { kind: Kind::Instant, micros: (seconds * 1e6).round() as i128 }
     }
 
-    /// As a row has it with `timestamps_iso8601`. Values of one kind sort as their text does.
+    pub fn seconds(self) -> f64 {
+        self.micros as f64 * if self.is_infinite() { f64::INFINITY } else { 1.0 } / 1e6
+    }
+
+    pub fn is_infinite(self) -> bool {
+        is_infinite(self.micros)
+    }
+
+    pub fn is_far(self) -> bool {
+        !ORDINARY.contains(&self.micros)
+    }
+
+    /// As conditions see a row's with `timestamps_iso8601`. Values of one kind sort as their times do.
     pub fn value(self) -> Value<'static> {
-        let civil = match self.micros {
-            i64::MIN => civil::datetime(0, 1, 1, 0, 0, 0, 0),
-            i64::MAX => civil::datetime(9999, 12, 31, 23, 59, 59, 0),
-            finite => civil_of(finite),
+        let write = |civil: DateTime| match self.kind {
+            Kind::Date => civil.date().to_string(),
+            Kind::Local => format!("{civil:.6}"),
+            Kind::Instant => format!("{civil:.6}Z"),
         };
-        Value::Text(match self.kind {
-            Kind::Date => civil.date().to_string().into(),
-            Kind::Local => format!("{civil:.6}").into(),
-            Kind::Instant => format!("{civil:.6}Z").into(),
-        })
+        let infinity = |text, synced| FarTime { text, synced: &write(synced) }.value();
+        match self.micros {
+            i128::MIN => infinity("-infinity", civil::datetime(0, 1, 1, 0, 0, 0, 0)),
+            i128::MAX => infinity("infinity", civil::datetime(9999, 12, 31, 23, 59, 59, 0)),
+            micros if !self.is_far() => Value::Text(write(civil_of(micros as i64)).into()),
+            micros => {
+                let (near, shift) = workable(micros);
+                let year = i128::from(civil_of(near).year()) + shift / CYCLE * 400;
+                let (year, era) = if year < 1 { (1 - year, " BC") } else { (year, "") };
+                let text = format!("{year:04}{}{era}", &write(civil_of(near))["2000".len()..]);
+                FarTime { text: &text, synced: "" }.value()
+            }
+        }
     }
 }
 
-fn bounded(micros: i64) -> i64 {
-    match micros {
-        _ if micros < FINITE.start => i64::MIN,
-        _ if micros >= FINITE.end => i64::MAX,
-        finite => finite,
-    }
+fn is_infinite(micros: i128) -> bool {
+    [i128::MIN, i128::MAX].contains(&micros)
+}
+
+/// A finite time as a [workable](WORKABLE) one, and the whole cycles by which it is later than that.
+fn workable(micros: i128) -> (i64, i128) {
+    let cycles = match micros {
+        _ if micros < WORKABLE.start => (micros - WORKABLE.start).div_euclid(CYCLE),
+        _ if micros >= WORKABLE.end => (micros - WORKABLE.end) / CYCLE + 1,
+        _ => 0,
+    };
+    ((micros - cycles * CYCLE) as i64, cycles * CYCLE)
+}
+
+/// The same for the text of a time that is BC or after 9999.
+fn in_an_ordinary_year(text: &str) -> Option<(String, i128)> {
+    let (text, is_bc) = text.strip_suffix(" BC").map_or((text, false), |text| (text, true));
+    let (digits, rest) = text.split_once('-')?;
+    let year =
+        i128::from(digits.parse::<u32>().ok().filter(|year| digits.len() >= 4 && (is_bc || *year > 9999))?);
+    let year = if is_bc { 1 - year } else { year };
+    let ordinary = 2000 + year.rem_euclid(400);
+    Some((format!("{ordinary}-{rest}"), (year - ordinary) / 400 * CYCLE))
 }
 
 fn micros_of(civil: DateTime) -> i64 {
@@ -136,15 +190,32 @@ impl Step {
         zone.ok_or("this is no time zone such as 'Europe/Berlin' or 'UTC'")
     }
 
-    pub fn apply(&self, micros: i64) -> i64 {
-        if !FINITE.contains(&micros) {
-            return bounded(micros);
+    pub fn apply(&self, micros: i128) -> i128 {
+        if is_infinite(micros) {
+            return micros;
         }
-        bounded(match self {
+        let (near, shift) = workable(micros);
+        i128::from(self.apply_near(near)) + shift + self.whole_cycles()
+    }
+
+    /// Adds each time at which `self.apply(time) >= target` differs from a microsecond before, and perhaps some others.
+    pub fn crossings(&self, target: i128, into: &mut Vec<i128>) {
+        if !is_infinite(target) {
+            let (near, shift) = workable(target);
+            self.crossings_near(near, &mut |time| into.push(i128::from(time) + shift - self.whole_cycles()));
+        }
+    }
+
+    fn whole_cycles(&self) -> i128 {
+        if let Self::AddMonths(months) = self { i128::from(months / CYCLE_MONTHS) * CYCLE } else { 0 }
+    }
+
+    /// For a workable time, and without the step's whole cycles.
+    fn apply_near(&self, micros: i64) -> i64 {
+        match self {
             Self::AddMicros(shift) => micros + shift,
             Self::AddMonths(months) => {
-                let sum = Span::new().try_months(*months).and_then(|it| civil_of(micros).checked_add(it));
-                sum.map_or(months.signum() * i64::MAX, micros_of)
+                micros_of(civil_of(micros).saturating_add(Span::new().months(months % CYCLE_MONTHS)))
             }
             // 1970 began on a Thursday, and weeks begin on Monday.
             Self::Truncate(unit @ Interval { months: 0, .. }) => {
@@ -160,29 +231,25 @@ impl Step {
                 .to_ambiguous_timestamp(civil_of(micros))
                 .later()
                 .map_or(i64::MAX, Timestamp::as_microsecond),
-        })
+        }
     }
 
-    /// Adds each time at which `self.apply(time) >= target` differs from a microsecond before, and perhaps some others.
-    pub fn crossings(&self, target: i64, into: &mut Vec<i64>) {
-        if !FINITE.contains(&target) {
-            return;
-        }
+    fn crossings_near(&self, target: i64, add: &mut impl FnMut(i64)) {
         match self {
-            Self::AddMicros(shift) => into.push(target - shift),
+            Self::AddMicros(shift) => add(target - shift),
             Self::AddMonths(months) => {
-                let back = Self::AddMonths(-months).apply(target);
-                if civil_of(target).day() < 28 || !FINITE.contains(&back) {
-                    return into.push(back);
+                let back = Self::AddMonths(-months).apply_near(target);
+                if civil_of(target).day() < 28 {
+                    return add(back);
                 }
                 // Up to four days lead to the last of a month, and up to three have none that leads to them.
                 let same_times = (0..=4).map(|days| back + days * DAY);
-                into.extend(same_times.flat_map(|time| [time - time.rem_euclid(DAY), time]));
+                same_times.flat_map(|time| [time - time.rem_euclid(DAY), time]).for_each(add);
             }
-            Self::Truncate(unit) => into.push(match (self.apply(target), unit.months) {
+            Self::Truncate(unit) => add(match (self.apply_near(target), unit.months) {
                 (start, _) if start == target => target,
                 (start, 0) => start + unit.length(),
-                (start, months) => Self::AddMonths(months).apply(start),
+                (start, months) => Self::AddMonths(months).apply_near(start),
             }),
             Self::ToLocal(zone) | Self::ToInstant(zone) => {
                 let (from, until) = (target - 2 * DAY, target + 2 * DAY);
@@ -193,7 +260,7 @@ impl Step {
                             Self::ToLocal(_) => (target - offset, change),
                             _ => (target + offset, change + offset),
                         };
-                        into.extend(std::iter::once(crossing).chain((change != from).then_some(jump)));
+                        std::iter::once(crossing).chain((change != from).then_some(jump)).for_each(&mut *add);
                     }
                 }
             }

@@ -110,7 +110,7 @@ struct Chain {
 }
 
 impl Chain {
-    fn apply(&self, start: i64) -> i64 {
+    fn apply(&self, start: i128) -> i128 {
         self.steps.iter().fold(start, |micros, step| step.apply(micros))
     }
 
@@ -119,7 +119,7 @@ impl Chain {
     }
 
     /// As [`Step::crossings`], in order.
-    fn crossings(&self, mut targets: Vec<i64>) -> Vec<i64> {
+    fn crossings(&self, mut targets: Vec<i128>) -> Vec<i128> {
         for step in self.steps.iter().rev() {
             let count = targets.len();
             (0..count).for_each(|nth| step.crossings(targets[nth], &mut targets));
@@ -145,11 +145,7 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
             F::AboutNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(GRACE))?),
             F::JustNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(-GRACE))?),
             F::NowOrLater => boolean(self.holds_within(&arguments[0], 0, None)?),
-            F::Epoch => Value::Real(match self.chain(&arguments[0])?.end().micros {
-                i64::MIN => f64::NEG_INFINITY,
-                i64::MAX => f64::INFINITY,
-                micros => micros as f64 / 1e6,
-            }),
+            F::Epoch => Value::Real(self.chain(&arguments[0])?.end().seconds()),
             _ if function.gives_interval() => {
                 Value::Text(self.make_interval(function, arguments)?.to_string().into())
             }
@@ -176,7 +172,8 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
     }
 
     fn compare(&self, arguments: &'a [Expr<Leaf>]) -> Strict<bool> {
-        let (chain, other) = (self.chain(&arguments[0])?, self.chain(&arguments[2])?.end().micros);
+        let (chain, end @ Time { micros: other, .. }) =
+            (self.chain(&arguments[0])?, self.chain(&arguments[2])?.end());
         let operator = text::of(self.value(&arguments[1])?);
         let holds_at = |start| {
             operator.contains(match chain.apply(start).cmp(&other) {
@@ -186,10 +183,10 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
             })
         };
         let (now, holds) = (chain.start.micros, holds_at(chain.start.micros));
-        if chain.is_of_clock {
-            let mut crossings = chain.crossings(vec![other, other.saturating_add(1)]).into_iter();
+        if chain.is_of_clock && !end.is_infinite() {
+            let mut crossings = chain.crossings(vec![other, other + 1]).into_iter();
             let change = crossings.find(|&it| it > now && holds_at(it) != holds);
-            self.clock()?.note_change(change.unwrap_or(i64::MAX));
+            self.clock()?.note_change(change.and_then(|it| it.try_into().ok()).unwrap_or(i64::MAX));
         }
         Ok(holds)
     }
@@ -227,7 +224,7 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
         use Function as F;
         let mut chain = match function {
             F::Now => {
-                let start = Time { kind: Kind::Instant, micros: self.clock()?.read() };
+                let start = Time { kind: Kind::Instant, micros: self.clock()?.read().into() };
                 return Ok(Chain { start, steps: Vec::new(), is_of_clock: true });
             }
             F::ToTimestamp => {

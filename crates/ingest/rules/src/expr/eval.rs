@@ -4,11 +4,11 @@
 
 use std::cmp::Ordering;
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
-use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome, document, geometry, text, time};
+use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome, document, far, geometry, text, time};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -92,7 +92,11 @@ fn call<'a, Leaf>(
             let (a, b) = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
                 (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => (scalar::parse_number(&a)?, b),
                 (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => (a, scalar::parse_number(&b)?),
-                sides => sides,
+                (a, b) => {
+                    let a = far::against_a_time(a, &b);
+                    let b = far::against_a_time(b, &a);
+                    (a, b)
+                }
             };
             apply(*order, a, Some(b), None)
         }
@@ -121,7 +125,8 @@ fn call<'a, Leaf>(
             super::clock::call(function, arguments, clock, &|expr, clock| expr.eval_at(clock, read))
         }
         _ => {
-            let mut next = || values.next().transpose();
+            let read = |value| if function.knows_far_times() { value } else { far::as_text(value) };
+            let mut next = || values.next().transpose().map(|value| value.map(read));
             apply(function, next()?.unwrap_or_default(), next()?, next()?).and_then(text::within_limit)
         }
     }
@@ -166,6 +171,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         {
             Value::NAN
         }
+        F::CastText | F::Rtrim if FarTime::of(&a).is_some() => a,
+        F::AsSynced => far::as_synced(a),
+        F::Finite => a,
         F::CastText if a == Value::NAN => Value::Text("NaN".into()),
         F::Add => scalar::arithmetic(&a, second, i64::checked_add, |a, b| a + b),
         F::Subtract => scalar::arithmetic(&a, second, i64::checked_sub, |a, b| a - b),

@@ -82,6 +82,10 @@ functions! {
     Respelt = "respelt", Syntax;
     /// Its argument, or an infinity if that is the text of a `numeric` that is no finite number.
     NonFinite = "non_finite", Syntax;
+    /// Its argument, with an infinite time as the text that tablets get.
+    AsSynced = "as_synced", Syntax;
+    /// Its argument, a constant at the end of 9999. Without this, such a constant also stands for `infinity`.
+    Finite = "finite", Syntax;
     /// Its argument, which orders two values. Against a number, text is read as the number that it spells, or else fails.
     Numerically = "numerically", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
@@ -177,6 +181,19 @@ impl Function {
             Self::LegacyJsonValue => Some(Self::LegacyJsonField),
             _ => None,
         }
+    }
+
+    pub fn is_comparison(self) -> bool {
+        use Function::*;
+        matches!(self, Equal | NotEqual | Is | Less | LessOrEqual | Greater | GreaterOrEqual)
+    }
+
+    /// Whether it takes a [`FarTime`](bucketsync_model::FarTime) for a time. Any other function reads its text.
+    pub fn knows_far_times(self) -> bool {
+        use Function::*;
+        self.is_comparison()
+            || matches!(self, InList | InJson | Nullif | Coalesce | Case | CastText | Rtrim | AsSynced)
+            || matches!(self, Datetime | Unixepoch)
     }
 
     pub fn gives_time(self) -> bool {

@@ -7,6 +7,7 @@ mod calendar;
 mod clock;
 pub mod document;
 mod eval;
+mod far;
 mod function;
 mod geometry;
 mod interval;

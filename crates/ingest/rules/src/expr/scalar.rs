@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 
-use super::Outcome;
+use super::{Outcome, far};
 
 /// 2^63, the first real above every integer.
 const INTEGER_END: f64 = i64::MAX as f64;
@@ -56,6 +56,8 @@ pub fn compare(a: &Value, b: &Value) -> Option<Ordering> {
         (Integer(a), Real(b)) => Some((*a as f64).partial_cmp(b)?.then(i128::from(*a).cmp(&(*b as i128)))),
         (Real(_), Integer(_)) => compare(b, a).map(Ordering::reverse),
         (Text(a), Text(b)) => Some(a.cmp(b)),
+        _ if let Some(a) = FarTime::of(a) => Some(far::compare(a, b)),
+        _ if let Some(b) = FarTime::of(b) => Some(far::compare(b, a).reverse()),
         (Blob(a), Blob(b)) => Some(a.cmp(b)),
         (Integer(_) | Real(_), _) | (Text(_), Blob(_)) => Some(Ordering::Less),
         (Text(_) | Blob(_), _) => Some(Ordering::Greater),
@@ -64,7 +66,7 @@ pub fn compare(a: &Value, b: &Value) -> Option<Ordering> {
 
 /// A real is written as JavaScript does: `3`, `0.5`, `1e+21`.
 pub fn as_text(value: Value<'_>) -> Option<Cow<'_, str>> {
-    Some(match value {
+    Some(match far::as_text(value) {
         Value::Null => return None,
         Value::Integer(integer) => integer.to_string().into(),
         Value::Real(real) => ryu_js::Buffer::new().format(real).to_owned().into(),

@@ -1,9 +1,11 @@
 //! `datetime` and `unixepoch`. They work in UTC, to the millisecond, and never read a clock.
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 use jiff::SignedDuration;
 use jiff::civil::{self, DateTime};
 use jiff::fmt::temporal::Pieces;
+
+use super::calendar::{Kind, Time};
 
 const EPOCH: DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
 const JULIAN_DAY_OF_EPOCH: f64 = 2_440_587.5;
@@ -34,12 +36,26 @@ fn parse(value: &Value, modifiers: &Modifiers) -> Option<DateTime> {
     EPOCH.checked_add(SignedDuration::from_millis(milliseconds as i64)).ok()
 }
 
+/// Down to the millisecond or the second.
+fn far_time(value: &Value, modifiers: &Modifiers) -> Option<Time> {
+    let Time { micros, .. } = Time::parse(FarTime::of(value)?.text).ok()?;
+    let (time, unit) =
+        (Time { kind: Kind::Local, micros }, if has(modifiers, "subsec") { 1000 } else { 1_000_000 });
+    Some(if time.is_infinite() { time } else { Time { micros: micros - micros.rem_euclid(unit), ..time } })
+}
+
 pub fn datetime(value: &Value, modifiers: Modifiers) -> Value<'static> {
+    if let Some(far) = far_time(value, &modifiers) {
+        return if far.is_infinite() { value.clone().into_owned() } else { far.value() };
+    }
     let format = if has(&modifiers, "subsec") { "%Y-%m-%d %H:%M:%S%.3f" } else { "%Y-%m-%d %H:%M:%S" };
     parse(value, &modifiers).map_or(Value::Null, |time| Value::Text(time.strftime(format).to_string().into()))
 }
 
 pub fn unixepoch(value: &Value, modifiers: Modifiers) -> Value<'static> {
+    if let Some(far) = far_time(value, &modifiers) {
+        return Value::Real(far.seconds());
+    }
     let Some(time) = parse(value, &modifiers) else { return Value::Null };
     let milliseconds = time.duration_since(EPOCH).as_nanos().div_euclid(1_000_000) as i64;
     if has(&modifiers, "subsec") {

@@ -96,8 +96,7 @@ impl<'a> Binder<'a> {
 
     fn bind(mut self, query: usize) -> BoundSelection {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
-        let expands =
-            Vec::from_iter(expansions.iter().map(|it| self.deciding(it))).into_iter().map(Some).chain([None]);
+        let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         for filter in filters {
             // A row that fails even with NULL for an absent field is not worth a report.
@@ -250,6 +249,16 @@ impl<'a> Binder<'a> {
         if let (F::CastReal | F::CastNumeric, [value]) = (function, &mut arguments[..]) {
             *value = Expr::Call(F::NonFinite, vec![std::mem::replace(value, Expr::NULL)]);
         }
+        // Such a constant is the text that tablets get for an infinity.
+        let is_extreme = |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(text)) if text.starts_with("9999") || text.starts_with("0000"));
+        let reads_as_synced = (function.is_comparison()
+            || matches!(function, F::InList | F::Nullif | F::Like))
+            && arguments.iter().any(is_extreme);
+        for argument in &mut arguments {
+            if let Expr::Call(F::Finite, constant) = argument {
+                *argument = constant.remove(0);
+            }
+        }
         // As text, a day's first moment sorts after its date.
         if let (F::Greater | F::LessOrEqual, [time, date]) | (F::Less | F::GreaterOrEqual, [date, time]) =
             (function, &mut arguments[..])
@@ -263,7 +272,13 @@ impl<'a> Binder<'a> {
                 *time = Expr::Call(F::Rtrim, vec![std::mem::replace(time, Expr::NULL), Expr::text("Z")]);
             }
         }
-        Expr::Call(function, arguments.into_iter().map(|argument| self.tested(argument)).collect())
+        let call =
+            Expr::Call(function, arguments.into_iter().map(|argument| self.tested(argument)).collect());
+        if reads_as_synced {
+            call.map_leaves(&mut |cell| Expr::Call(F::AsSynced, vec![Expr::Leaf(*cell)]))
+        } else {
+            call
+        }
     }
 
     /// If a value may be a timestamp column's, whether it may have a zone.
@@ -285,9 +300,12 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does.
+    /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does. So do Postgres's functions of time.
     pub(super) fn with_tested_choices(&self, value: Expr<Cell>) -> Expr<Cell> {
         let Expr::Call(function, arguments) = value else { return value };
+        if function.is_of_time() {
+            return Expr::Call(Function::AsSynced, vec![self.tested(Expr::Call(function, arguments))]);
+        }
         let count = arguments.len();
         let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
             let is_condition = function == Function::Case && nth.is_multiple_of(2) && nth + 1 < count;

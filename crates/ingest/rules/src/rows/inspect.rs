@@ -21,13 +21,15 @@ impl BoundTable {
     }
 
     /// Whether it can matter which of the values beyond the ordinary ones these columns have: one is matched with other
-    /// rows, or a condition has two of them, or the first or last year.
+    /// rows, or a condition has two of them, the first or last year, or a part of their text.
     pub fn tells_apart(&self, columns: &[usize]) -> bool {
         let count = |it: &Bound| {
             columns.iter().filter(|nth| it.expr.any_leaf(|cell| *cell == Cell::Tested(**nth))).count()
         };
         let has_extreme = |it: &Bound| {
-            ["'0000-", "'9999-", "e999", "NaN", "Infinity"].iter().any(|text| it.text.contains(text))
+            ["'0000", "'9999", "e999", "NaN", "nfinity", "25340", "substring(", "like(", " || ", " IN "]
+                .iter()
+                .any(|text| it.text.contains(text))
         };
         self.matched().any(|it| count(it) > 0)
             || self.conditions().any(|it| count(it) + usize::from(has_extreme(it)) > 1)
@@ -40,11 +42,11 @@ impl BoundTable {
         levels.flat_map(|level| &level.filters).chain(selected)
     }
 
-    /// Keys, and the results of lookups.
+    /// Keys, arrays, and the results of lookups.
     fn matched(&self) -> impl Iterator<Item = &Bound> {
         self.selections.iter().flatten().flat_map(|selection| {
             let results = if let BoundShape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
-            selection.keys.iter().chain(results)
+            selection.keys.iter().chain(results).chain(selection.levels.iter().flat_map(|it| &it.expands))
         })
     }
 
@@ -64,8 +66,6 @@ impl BoundTable {
         let columns = selections.map(|selection| {
             let parts =
                 selection.keys.iter().zip(&values).filter_map(|(part, value)| match (&part.expr, value) {
-                    // Postgres cannot read the stand-in of a far time.
-                    (_, Value::Text(text)) if text.contains("[far=") => None,
                     (Expr::Leaf(Cell::Tested(column)), Value::Text(_) | Value::Integer(_)) => {
                         Some((*column, as_text(value.borrowed())?.into_owned()))
                     }

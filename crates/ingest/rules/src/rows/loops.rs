@@ -88,10 +88,7 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
         }
         Expr::Call(function, arguments) => {
             // A comparison stops at the end of its shorter side.
-            let compares = matches!(
-                function,
-                F::Equal | F::NotEqual | F::Is | F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual
-            );
+            let compares = function.is_comparison();
             Expr::Call(*function, arguments.iter().map(|it| hoisted(it, level, !compares, shared)).collect())
         }
     }

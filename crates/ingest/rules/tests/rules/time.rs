@@ -1,7 +1,7 @@
 //! Grants and denials by two clocks, and the uses of the clock that are refused. Ingest's tests compare conditions with Postgres.
 
-use bucketsync_model::{Period, Value};
-use bucketsync_rules::{DefinitionKind, Limits, Plan, Scratch, UNKNOWN_ROW};
+use bucketsync_model::{Catalog, FarTime, Period, Value};
+use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, Scratch, UNKNOWN_ROW};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -210,5 +210,27 @@ fn what_cannot_be_indexed_is_refused_with_what_to_write() {
     ] {
         let error = &Plan::compile(&stream(query)).err().unwrap_or_else(|| panic!("accepted: {query}")).0[0];
         assert!(error.message.contains(message) && error.fix.contains(fix), "{query}: {error:?}");
+    }
+}
+
+#[test]
+fn a_stored_config_still_finds_infinity_by_the_end_of_9999() {
+    let row = [Value::Text("9999-12-31".into()), FarTime { text: "infinity", synced: "9999-12-31" }.value()];
+    for (condition, is_found_anew) in [("day = '9999-12-31'", false), ("substring(day, 1, 4) = '9999'", true)]
+    {
+        let config = stream(&format!("SELECT 1 AS id FROM t WHERE {condition}"));
+        let stored = Catalog {
+            config: config.clone(),
+            language_revision: Revision::Editions as u32,
+            ..Catalog::default()
+        };
+        let [old, new] = [Plan::compile_stored(&stored).unwrap(), compile(&config)].map(|plan| {
+            let mut is_found = false;
+            plan.bind("public", "t", &["day"])
+                .evaluate(&row, &mut Scratch::default(), |_| is_found = true)
+                .unwrap();
+            (is_found, plan.definitions()[0].fingerprint)
+        });
+        assert_eq!((old.0, new.0, old.1 == new.1), (true, is_found_anew, is_found_anew), "{condition}");
     }
 }

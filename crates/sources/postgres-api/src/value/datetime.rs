@@ -50,24 +50,18 @@ pub(super) fn timestamp(text: &str, zoned: bool, options: ValueOptions) -> Value
     Value::Text(out.into())
 }
 
-/// `None` unless the time is BC or after the year 9999.
+/// Whether the time is infinite, BC or after the year 9999.
 #[inline]
-pub(super) fn nearest_infinity(text: &str) -> Option<&'static str> {
-    match text.ends_with("BC") {
-        true => Some("-infinity"),
-        false => text.as_bytes().get("9999".len())?.is_ascii_digit().then_some("infinity"),
-    }
+pub(super) fn is_far(text: &str) -> bool {
+    text.ends_with("BC") || text.as_bytes().get("9999".len()) != Some(&b'-')
 }
 
-/// The nearest `infinity`, with the true time as an RFC 9557 annotation that sorts as text. Functions of times skip it.
-pub(super) fn far(text: &str, infinity: Value) -> Option<Value<'static>> {
-    /// Before any year that Postgres has.
-    const FIRST_YEAR: i32 = -10_000;
-    let Value::Text(infinity) = infinity else { return None };
-    let (year, rest) = text.split_once('-')?;
-    let year = year.parse::<i32>().ok()? * if text.ends_with("BC") { -1 } else { 1 };
-    let rest: String = rest.split('+').next()?.chars().filter(char::is_ascii_digit).collect();
-    Some(Value::Text(format!("{infinity}[far={:07}{rest:0<16}]", year.checked_sub(FIRST_YEAR)?).into()))
+/// A far timestamp, written as ordinary ones are but for its year and era.
+pub(super) fn far_timestamp(text: &str, zoned: bool, options: ValueOptions) -> Option<String> {
+    let (text, era) = text.strip_suffix(" BC").map_or((text, ""), |text| (text, " BC"));
+    let (centuries, ordinary) = text.split_at_checked(text.find('-')?.checked_sub("9999".len())?)?;
+    let Value::Text(ordinary) = timestamp(ordinary, zoned, options) else { return None };
+    Some([centuries, &ordinary, era].concat())
 }
 
 /// Pads or truncates the fraction, so that values of one column sort as text.

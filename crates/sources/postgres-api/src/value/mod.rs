@@ -6,7 +6,7 @@
 mod datetime;
 mod structured;
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::pairwise;
@@ -93,25 +93,40 @@ impl Type {
         decoded.unwrap_or(Value::Text(text.into()))
     }
 
-    /// What conditions and keys read for a value that would not compare as it does in Postgres once it is decoded: NaN, or a
-    /// time outside the years 1 to 9999. It sorts beyond the same ordinary values, and equals only itself.
+    /// What conditions and keys read for a value that would not compare as it does in Postgres once it is decoded: NaN, a
+    /// [`FarTime`], or an array that has the text of one.
     #[inline]
     pub fn stand_in(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
         match self {
             Self::Float => (text == "NaN").then_some(Value::NAN),
-            Self::Date | Self::Timestamp | Self::TimestampTz => {
-                let infinity = datetime::nearest_infinity(text)?;
-                datetime::far(text, self.decode(infinity, options))
+            Self::Date | Self::Timestamp | Self::TimestampTz if datetime::is_far(text) => {
+                self.far_time(text, options)
+            }
+            Self::Array { .. } if self.has_stand_ins() => {
+                structured::with_far_times(self, text, options).map(|json| Value::Text(json.into()))
             }
             Self::Domain(base) => base.stand_in(text, options),
             _ => None,
         }
     }
 
+    fn far_time(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
+        if text.ends_with("infinity") {
+            let Value::Text(synced) = self.decode(text, options) else { return None };
+            return Some(FarTime { text, synced: &synced }.value());
+        }
+        let text = match self {
+            Self::Date => text.into(),
+            _ => datetime::far_timestamp(text, *self == Self::TimestampTz, options)?,
+        };
+        Some(FarTime { text: &text, synced: "" }.value())
+    }
+
     /// Whether any of its values has a [stand-in](Self::stand_in).
     pub fn has_stand_ins(&self) -> bool {
         match self {
             Self::Domain(base) => base.has_stand_ins(),
+            Self::Array { element, .. } => **element != Self::Float && element.has_stand_ins(),
             _ => matches!(self, Self::Float | Self::Date | Self::Timestamp | Self::TimestampTz),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 use serde::de::IgnoredAny;
 
 use super::{Type, ValueOptions};
@@ -12,12 +12,21 @@ const MAX_DIMENSIONS: usize = 6;
 
 /// `None` if `options` leave this type as text, or if `text` is not a literal of it.
 pub(super) fn to_json(ty: &Type, text: &str, options: ValueOptions) -> Option<String> {
+    String::from_utf8(write(ty, text, options, None)?.out).ok()
+}
+
+/// As [`to_json`], with each far time as [its own text](FarTime::text). `None` if there is none.
+pub(super) fn with_far_times(ty: &Type, text: &str, options: ValueOptions) -> Option<String> {
+    let json = write(ty, text, options, Some(0)).filter(|it| it.far_times > Some(0))?;
+    String::from_utf8(json.out).ok()
+}
+
+fn write(ty: &Type, text: &str, options: ValueOptions, far_times: Option<usize>) -> Option<Json> {
     if !is_structured(ty, options) {
         return None;
     }
-    let mut json = Json { out: Vec::with_capacity(text.len() + 16), options };
-    json.value(ty, Some(text))?;
-    String::from_utf8(json.out).ok()
+    let mut json = Json { out: Vec::with_capacity(text.len() + 16), options, far_times };
+    json.value(ty, Some(text)).map(|()| json)
 }
 
 fn is_structured(ty: &Type, options: ValueOptions) -> bool {
@@ -32,6 +41,8 @@ fn is_structured(ty: &Type, options: ValueOptions) -> bool {
 struct Json {
     out: Vec<u8>,
     options: ValueOptions,
+    /// How many have been written as their own text. `None` if they are written as they are synced.
+    far_times: Option<usize>,
 }
 
 impl Json {
@@ -57,6 +68,12 @@ impl Json {
             }
             Type::Multirange(bound) if is_structured(ty, self.options) => {
                 self.list(&mut literal, ',', |json, literal| json.range(literal, bound))?;
+            }
+            _ if let Some(count) = &mut self.far_times
+                && let Some(far) = ty.stand_in(text, self.options).as_ref().and_then(FarTime::of) =>
+            {
+                *count += 1;
+                return self.scalar(Value::Text(far.text.into()));
             }
             _ => return self.scalar(ty.decode(text, self.options)),
         }

@@ -420,6 +420,7 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
     let otherwise = Some((if how == Equality { Misses } else { Strays }, AS_TEXT, fix));
     let other_class = other.of.class.filter(|it| form_of(it, options).is_some());
     match (other.constant, other_class) {
+        (Some("infinity" | "-infinity"), _) if *class != C::Time => None,
         (Some(text), _) if *class != C::Time && !starts_with_a_date(text, how) => Some((
             Always,
             "which queries compare as text, and this text is no date of the same form",

@@ -356,7 +356,19 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
     let (function, arguments) = (typed.function()?, &typed.arguments[..]);
     let first = &arguments[0];
     let has_a_double = arguments.iter().any(|it| it.of.is_double && it.of.may_be(INTEGER));
+    let is_time = |it: &Typed| [C::Date, C::Timestamp, C::LocalTimestamp].iter().any(|class| it.of.is(class));
+    let is_last_day = |it: &Typed| matches!(it.constant_text(), Some(text) if text.ends_with("infinity") || text.starts_with("9999-12-31"));
     Some(match function {
+        _ if function != F::Coalesce
+            && function != F::Case
+            && arguments.iter().any(is_time)
+            && arguments.iter().any(is_last_day) =>
+        {
+            (
+                "`infinity` is the end of 9999, and `-infinity` the start of the year 0",
+                "for both, write `>= '9999-12-31'`",
+            )
+        }
         F::Divide | F::Remainder
             if has_a_double && arguments.iter().all(|it| it.of.may_be(INTEGER | TEXT)) =>
         {

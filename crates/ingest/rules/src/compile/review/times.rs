@@ -89,10 +89,7 @@ fn is_end_of_range(value: &Typed) -> bool {
 /// Whether it is evaluated as a `timestamp`. `None` if that is unknown, or makes no difference.
 fn is_local(value: &Typed) -> Option<bool> {
     match value.constant_text() {
-        Some(text) => Time::parse(text)
-            .ok()
-            .filter(|it| ![i64::MIN, i64::MAX].contains(&it.micros))
-            .map(|it| it.kind == Kind::Local),
+        Some(text) => Time::parse(text).ok().filter(|it| !it.is_infinite()).map(|it| it.kind == Kind::Local),
         None => value.of.class.map(|class| *class == ColumnType::LocalTimestamp),
     }
 }

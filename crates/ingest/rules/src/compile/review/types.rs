@@ -243,6 +243,7 @@ impl<'t, 'p> Typing<'t, 'p> {
         let (of, arguments) = match expr {
             Expr::Literal(literal) => (of_constant(&literal.0), Vec::new()),
             Expr::Leaf(term) => (self.of_term(term), Vec::new()),
+            Expr::Call(Function::Finite, constant) => return self.of(&constant[0]),
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|argument| self.of(argument)).collect();
                 (Type { is_subject: expr.is_subject(), ..of_call(expr, *function, &arguments) }, arguments)
@@ -311,7 +312,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
             return first;
         }
         F::CompareTimes => return Type::of_class(&ColumnType::Boolean, null != 0),
-        F::AsFiled => return first,
+        F::AsFiled | F::AsSynced | F::Finite => return first,
         F::TrueIfUnknown | F::AboutNow | F::JustNow | F::NowOrLater => {
             return Type::of_class(&ColumnType::Boolean, false);
         }
