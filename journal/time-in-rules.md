@@ -42,7 +42,7 @@ If both clocks jump ahead together, nothing can tell.
 A denial is the mirror image: it is filed ahead of its time, and holds if either clock says so. A session learns from its lookups when it must look
 again, and one thread wakes it then. A config that does not read the clock has no timer and no thread.
 
-A parent or share that is joined at ingest cannot be ended by a node. So a share with a condition that can end stays a lookup, and so does a parent that
+A parent or share that is joined at ingest could not be ended by a node, until [deadlines](deadlines.md). So a share with a condition that can end stays a lookup, and so does a parent that
 ends at the present itself, as with `valid_until > now()`. That costs a bucket for each such row. A parent in a window is joined.
 
 ## NULL

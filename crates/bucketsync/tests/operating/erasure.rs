@@ -7,6 +7,7 @@ use std::path::Path;
 use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 
 use crate::support::*;
+use crate::trees_and_denials::{Follower, config, expected, snapshot};
 
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
@@ -258,4 +259,51 @@ async fn the_drafts_and_links_of_a_join_leave_every_file() {
     // The store keeps the name of an emptied bucket.
     assert!(!places(node, &parent).contains("index"));
     assert_eq!(places(node, &child), BTreeSet::new());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joined_and_timed_rows_leave_their_drafts_and_the_snapshots_that_had_them() {
+    let tables = "
+        CREATE TABLE commits (id int PRIMARY KEY, title text); INSERT INTO commits VALUES (0, '0');
+        CREATE TABLE orders AS SELECT n AS id, n AS serial, n - 1 AS parent, 'north' AS crew, now() + interval '1 day' AS until FROM generate_series(1, 9) n;
+        CREATE TABLE shares AS SELECT n AS id, n AS item, 'ada' AS who, now() + interval '1 day' AS until FROM generate_series(1, 300) n;
+        ALTER TABLE orders ADD PRIMARY KEY (id); ALTER TABLE shares ADD PRIMARY KEY (id);
+        ALTER TABLE jobs ADD ord int DEFAULT 2, ADD at timestamptz DEFAULT now()";
+    let (postgres, mine) = (postgres(), "crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())");
+    postgres.sql(tables).unwrap();
+    let conditions = [
+        &format!("ord IN (SELECT id FROM orders WHERE until > now() AND {mine})"),
+        "id IN (SELECT item FROM shares WHERE who = auth.user_id() AND until > now())",
+        &format!("at > now() - interval '1 day' AND {mine}"),
+        &format!("at > now() + interval '1 day' AND {mine}"),
+        &format!(
+            "ord IN (WITH RECURSIVE below AS (SELECT id FROM orders WHERE {mine} UNION SELECT orders.id FROM orders JOIN below ON orders.parent = below.id) SELECT id FROM below)"
+        ),
+        "NOT EXISTS (SELECT 1 FROM shares WHERE shares.item = jobs.ord AND shares.who = 'bo')",
+    ];
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
+    let (node, mut tablet, secrets) = (cluster.node(0), Follower::new(&cluster), [secret(), secret()]);
+    let change = |number: u32, script: &str| {
+        postgres.sql(&format!("BEGIN; {script}; UPDATE commits SET title = {number}; COMMIT")).unwrap()
+    };
+    change(
+        1,
+        &format!(
+            "UPDATE jobs SET title = CASE id WHEN 200 THEN '{}' ELSE '{}' END WHERE id IN (200, 202)",
+            secrets[0], secrets[1]
+        ),
+    );
+    tablet.reach(&cluster, 1).await;
+    assert_eq!(snapshot(&cluster, 0).await, (1, expected(&postgres, &conditions).await));
+    assert!(node.stop().await.unwrap().success());
+    assert!(secrets.iter().all(|it| places(node, it).contains("index")));
+    node.start().unwrap();
+    snapshot(&cluster, 0).await;
+
+    change(2, "DELETE FROM jobs WHERE id = 200; UPDATE jobs SET title = '' WHERE id = 202");
+    node.admin(&["erase"]).await.unwrap();
+    secrets.iter().for_each(|it| assert_gone(&cluster, it));
+    let truth = expected(&postgres, &conditions).await;
+    assert_eq!(*tablet.reach(&cluster, 2).await, truth);
+    assert_eq!(snapshot(&cluster, 0).await, (2, truth));
 }

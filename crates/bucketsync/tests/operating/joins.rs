@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::support::*;
-use crate::trees_and_denials::{Follower, config, expected, queries};
+use crate::trees_and_denials::{Follower, config, expected, queries, snapshot};
 
 /// Ada is in half of the crews. Each order has two visits, and each visit about one job.
 const ORDERS: &str = "
@@ -43,8 +43,8 @@ fn commit(postgres: &Postgres, number: u32, change: &str) {
     postgres.sql(&format!("BEGIN; {change}; UPDATE commits SET title = {number}; COMMIT")).unwrap();
 }
 
-fn with_joins(config: &str, is_joined: bool) -> String {
-    config.replace("\"queries\"", &format!("\"join_at_ingest\":{is_joined},\"queries\""))
+fn with_joins(config: &str, value: impl std::fmt::Display) -> String {
+    config.replace("\"queries\"", &format!("\"join_at_ingest\":{value},\"queries\""))
 }
 
 fn buckets(tablet: &Follower) -> BTreeSet<String> {
@@ -109,10 +109,52 @@ async fn every_checkpoint_is_what_postgres_answers_through_moves_shares_folds_an
         &CHILD.replace(MY_CREWS, &tree),
         &CHILD.replace("open", "crew NOT IN (SELECT crew FROM members WHERE who = 'bo')"),
     ];
-    let (cluster, postgres) = start(&config(&conditions), 3).await;
+    compare_at_random(&conditions, 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_for_children_of_shares_and_chains_through_other_columns() {
+    let (by_serial, of_share) =
+        (CHILD.replace("SELECT id", "SELECT serial"), SHARED.replace("id IN", "ord IN"));
+    let conditions = [
+        &of_share,
+        &format!("visit IN (SELECT id + 0 FROM visits WHERE {CHILD})"),
+        &format!("visit IN (SELECT id + 0 FROM visits WHERE {by_serial})"),
+        &format!("visit IN (SELECT id FROM visits WHERE {of_share})"),
+        &format!("visit IN (SELECT id + 0 FROM visits WHERE {of_share})"),
+        // Each of these has more rows than are copied, at times.
+        &format!("ord IN (SELECT ord FROM visits WHERE {CHILD})").replace("SELECT ord", "SELECT ord + 0"),
+        &format!("{by_serial} OR {of_share}"),
+        "EXISTS (SELECT 1 FROM visits v JOIN orders o ON o.serial = v.ord JOIN members m ON m.crew = o.crew \
+         WHERE v.id = jobs.visit AND o.open AND m.who = auth.user_id())",
+    ];
+    compare_at_random(&conditions, 400).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_says_when_memberships_are_many_and_they_can_be_joined_too() {
+    let postgres = Postgres::start().unwrap();
+    postgres
+        .sql(&format!("{ORDERS} INSERT INTO members SELECT n, 'ada', n FROM generate_series(10, 500) n"))
+        .unwrap();
+    let condition = format!("ord IN ({MY_CREWS})");
+    let cluster =
+        Cluster::builder(BINARY, &postgres, &config(&[&condition])).voters(1).start().await.unwrap();
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    tablet.reach(&cluster, 0).await;
+    assert_has(&node.admin(&["status"]).await.unwrap(), "`join_at_ingest: all`");
+    node.deploy(&with_joins(&config(&[&condition]), "\"all\"")).await.unwrap();
+    commit(&postgres, 1, "DELETE FROM members WHERE id % 9 = 0");
+    assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &[&condition]).await);
+    assert!(buckets(&tablet).len() <= 66, "{}", buckets(&tablet).len());
+    assert!(!node.admin(&["status"]).await.unwrap().contains("join_at_ingest"));
+}
+
+async fn compare_at_random(conditions: &[&str], most_buckets: usize) {
+    let (cluster, postgres) = start(&config(conditions), 3).await;
     let seed = std::env::var("JOIN_SEED").map_or(1, |seed| seed.parse().unwrap());
     let (client, mut random) = (postgres.client().await.unwrap(), StdRng::seed_from_u64(seed));
-    let mut truth = BTreeMap::from([(0, expected(&postgres, &conditions).await)]);
+    let mut truth = BTreeMap::from([(0, expected(&postgres, conditions).await)]);
     let [mut connected, mut returning] = [(); 2].map(|()| Follower::new(&cluster));
     for commit in 1..=90 {
         let changes = String::from_iter((0..=commit % 4).map(|_| random_change(&mut random)));
@@ -120,24 +162,25 @@ async fn every_checkpoint_is_what_postgres_answers_through_moves_shares_folds_an
         if commit % 40 == 0 {
             cluster.leader().await.unwrap().restart().unwrap();
         }
-        truth.insert(commit, expected(&postgres, &conditions).await);
+        truth.insert(commit, expected(&postgres, conditions).await);
         connected.reach(&cluster, commit).await;
         if commit % 15 == 0 {
             cluster.wait_ready().await.unwrap();
             cluster.node(0).admin(&["compact", "--fold-all"][..=commit as usize % 2]).await.unwrap();
             returning.reach(&cluster, commit).await;
             returning.connection = None;
+            assert_eq!(snapshot(&cluster, commit as usize / 15 % 3).await, (commit, truth[&commit].clone()));
         }
     }
     for (commit, rows) in connected.seen.iter().chain(&returning.seen) {
         assert_eq!(rows ^ &truth[commit], BTreeSet::new(), "at commit {commit}");
     }
-    for (table, _) in queries(&conditions).iter().take(conditions.len()) {
+    for (table, _) in queries(conditions).iter().take(conditions.len()) {
         let sizes =
             BTreeSet::from_iter(truth.values().map(|rows| rows.iter().filter(|it| it[0] == *table).count()));
         assert!(sizes.len() > 5, "{table} changes too little for the test to mean much");
     }
-    assert!(buckets(&connected).len() < 200, "{:?}", buckets(&connected));
+    assert!(buckets(&connected).len() < most_buckets, "{:?}", buckets(&connected));
 
     let keep_changing = async {
         loop {
@@ -344,4 +387,27 @@ async fn a_child_is_filed_under_its_own_tenants_parent_alone() {
     assert_eq!(buckets(&tablet).len(), 2);
     let ops = cluster.node(0).status().await.unwrap()["source"]["counters"]["ops"].as_u64().unwrap();
     assert!(ops < 2000, "{ops} ops for 1,300 lists and 301 jobs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_chain_beyond_a_share_finds_the_rows_that_were_too_many_to_copy() {
+    let through = |rest: &str| format!("ord IN (SELECT ord + 0 FROM visits WHERE {rest})");
+    let (first, second) = (through(CHILD), through(&CHILD.replace("open", "serial < 300")));
+    let (cluster, postgres) = start(&config(&[&first]), 1).await;
+    let (node, mut tablet) = (cluster.node(0), Follower::new(&cluster));
+    commit(&postgres, 1, "UPDATE jobs SET ord = 6 WHERE id < 200");
+    commit(&postgres, 2, "UPDATE jobs SET ord = id WHERE id < 190");
+    for (conditions, number) in [&[&*first, &*second][..], &[&*second]].into_iter().zip(3..) {
+        node.deploy(&config(conditions)).await.unwrap();
+        commit(&postgres, number, "UPDATE orders SET crew = 3 - crew WHERE crew < 3");
+        let truth = expected(&postgres, conditions).await;
+        assert_eq!(*tablet.reach(&cluster, number).await, truth);
+        assert_eq!(snapshot(&cluster, 0).await, (number, truth));
+    }
+    for key in ["195", "601"] {
+        let answer =
+            node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
+        assert_has(&answer, "was sent the row as it is now");
+    }
+    node.admin(&["verify"]).await.unwrap();
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::support::*;
-use crate::trees_and_denials::{Follower, Rows, config, expected, queries, rows_query};
+use crate::trees_and_denials::{Follower, Rows, config, expected, queries, rows_query, snapshot};
 
 const SCHEMA: &str = "
     CREATE TABLE commits (id int PRIMARY KEY, title text);
@@ -34,6 +34,15 @@ const IN_MY_TREE: &str = "unit IN (WITH RECURSIVE mine AS (SELECT unit FROM gran
 const OF_RECENT_PARENT: &str = "unit IN (SELECT id FROM units WHERE since > now() - interval '2 s' \
                                 AND parent IN (SELECT unit FROM grants WHERE who = auth.user_id()))";
 
+/// Grants that ingest works into the rows of a bucket: the synced row's own, a parent's and a share's.
+const FILED_GRANTS: [&str; 3] = [
+    "until > now() AND unit IN (SELECT id FROM units WHERE parent IN (SELECT unit FROM grants WHERE who = auth.user_id()))",
+    "unit IN (SELECT id FROM units WHERE until > now() AND parent IN (SELECT unit FROM grants WHERE who = auth.user_id()))",
+    "id IN (SELECT unit FROM blocks WHERE until > now() AND who IN (SELECT who FROM grants WHERE who = auth.user_id()))",
+];
+const SHARED_FOR_A_TIME: &str =
+    "id IN (SELECT unit FROM blocks WHERE until > now() AND who = auth.user_id())";
+
 /// Counts half seconds. The times that random changes write lie between those.
 fn tick() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 500
@@ -43,6 +52,10 @@ fn random_change(random: &mut StdRng) -> String {
     let mut time = |ticks| match random.random_range(0..12) {
         0 => "NULL".to_owned(),
         1 => "'infinity'".to_owned(),
+        // About when an end becomes near.
+        2 => {
+            format!("to_timestamp({} / 2.0 + 600)", tick().saturating_add_signed(random.random_range(ticks)))
+        }
         _ => format!("to_timestamp({} / 2.0)", tick().saturating_add_signed(random.random_range(ticks))),
     };
     let (since, until) = (time(-4..4), time(-1..8));
@@ -59,6 +72,10 @@ async fn every_checkpoint_is_what_postgres_answers_at_some_time_before_the_next_
         GRANTED,
         UNBLOCKED,
         &format!("{IN_MY_TREE} AND {UNBLOCKED} AND since <= now()"),
+        FILED_GRANTS[0],
+        FILED_GRANTS[1],
+        FILED_GRANTS[2],
+        SHARED_FOR_A_TIME,
     ];
     let is_by_grant = |row: &[String; 3]| row[0].as_str() >= "q3";
     let postgres = Postgres::start().unwrap();
@@ -67,7 +84,7 @@ async fn every_checkpoint_is_what_postgres_answers_at_some_time_before_the_next_
     let (client, mut random) = (postgres.client().await.unwrap(), StdRng::seed_from_u64(1));
     let [mut connected, mut returning] = [(); 2].map(|()| Follower::new(&cluster));
     // From before each commit until both tablets are past it.
-    let mut ticks = BTreeMap::new();
+    let (mut ticks, mut snapshots) = (BTreeMap::new(), Vec::new());
     for commit in 0..=40 {
         let changes = String::from_iter((0..commit.min(3)).map(|_| random_change(&mut random)));
         let copies = TABLES.map(|it| format!("CREATE TABLE c{commit}.{it} AS TABLE {it};")).concat();
@@ -82,12 +99,13 @@ async fn every_checkpoint_is_what_postgres_answers_at_some_time_before_the_next_
             returning.reach(&cluster, commit).await;
             returning.connection = None;
             cluster.wait_ready().await.unwrap();
+            snapshots.push(snapshot(&cluster, commit as usize % 3).await);
             cluster.node(0).admin(&["verify"]).await.unwrap();
         }
         ticks.insert(commit, before..=tick());
         sleep(Duration::from_millis(random.random_range(0..900))).await;
     }
-    for (commit, rows) in connected.seen.iter().chain(&returning.seen) {
+    for (commit, rows) in connected.seen.iter().chain(&returning.seen).chain(&snapshots) {
         let (first, last) = (*ticks[commit].start(), *ticks[&(commit + 1).min(40)].end());
         client.batch_execute(&format!("SET search_path = c{commit}")).await.unwrap();
         let mut is_right = false;
@@ -157,6 +175,53 @@ async fn grants_end_while_the_source_is_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn filed_grants_end_while_the_source_is_away_and_the_other_rows_stay() {
+    let conditions = [FILED_GRANTS[0], FILED_GRANTS[1], FILED_GRANTS[2], SHARED_FOR_A_TIME];
+    for seconds in [4, 15, 60] {
+        let mut postgres = Postgres::start().unwrap();
+        let set = |value: &str, rows| {
+            ["jobs", "units", "blocks"]
+                .map(|it| format!("UPDATE {it} SET until = {value} WHERE {rows};"))
+                .concat()
+        };
+        postgres.sql(&format!("{SCHEMA} {}", set("now() + id ^ 3 * interval '1 min'", "id > 1"))).unwrap();
+        let cluster =
+            Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
+        let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
+        postgres
+            .sql(&format!(
+                "BEGIN; {} UPDATE commits SET title = 1; COMMIT",
+                set(&format!("to_timestamp({end})"), "id = 4")
+            ))
+            .unwrap();
+        let before = tablet.reach(&cluster, 1).await.clone();
+        let later = conditions.map(|it| it.replace("now()", &format!("to_timestamp({end} + 1)")));
+        let truth = expected(&postgres, &later.each_ref().map(String::as_str)).await;
+        postgres.crash().unwrap();
+        if tick() / 2 < end {
+            assert_eq!(
+                BTreeSet::from_iter(before.difference(&truth).map(|row| &row[0])).len(),
+                conditions.len()
+            );
+            tablet.follow_until(&cluster, 0, |_, rows| *rows != before).await;
+            assert!(tick() / 2 >= end, "a grant ended early");
+            assert_eq!(*tablet.follow_until(&cluster, 0, |_, rows| rows.is_subset(&truth)).await, truth);
+            assert_eq!(snapshot(&cluster, 0).await, (1, truth.clone()));
+            postgres.restart().unwrap();
+            postgres.sql("UPDATE commits SET title = 2").unwrap();
+            assert_eq!(*tablet.reach(&cluster, 2).await, expected(&postgres, &conditions).await);
+            let explain = async |key| {
+                cluster.node(0).admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await
+            };
+            assert_has(&explain("5").await.unwrap(), "was sent the row as it is now");
+            assert_has(&explain("4").await.unwrap(), r#"now() < "until""#);
+            return drop(cluster.node(0).admin(&["verify"]).await.unwrap());
+        }
+    }
+    panic!("the source always went too late");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn grants_end_while_their_lookups_are_held() {
     assert_grants_end_despite(async |postgres, cluster| {
         postgres
@@ -195,5 +260,6 @@ async fn explain_the_dry_run_and_a_deploy_know_the_time() {
     node.deploy(&config(&[&window(30)])).await.unwrap();
     postgres.sql("UPDATE commits SET title = 1").unwrap();
     assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &[&window(30)]).await);
+    assert_eq!(snapshot(&cluster, 0).await, (1, expected(&postgres, &[&window(30)]).await));
     node.admin(&["verify"]).await.unwrap();
 }

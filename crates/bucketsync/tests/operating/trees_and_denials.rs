@@ -69,6 +69,23 @@ pub async fn expected(postgres: &Postgres, conditions: &[&str]) -> Rows {
         .collect()
 }
 
+/// The commit and the rows of a snapshot that a node makes for Ada.
+pub async fn snapshot(cluster: &Cluster, node: usize) -> (u32, Rows) {
+    _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let download = async || {
+        let request = reqwest::Client::new().post(format!("{}/sync/snapshot", cluster.node(node).url()));
+        let reply = request.bearer_auth(cluster.token("ada")).body("{}").send().await.ok()?;
+        reply.error_for_status().ok()?.bytes().await.ok()
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, wait_for("a snapshot", download).await.unwrap()).unwrap();
+    let database = rusqlite::Connection::open(&file).unwrap();
+    let mut query = database.prepare("SELECT type, id, data ->> 'title' FROM ps_untyped").unwrap();
+    let rows = query.query_map([], |row| Ok([row.get(0)?, row.get(1)?, row.get(2)?])).unwrap();
+    let rows: Rows = rows.map(Result::unwrap).collect();
+    (rows.iter().find(|row| row[0] == "commits").unwrap()[2].parse().unwrap(), rows)
+}
+
 /// Ada's tablet, which goes to the next node whenever its stream ends.
 pub struct Follower {
     pub device: Device,
@@ -163,6 +180,7 @@ async fn every_checkpoint_is_what_postgres_answers_through_moves_cycles_nulls_an
         if commit % 15 == 0 {
             returning.reach(&cluster, commit).await;
             returning.connection = None;
+            assert_eq!(snapshot(&cluster, commit as usize / 15 % 3).await, (commit, truth[&commit].clone()));
         }
     }
     for (commit, rows) in connected.seen.iter().chain(&returning.seen) {

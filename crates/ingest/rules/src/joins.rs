@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compile::{compile, compile_knowing};
+use crate::compile::{Joining, compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
 use crate::expr::{Expr, Function, json};
 use crate::selection::{Field, Selection};
@@ -33,7 +33,8 @@ pub enum Role<D = usize> {
     ///
     /// It `is_personal` if each request has one key of that lookup, and not one for each of the user's groups.
     Share { direct: D, is_personal: bool },
-    /// The reverse of a `Share`, by which a user gets the bucket of one shared row.
+    /// The reverse of a `Share`, by which a user gets the bucket of one shared row. Where joins go on beyond the share, there are
+    /// further ones that have those hops. Each has a row whenever the share's own `direct` does.
     Direct { share: D, is_personal: bool },
 }
 
@@ -143,7 +144,7 @@ impl Definition {
 impl Plan {
     /// As [`Plan::compile`], and joins every stream that does not forbid it.
     pub fn compile_joined(config: &str) -> Result<Self, Diagnostics> {
-        compile(config, None, &|_, asked| asked != Some(false))
+        compile(config, None, &|_, asked| asked.unwrap_or(Joining::ByNames))
     }
 
     /// Compiles a config that is to replace the `active` one. A stream that is in service unjoined stays so, and so keeps its
@@ -154,7 +155,11 @@ impl Plan {
         compile(config, None, &|name, asked| {
             let is_new =
                 !unjoined.contains_key(name) && !plain.granted(name).any(|it| in_service.contains(&it));
-            asked.unwrap_or(is_new || active.joins.streams.contains(name))
+            asked.unwrap_or(if is_new || active.joins.streams.contains(name) {
+                Joining::ByNames
+            } else {
+                Joining::Never
+            })
         })
     }
 
@@ -168,7 +173,12 @@ impl Plan {
         stored_as: Option<Revision>,
         joins: &Joins,
     ) -> Result<Self, Diagnostics> {
-        compile_knowing(config, stored_as, &|name, _| joins.streams.contains(name), &joins.ambiguous_keys)
+        let may_join = |name: &str, asked| match asked {
+            _ if !joins.streams.contains(name) => Joining::Never,
+            Some(Joining::All) => Joining::All,
+            _ => Joining::ByNames,
+        };
+        compile_knowing(config, stored_as, &may_join, &joins.ambiguous_keys)
     }
 
     /// The plan to deploy instead of this one, if it has a parent whose key `may_repeat`. That is asked of the link, its table and
@@ -194,7 +204,7 @@ impl Plan {
     pub fn unjoined_streams(catalog: &Catalog) -> BTreeMap<String, Vec<Fingerprint>> {
         let (Ok(stored), Ok(joined)) = (
             Self::compile_stored(catalog),
-            compile_knowing(&catalog.config, None, &|_, _| true, &catalog.joins.ambiguous_keys),
+            compile_knowing(&catalog.config, None, &|_, _| Joining::ByNames, &catalog.joins.ambiguous_keys),
         ) else {
             return BTreeMap::new();
         };
@@ -202,9 +212,28 @@ impl Plan {
         names.into_iter().map(|name| (name.clone(), stored.granted(&name).collect())).collect()
     }
 
+    /// The streams of a stored config of which `join_at_ingest: all` would join more, each with the definitions that it gives out.
+    pub fn streams_with_memberships(catalog: &Catalog) -> BTreeMap<String, Vec<Fingerprint>> {
+        let with = |joining| {
+            compile_knowing(
+                &catalog.config,
+                None,
+                &|_, asked| asked.map_or(joining, |it| it.max(joining)),
+                &catalog.joins.ambiguous_keys,
+            )
+        };
+        let (Ok(stored), Ok(some), Ok(all)) =
+            (Self::compile_stored(catalog), with(Joining::ByNames), with(Joining::All))
+        else {
+            return BTreeMap::new();
+        };
+        let names = stored.stream_names().filter(|name| !some.granted(name).eq(all.granted(name)));
+        names.map(|name| (name.to_owned(), stored.granted(name).collect())).collect()
+    }
+
     /// The same config with no join, which gives everyone the same rows. `None` if that is this plan.
     pub fn unjoined(&self) -> Option<Self> {
-        let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| false).ok();
+        let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok();
         self.definitions.iter().any(Definition::is_joined).then(unjoined).flatten()
     }
 

@@ -8,7 +8,7 @@ use bucketsync_model::{Catalog, Fingerprint};
 use indexmap::IndexMap;
 use serde::Serialize;
 
-use crate::compile::{Dialect, Queries};
+use crate::compile::{Dialect, Joining, Queries};
 use crate::expr::Expr;
 use crate::querier::InputValue;
 use crate::selection::Selection;
@@ -50,7 +50,7 @@ pub enum Revision {
 impl Plan {
     /// Reports every problem that it finds, not only the first. It joins only the streams that ask for that.
     pub fn compile(config: &str) -> Result<Self, Diagnostics> {
-        crate::compile::compile(config, None, &|_, asked| asked == Some(true))
+        crate::compile::compile(config, None, &|_, asked| asked.unwrap_or(Joining::Never))
     }
 
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Catalog;
 
-use crate::compile::{Dialect, compile_in_part};
+use crate::compile::{Dialect, Joining, compile_in_part};
 use crate::expr::Expr;
 use crate::plan::{Grant, Slot, Step, Stream};
 use crate::selection::{Field, Member, Shape};
@@ -37,8 +37,13 @@ impl Upgrade {
         }
         let stored = Plan::compile_stored(catalog).ok()?;
         // Lookups are ordered as they were, since their order changes what a route costs but not what it gives.
-        let (reread, found) =
-            compile_in_part(&catalog.config, None, Revision::Original, &|_, _| false, &BTreeSet::new());
+        let (reread, found) = compile_in_part(
+            &catalog.config,
+            None,
+            Revision::Original,
+            &|_, _| Joining::Never,
+            &BTreeSet::new(),
+        );
         let reread = reread?;
         let error = found.iter().find(|it| it.severity == Severity::Error);
         let mut changes = Vec::new();

@@ -18,7 +18,8 @@ pub(crate) struct Crowding {
     most_buckets: Mutex<BTreeMap<usize, usize>>,
     /// The streams that have taken a tablet over a limit.
     refusing: Mutex<BTreeSet<String>>,
-    unjoined: OnceLock<BTreeMap<String, Vec<Fingerprint>>>,
+    /// The streams that could be joined further, with their definitions and the value of `join_at_ingest` for that.
+    unjoined: OnceLock<BTreeMap<String, (Vec<Fingerprint>, &'static str)>>,
 }
 
 impl Crowding {
@@ -51,7 +52,7 @@ impl Hub {
         if most_buckets.is_empty() && refusing.is_empty() {
             return Vec::new();
         }
-        let advise = |(stream, definitions): (&String, &Vec<Fingerprint>)| {
+        let advise = |(stream, (definitions, value)): (&String, &(Vec<Fingerprint>, &str))| {
             let own = most_buckets.iter().filter(|(it, _)| definitions.contains(&rules.fingerprint(**it)));
             let harm = match own.map(|(_, count)| *count).max() {
                 _ if refusing.contains(stream) => "takes a user over a limit".to_owned(),
@@ -59,10 +60,20 @@ impl Hub {
                 _ => return None,
             };
             Some(format!(
-                "`{stream}` {harm}, since it has a bucket for each parent or share. Fix: give it `join_at_ingest: true`; \
+                "`{stream}` {harm}, since it has a bucket for each parent or share. Fix: give it `join_at_ingest: {value}`; \
                  `deploy --dry-run` says what tablets would download again"
             ))
         };
-        unjoined.get_or_init(|| Plan::unjoined_streams(&rules.catalog)).iter().filter_map(advise).collect()
+        let find = || {
+            let found = [
+                (Plan::streams_with_memberships(&rules.catalog), "all"),
+                (Plan::unjoined_streams(&rules.catalog), "true"),
+            ];
+            let each = found
+                .into_iter()
+                .flat_map(|(streams, value)| streams.into_iter().map(move |(name, it)| (name, (it, value))));
+            each.collect()
+        };
+        unjoined.get_or_init(find).iter().filter_map(advise).collect()
     }
 }

@@ -154,8 +154,12 @@ impl Placer<'_> {
         let is_member = match self.rules.joins().role(draft.definition) {
             None => return Ok(true),
             Some(Role::Direct { share, .. }) => {
-                let is_direct = !self.is_copied(twin(share), Some(draft), placement)?;
-                placement.marks.extend(is_direct.then(|| Mark::Counted(self.key_of(draft))));
+                let direct = match self.rules.joins().role(share) {
+                    Some(Role::Share { direct, .. }) if direct != draft.definition => twin(direct),
+                    _ => Some(draft),
+                };
+                let is_direct = !self.is_copied(twin(share), direct, placement)?;
+                placement.marks.extend(direct.filter(|_| is_direct).map(|it| Mark::Counted(self.key_of(it))));
                 return Ok(is_direct);
             }
             Some(Role::Share { direct, .. }) => {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use indexmap::{IndexMap, IndexSet};
 
-use self::joined::Shares;
+use self::joined::{Shares, with_deadlines};
 use super::branch::{Branch, branches};
 use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
@@ -294,7 +294,12 @@ impl Builder<'_> {
                             self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters),
                         ));
                     }
-                    for (selection, route) in halves {
+                    let halves = halves.into_iter().flat_map(|(selection, route)| {
+                        let mut selection = [selection];
+                        let routes = with_deadlines(route, self.add_deadlines(&mut selection, &parameters));
+                        routes.into_iter().map(move |route| (selection[0].clone(), route))
+                    });
+                    for (selection, route) in Vec::from_iter(halves) {
                         let (selection, route) =
                             (self.shared.numbered(selection, report), routes.entry(route));
                         let order = selection.order;
@@ -334,6 +339,7 @@ impl Builder<'_> {
 
     fn bucket_definition(&mut self, parameters: &[Sql], data: &[Sql], report: &mut Report) -> Vec<Split> {
         let with = [&self.config.with];
+        let mut given = Vec::new();
         // The first parameter query decides the names. Keys are in their order, however the columns are listed.
         let mut names: Option<Vec<String>> = parameters.is_empty().then(Vec::new);
         let mut routes = Vec::new();
@@ -360,6 +366,7 @@ impl Builder<'_> {
                     let values: Vec<_> = values.into_values().collect();
                     self.check_trust(query, &query.sources, &branch, &values, report);
                     routes.push((self.route(&query.sources, branch, &values), priority, origin(sql, report)));
+                    given.extend(values);
                     Ok(())
                 },
             ));
@@ -382,6 +389,14 @@ impl Builder<'_> {
             ));
         }
         if !selections.is_empty() {
+            let mut selections = Vec::from_iter(selections.into_values());
+            let deadlines = self.add_deadlines(&mut selections, &given);
+            let routes = Vec::from_iter(routes.into_iter().flat_map(|(route, priority, origin)| {
+                with_deadlines(route, deadlines)
+                    .into_iter()
+                    .map(move |route| (route, priority, origin.clone()))
+            }));
+            let selections = selections.into_iter().map(|it| (it.canonical(), it)).collect();
             let definition = self.define_data(selections, routes.iter().map(|it| it.0.clone()).collect());
             self.grants.extend(routes.into_iter().map(|(route, priority, origin)| Grant {
                 definition,

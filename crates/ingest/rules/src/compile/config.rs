@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use indexmap::IndexMap;
 
+use super::Joining;
 use super::dialect::Dialect;
 use super::report::{Problem, Report, Span, suggest};
 use super::sql::{self, Sql};
@@ -42,7 +43,7 @@ pub enum Body {
     },
     Stream {
         auto_subscribe: bool,
-        is_joined: Option<bool>,
+        joining: Option<Joining>,
         with: NamedQueries,
         queries: Vec<Sql>,
     },
@@ -140,11 +141,7 @@ impl Reader<'_, '_> {
     }
 
     fn flag(&mut self, field: Field) -> Option<bool> {
-        self.scalar(field, "true or false", |value| match value {
-            Yaml::Boolean(flag) => Some(*flag),
-            Yaml::Text(quoted) => quoted.parse().ok(),
-            _ => None,
-        })
+        self.scalar(field, "true or false", as_flag)
     }
 
     fn integer(&mut self, field: Field, low: u32, high: u32) -> Option<u32> {
@@ -290,11 +287,14 @@ impl Reader<'_, '_> {
             self.error(&key.span, message, "give one query under `query`, or a list under `queries`");
         }
         let (auto_subscribe, with) = (self.flag(auto_subscribe).unwrap_or(false), self.named_queries(with));
-        let is_joined = self.flag(joins);
+        let joining = self.scalar(joins, "true, false or all", |value| match value {
+            Yaml::Text(all) if all == "all" => Some(Joining::All),
+            _ => as_flag(value).map(|flag| if flag { Joining::ByNames } else { Joining::Never }),
+        });
         self.report.needs_current_revision |= joins.is_some();
         let body = self.queries(query.or(queries)).map(|queries| Body::Stream {
             auto_subscribe,
-            is_joined,
+            joining,
             with,
             queries,
         });
@@ -305,5 +305,13 @@ impl Reader<'_, '_> {
         let priority = self.integer(priority, 0, LOWEST_PRIORITY).unwrap_or(LOWEST_PRIORITY);
         let accepts_danger = self.flag(danger).unwrap_or(false);
         Some(Entry { name: key.name.clone(), span: key.span.clone(), priority, accepts_danger, body: body? })
+    }
+}
+
+fn as_flag(value: &Yaml) -> Option<bool> {
+    match value {
+        Yaml::Boolean(flag) => Some(*flag),
+        Yaml::Text(quoted) => quoted.parse().ok(),
+        _ => None,
     }
 }

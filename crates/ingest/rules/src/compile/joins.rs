@@ -6,14 +6,28 @@
 
 use std::collections::BTreeSet;
 
+use super::Joining;
 use super::branch::Branch;
 use super::cut::{Key, Part};
+use super::deadlines::{self, Stake};
 use super::denials::{any_term, substitute};
+use super::names::{is_identity, is_of_few_rows};
 use super::order::are_equally_narrow;
 use super::query::{Dependency, Scalar, SourceId, Sources, Term, is_null};
-use crate::Role;
 use crate::expr::{Expr, Function};
 use crate::selection::{Field, Selection, Shape};
+use crate::{Revision, Role};
+
+/// Each table of shares in a chain doubles the ways to its rows.
+const MAX_SHARES: usize = 3;
+
+/// What decides the joins of one stream.
+#[derive(Clone, Copy)]
+pub struct Policy<'a> {
+    pub revision: Revision,
+    pub joining: Joining,
+    pub ambiguous_keys: &'a BTreeSet<String>,
+}
 
 /// A branch, with some of its tables joined to the synced row.
 #[derive(Clone)]
@@ -24,6 +38,8 @@ pub struct Joined {
     ties: Vec<Tie>,
     /// From the synced row outwards.
     pub links: Vec<Link>,
+    /// How many ties come before those of the last table of shares. Its reverse could not follow a hop that read them.
+    settled: usize,
 }
 
 /// An equality between the joined rows and the rest of the branch.
@@ -32,6 +48,8 @@ struct Tie {
     other: Scalar,
     /// Whether its value stands for one of the joined rows, so that each of those has a bucket.
     is_identity: bool,
+    /// Whether the names suggest that each value is for a few of the joined rows.
+    is_of_few_rows: bool,
 }
 
 #[derive(Clone)]
@@ -39,43 +57,37 @@ pub struct Link {
     pub selection: Selection,
     /// Which ties make its key.
     pub key: Vec<usize>,
-    /// For a table of shares, the lookup the other way round.
-    pub reverse: Option<Selection>,
-}
-
-/// What may be joined of one branch.
-#[derive(Default)]
-pub struct Choice {
-    pub parents: Option<Joined>,
-    /// The same or further parents, and then a table of grants.
-    pub share: Option<Share>,
-}
-
-pub struct Share {
-    pub joined: Joined,
-    /// Whether each grant is likely to be of a few rows, unlike the membership of a crew.
+    /// The lookup the other way round. It has a role only for a table of shares.
+    pub reverse: Selection,
+    /// The condition by which its rows end as grants. Only a chain's last link can have one.
+    pub ending: Option<Expr<Field>>,
+    /// Whether each of its rows is likely to grant a few rows, unlike the membership of a crew.
     pub is_fine_grained: bool,
 }
 
-pub fn choose(
-    output: &Part,
-    branch: &Branch,
-    sources: &Sources,
-    ambiguous_keys: &BTreeSet<String>,
-) -> Choice {
-    if branch.sources.iter().all(|id| sources.table(*id).is_none()) {
-        return Choice::default();
+/// Each way to join a branch that is worth having. Each goes on from the one before.
+pub fn choose(output: &Part, branch: &Branch, sources: &Sources, policy: Policy) -> Vec<Joined> {
+    if policy.joining == Joining::Never || branch.sources.iter().all(|id| sources.table(*id).is_none()) {
+        return Vec::new();
     }
     let ties = output.keys.iter().map(|key| Tie::of(key, sources)).collect();
-    let mut joined = Joined { branch: branch.clone(), sources: sources.clone(), ties, links: Vec::new() };
-    let mut parents = None;
-    while let Some((next, regroups)) = joined.next_parent(ambiguous_keys) {
+    let mut joined =
+        Joined { branch: branch.clone(), sources: sources.clone(), ties, links: Vec::new(), settled: 0 };
+    let mut choices = Vec::new();
+    while joined.may_go_on(policy)
+        && let Some((next, regroups)) =
+            joined.next_parent(policy).or_else(|| Some((joined.share(policy)?, true)))
+    {
         joined = next;
-        if regroups && joined.is_narrow() {
-            parents = Some(joined.clone());
-        }
+        choices.extend((regroups && joined.is_narrow()).then(|| joined.clone()));
     }
-    Choice { parents, share: joined.share(ambiguous_keys) }
+    choices
+}
+
+impl Link {
+    pub fn is_share(&self) -> bool {
+        self.reverse.role.is_some()
+    }
 }
 
 impl Joined {
@@ -93,33 +105,42 @@ impl Joined {
         self.sources.sole_table(&self.sources.owners(&tie.other))
     }
 
-    fn leads_to_parent(&self, tie: &Tie, ambiguous_keys: &BTreeSet<String>) -> bool {
-        let key = || Some(self.join(self.table_of(tie)?, false)?.0.links.pop()?.selection.key_name());
+    fn may_go_on(&self, policy: Policy) -> bool {
+        let most_shares = if policy.revision < Revision::Current { 1 } else { MAX_SHARES };
+        self.links.iter().all(|it| it.is_fine_grained && it.ending.is_none())
+            && self.links.iter().filter(|it| it.is_share()).count() < most_shares
+    }
+
+    fn leads_to_parent(&self, tie: &Tie, policy: Policy) -> bool {
+        let key = || Some(self.join(self.table_of(tie)?, false, policy)?.0.links.pop()?.selection.key_name());
         is_identity(&tie.other, &self.sources)
-            && (ambiguous_keys.is_empty() || key().is_none_or(|key| !ambiguous_keys.contains(&key)))
+            && (policy.ambiguous_keys.is_empty()
+                || key().is_none_or(|key| !policy.ambiguous_keys.contains(&key)))
     }
 
-    fn next_parent(&self, ambiguous_keys: &BTreeSet<String>) -> Option<(Self, bool)> {
-        let mut to_parents = self.ties.iter().filter(|tie| self.leads_to_parent(tie, ambiguous_keys));
-        to_parents.find_map(|tie| self.join(self.table_of(tie)?, false))
+    fn next_parent(&self, policy: Policy) -> Option<(Self, bool)> {
+        let mut to_parents = self.ties.iter().filter(|tie| self.leads_to_parent(tie, policy));
+        to_parents.find_map(|tie| self.join(self.table_of(tie)?, false, policy))
     }
 
-    fn share(&self, ambiguous_keys: &BTreeSet<String>) -> Option<Share> {
-        let mut to_others = self.ties.iter().filter(|tie| !self.leads_to_parent(tie, ambiguous_keys));
+    fn share(&self, policy: Policy) -> Option<Self> {
+        let mut to_others = self.ties.iter().filter(|tie| !self.leads_to_parent(tie, policy));
         to_others.find_map(|tie| {
-            let (joined, regroups) = self.join(self.table_of(tie)?, true)?;
-            let outer = &joined.ties[self.ties.len() - joined.links.last()?.key.len()..];
+            let (mut joined, regroups) = self.join(self.table_of(tie)?, true, policy)?;
+            let outer = &joined.ties[joined.settled..];
             // A table that leads on to the user's groups may be a parent whose key has an unusual name.
-            let is_fine_grained = (tie.is_identity
+            joined.links.last_mut()?.is_fine_grained = (tie.is_identity
                 || is_identity(&tie.other, &self.sources)
-                || outer.iter().any(|it| leads_on(&it.other)))
+                || outer.iter().any(|it| leads_on(&it.other))
+                || tie.is_of_few_rows && policy.revision >= Revision::Current
+                || policy.joining == Joining::All)
                 && !outer.iter().any(|it| it.is_identity);
-            (regroups && joined.is_narrow()).then_some(Share { joined, is_fine_grained })
+            (regroups && joined.is_narrow()).then_some(joined)
         })
     }
 
     /// Takes out a table that only equalities tie to the rest. Also says whether the rest reads none of what the row is joined by.
-    fn join(&self, table: SourceId, is_share: bool) -> Option<(Self, bool)> {
+    fn join(&self, table: SourceId, is_share: bool, policy: Policy) -> Option<(Self, bool)> {
         let Self { mut branch, mut sources, mut links, .. } = self.clone();
         let is_tied = |tie: &Tie| self.sources.owners(&tie.other).contains(&Dependency::Source(table));
         let mut part = Part::take_output(table, &mut branch, &sources).ok()?;
@@ -131,7 +152,9 @@ impl Joined {
             return None;
         }
         let is_tied_for_a_time = self.ties.iter().any(|tie| is_tied(tie) && tie.other.reads_clock());
-        if is_tied_for_a_time || super::time::ends_a_grant(&part.filters, is_share) {
+        let stake = if is_share { Stake::Share } else { Stake::Present };
+        let ending = deadlines::ending(&part.selection(Shape::Tuple(Vec::new()), &sources), stake);
+        if is_tied_for_a_time || ending.is_some() && policy.revision < Revision::Current {
             return None;
         }
         untie_denials(&part, &mut branch, &mut sources)?;
@@ -147,7 +170,11 @@ impl Joined {
                 ties.push(tie.clone());
             }
         }
-        let reverse = part.selection(Shape::Tuple(inner.clone()), &sources);
+        if key.iter().any(|&at| at < self.settled) {
+            return None;
+        }
+        let end = ending.iter().map(|it| Expr::Call(Function::EndOf, vec![it.clone()]));
+        let mut reverse = part.selection(Shape::Tuple(inner.iter().cloned().chain(end).collect()), &sources);
         let regroups = !inner.iter().all(|it| reverse.keys.contains(it))
             && !part
                 .keys
@@ -156,23 +183,25 @@ impl Joined {
         // Twins learn of each other once both are defined.
         let is_personal = !part.keys.iter().any(|key| leads_on(&key.other.value));
         let role = if is_share { Role::Share { direct: usize::MAX, is_personal } } else { Role::Parent };
-        let selection = Selection {
-            keys: inner,
-            shape: Shape::Tuple(reverse.keys.clone()),
-            role: Some(role),
-            ..reverse.clone()
-        };
-        let reverse = is_share
-            .then_some(Selection { role: Some(Role::Direct { share: usize::MAX, is_personal }), ..reverse });
-        links.push(Link { selection, key, reverse });
+        let near_end = ending.as_ref().map(|it| deadlines::near_end(Some(it)));
+        let shape = Shape::Tuple(reverse.keys.iter().cloned().chain(near_end).collect());
+        let selection = Selection { keys: inner, shape, role: Some(role), ..reverse.clone() };
+        reverse.role = is_share.then_some(Role::Direct { share: usize::MAX, is_personal });
+        links.push(Link { selection, key, reverse, ending, is_fine_grained: true });
+        let settled = if is_share { ties.len() } else { self.settled };
         ties.extend(part.keys.iter().map(|key| Tie::of(key, &sources)));
-        Some((Self { branch, sources, ties, links }, regroups))
+        Some((Self { branch, sources, ties, links, settled }, regroups))
     }
 }
 
 impl Tie {
     fn of(key: &Key, sources: &Sources) -> Self {
-        Self { other: key.other.value.clone(), is_identity: is_identity(&key.row, sources) }
+        let (own, other) = (&key.row, key.other.value.clone());
+        Self {
+            is_identity: is_identity(own, sources),
+            is_of_few_rows: is_of_few_rows(own, &other, sources),
+            other,
+        }
     }
 }
 
@@ -192,26 +221,4 @@ fn untie_denials(part: &Part, branch: &mut Branch, sources: &mut Sources) -> Opt
         _ => parameter(value),
     });
     branch.denials.iter().all(|denial| !any_term(denial, sources, &is_of_the_table)).then_some(())
-}
-
-/// Whether it is a column that is named like a table's own key: `id`, or `order_id` or `order_no` in `orders`.
-fn is_identity(value: &Scalar, sources: &Sources) -> bool {
-    let (table, column) = match value {
-        Expr::Leaf(Term::Field(table, Field::Column(column))) => (table, column),
-        Expr::Call(Function::CastText | Function::CastInteger, operand) => {
-            return is_identity(&operand[0], sources);
-        }
-        _ => return false,
-    };
-    let plain = |name: &str| name.to_lowercase().replace('_', "");
-    let (column, table) =
-        (plain(column), sources.table(*table).map_or(String::new(), |it| plain(&it.pattern.table)));
-    let names_the_table = |stem: &str| {
-        table.strip_prefix(stem).is_some_and(|ending| ["", "s", "es"].contains(&ending))
-            || stem.strip_suffix('y').is_some_and(|stem| table.strip_prefix(stem) == Some("ies"))
-    };
-    let mut stems =
-        ["id", "uuid", "key", "no", "number", "code"].iter().filter_map(|it| column.strip_suffix(it));
-    ["id", "uuid", "guid", "pk"].contains(&&*column)
-        || stems.any(|stem| !stem.is_empty() && names_the_table(stem))
 }

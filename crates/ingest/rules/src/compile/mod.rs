@@ -8,7 +8,8 @@
 //! branch                                   its ORs multiplied out
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
 //! denials                                  negated subqueries, untied from the rows around them
-//! joins                                    the tables that ingest joins to the synced row
+//! joins, names                             the tables that ingest joins to the synced row
+//! deadlines                                how nodes end the grants that are worked into a bucket's rows
 //! assemble, repeats                        definitions and streams
 //! review                                   mistakes and differences from PowerSync, given the columns' types
 //! ```
@@ -23,11 +24,13 @@ mod calls;
 mod condition;
 mod config;
 mod cut;
+mod deadlines;
 mod denials;
 mod dialect;
 mod grammar;
 mod joins;
 mod lower;
+mod names;
 mod order;
 mod output;
 mod query;
@@ -56,8 +59,18 @@ const MAX_CONFIG_BYTES: usize = 1 << 20;
 /// cost nothing.
 const STACK_BYTES: usize = 256 << 20;
 
-/// Tells whether to join a stream, by its name and its `join_at_ingest`.
-pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<bool>) -> bool + Sync);
+/// The values of `join_at_ingest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Joining {
+    Never,
+    /// What looks like a parent or a share.
+    ByNames,
+    /// What looks like a membership too.
+    All,
+}
+
+/// Tells what to join of a stream, by its name and its `join_at_ingest`.
+pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<Joining>) -> Joining + Sync);
 
 /// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
 pub fn compile(text: &str, stored_as: Option<Revision>, may_join: MayJoin) -> Result<Plan, Diagnostics> {
@@ -121,8 +134,8 @@ fn run(
         let mut config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
         config.ambiguous_keys.clone_from(ambiguous_keys);
         for entry in &mut config.entries {
-            if let config::Body::Stream { is_joined, .. } = &mut entry.body {
-                *is_joined = Some(may_join(&entry.name, *is_joined));
+            if let config::Body::Stream { joining, .. } = &mut entry.body {
+                *joining = Some(may_join(&entry.name, *joining));
             }
         }
         assemble::assemble(&config, planning, &mut report)

@@ -62,7 +62,7 @@ fn plan(
     loop {
         let known = order.known();
         let ready = branch.tests.extract_if(.., |test| sources.owners(&test.value).is_subset(&known));
-        let conditions: Vec<_> = ready.map(|test| router.on_route(&test.value, false)).collect();
+        let conditions: Vec<_> = ready.map(|test| router.test(&test.value)).collect();
         if !conditions.is_empty() {
             router.steps.push(Step::Require(conditions));
         }
@@ -193,20 +193,40 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn on_route(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
-        self.with_slots(&self.with_numeric_claims(value), is_expanded)
+        let value = self.with_numeric_claims(value, None);
+        self.with_slots(&value, is_expanded)
     }
 
-    /// An issuer may send `"1"` for 1, and as text that would sort above every number.
-    fn with_numeric_claims(&self, value: &Scalar) -> Scalar {
-        use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+    fn test(&mut self, value: &Scalar) -> Expr<Slot> {
+        let value = self.with_numeric_claims(value, Some(self.setting.is_negated));
+        self.with_slots(&value, false)
+    }
+
+    /// An issuer may send `"1"` for 1, and as text that would sort above every number. Where text spells no number, a comparison is
+    /// whichever of true and false grants less. That is `safe`, if it is known. Otherwise the comparison fails.
+    fn with_numeric_claims(&mut self, value: &Scalar, safe: Option<bool>) -> Scalar {
+        use Function as F;
         let Expr::Call(function, arguments) = value else { return value.clone() };
-        let call = Expr::Call(*function, arguments.iter().map(|it| self.with_numeric_claims(it)).collect());
-        match function {
-            Less | LessOrEqual | Greater | GreaterOrEqual if self.may_read_claims(value) => {
-                Expr::Call(Function::Numerically, vec![call])
-            }
-            _ => call,
+        let within = match function {
+            F::And | F::Or | F::SqlAnd | F::SqlOr => safe,
+            F::Not | F::SqlNot => safe.map(|it| !it),
+            _ => None,
+        };
+        let call =
+            Expr::Call(*function, arguments.iter().map(|it| self.with_numeric_claims(it, within)).collect());
+        if !matches!(function, F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual)
+            || !self.may_read_claims(value)
+        {
+            return call;
         }
+        // As an input that fails, it still tells the client why.
+        if self.sources.owners(value) == Owners::from([Dependency::Request]) {
+            self.with_slots(&call.clone().wrapped(F::Numerically), false);
+        }
+        Expr::Call(
+            F::Numerically,
+            [call].into_iter().chain(safe.map(|it| Expr::integer(it.into()))).collect(),
+        )
     }
 
     fn has_claims(&self, tree: SourceId) -> bool {

@@ -51,37 +51,6 @@ pub fn check_values(query: &Query) -> Checked<()> {
     })
 }
 
-/// Whether a table's filters make a grant end. The table must then stay a lookup, so that nodes can end the grant by themselves.
-///
-/// A parent's do so if they end at the present itself, as `until > now()` does. One that is compared with a shifted clock is
-/// taken for a row in a window.
-pub fn ends_a_grant(filters: &[Scalar], is_share: bool) -> bool {
-    fn collect<'a>(value: &'a Scalar, into: &mut Vec<&'a [Scalar]>) {
-        match value {
-            Expr::Call(F::CompareTimes, parts) if parts[0].is_running() => into.push(parts),
-            Expr::Call(_, arguments) => arguments.iter().for_each(|it| collect(it, into)),
-            _ => {}
-        }
-    }
-    fn is_shifted(clock: &Scalar) -> bool {
-        let is_within_a_day = |unit: &Scalar| {
-            matches!(unit.as_literal(), Some(Value::Text(unit))
-                if Interval::of_unit(unit).is_some_and(|it| it.months == 0 && it.days <= 1))
-        };
-        match clock {
-            Expr::Call(F::TimeAdd | F::TimeSubtract, _) => true,
-            Expr::Call(F::DateTrunc, arguments) if !is_within_a_day(&arguments[1]) => true,
-            Expr::Call(_, arguments) => arguments.first().is_some_and(is_shifted),
-            _ => false,
-        }
-    }
-    let only_begins = |filter: &Scalar| matches!(filter, Expr::Call(F::CompareTimes, parts) if [">", ">="].map(Expr::text).contains(&parts[1]));
-    let (mut all, mut ending) = (Vec::new(), Vec::new());
-    filters.iter().for_each(|it| collect(it, &mut all));
-    filters.iter().filter(|it| !only_begins(it)).for_each(|it| collect(it, &mut ending));
-    ending.iter().any(|end| is_share || !all.iter().any(|it| it[2] == end[2] && is_shifted(&it[0])))
-}
-
 impl Scalar {
     fn gives(&self, is_wanted: fn(F) -> bool) -> bool {
         matches!(self, Expr::Call(function, arguments) if is_wanted(*function)

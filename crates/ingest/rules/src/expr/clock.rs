@@ -16,6 +16,17 @@ use super::{Expr, Failure, Function, Outcome, text};
 /// A node ends a grant this long after its own clock says so. The leader has usually done it by then, in the checkpoint that
 /// also begins any grant that follows on.
 const GRACE: i64 = 5 * SECOND;
+const MINUTE: i64 = 60 * SECOND;
+const HOUR: i64 = 60 * MINUTE;
+/// An end is [near](Function::NearEndOf) for this long, in which rows that end within one step share a bucket. That makes up to 150
+/// buckets, and with the [`GRACE`] a row is at most 9 s late.
+const NEAR: i64 = 10 * MINUTE;
+const NEAR_STEP: i64 = 4 * SECOND;
+/// An end on the hour is near for longer, so that a row for one day never changes its bucket.
+const NEAR_ON_THE_HOUR: i64 = 25 * HOUR;
+/// How far off an end may be, and the step to which its [deadline](Function::DeadlineOf) is then rounded down. Each step is half of the
+/// distance before, so a deadline passes only if the source's clock has stood still for at least that step. There are under 500.
+const DEADLINE_STEPS: [(i64, i64); 2] = [(DAY, NEAR / 2), (100 * DAY, DAY / 2)];
 /// A clock is taken to be between 1970 and about the year 4000.
 const CLOCK_RANGE: (i64, i64) = (0, 741_442 * DAY);
 /// How many stretches of time are looked through for one row.
@@ -145,6 +156,12 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
             F::AboutNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(GRACE))?),
             F::JustNow => boolean(self.holds_within(&arguments[0], -GRACE, Some(-GRACE))?),
             F::NowOrLater => boolean(self.holds_within(&arguments[0], 0, None)?),
+            F::EndOf => match self.end_of(&arguments[0])? {
+                i64::MAX => Value::Real(f64::INFINITY),
+                end => Value::Real(end as f64 / 1e6),
+            },
+            F::NearEndOf => Value::Integer(self.if_near(self.end_of(&arguments[0])?)?.unwrap_or(0)),
+            F::DeadlineOf => Value::Integer(self.deadline(self.end_of(&arguments[0])?)?),
             F::Epoch => Value::Real(self.chain(&arguments[0])?.end().seconds()),
             _ if function.gives_interval() => {
                 Value::Text(self.make_interval(function, arguments)?.to_string().into())
@@ -207,6 +224,45 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
             then = Clock::at(until);
         }
         Err(Some(TOO_MANY_STRETCHES))
+    }
+
+    /// The first time from now at which a condition does not hold, or `i64::MAX`.
+    fn end_of(&self, condition: &'a Expr<Leaf>) -> Strict<i64> {
+        let mut time = self.clock()?.read();
+        for _ in 0..MAX_STRETCHES {
+            let then = Clock::at(time);
+            if time == i64::MAX || !is_true(&(self.eval)(condition, Some(&then))?) {
+                return Ok(time);
+            }
+            time = then.until();
+        }
+        Err(Some(TOO_MANY_STRETCHES))
+    }
+
+    /// Whether a time is at most this far off.
+    fn is_within(&self, time: i64, distance: i64) -> Strict<bool> {
+        let clock = self.clock()?;
+        let is_within = clock.read() >= time - distance;
+        clock.note_change(if is_within { i64::MAX } else { time - distance });
+        Ok(is_within)
+    }
+
+    /// In seconds.
+    fn if_near(&self, end: i64) -> Strict<Option<i64>> {
+        let is_near = self.is_within(end, if end % HOUR == 0 { NEAR_ON_THE_HOUR } else { NEAR })?;
+        Ok(is_near.then(|| (end + (-end).rem_euclid(NEAR_STEP)) / SECOND))
+    }
+
+    fn deadline(&self, end: i64) -> Strict<i64> {
+        if let Some(near) = self.if_near(end)? {
+            return Ok(near);
+        }
+        for (distance, step) in DEADLINE_STEPS {
+            if self.is_within(end, distance)? {
+                return Ok(-(end - end % step) / SECOND);
+            }
+        }
+        Err(None)
     }
 
     fn chain(&self, expr: &'a Expr<Leaf>) -> Strict<Chain> {

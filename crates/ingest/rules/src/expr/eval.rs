@@ -89,16 +89,24 @@ fn call<'a, Leaf>(
         }
         Function::Numerically => {
             let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
-            let (a, b) = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
-                (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => (scalar::parse_number(&a)?, b),
-                (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => (a, scalar::parse_number(&b)?),
+            let sides = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
+                (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => {
+                    scalar::parse_number(&a).map(|a| (a, b))
+                }
+                (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => {
+                    scalar::parse_number(&b).map(|b| (a, b))
+                }
                 (a, b) => {
                     let a = far::against_a_time(a, &b);
                     let b = far::against_a_time(b, &a);
-                    (a, b)
+                    Ok((a, b))
                 }
             };
-            apply(*order, a, Some(b), None)
+            match (sides, arguments.get(1)) {
+                (Ok((a, b)), _) => apply(*order, a, Some(b), None),
+                (Err(_), Some(otherwise)) => otherwise.eval_at(clock, read),
+                (Err(failure), None) => Err(failure),
+            }
         }
         Function::Case => {
             let (arms, otherwise) = arguments.as_chunks();

@@ -86,7 +86,8 @@ functions! {
     AsSynced = "as_synced", Syntax;
     /// Its argument, a constant at the end of 9999. Without this, such a constant also stands for `infinity`.
     Finite = "finite", Syntax;
-    /// Its argument, which orders two values. Against a number, text is read as the number that it spells, or else fails.
+    /// Its argument, which orders two values. Against a number, text is read as the number that it spells. If it spells none, this is
+    /// the second argument, or else fails.
     Numerically = "numerically", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
     Field = "field", Syntax;
@@ -132,6 +133,12 @@ functions! {
     JustNow = "just_now", Syntax;
     /// Whether it holds, or ever will.
     NowOrLater = "now_or_later", Syntax;
+    /// When a condition that holds will stop holding, in seconds since 1970.
+    EndOf = "end_of", Syntax;
+    /// The same, rounded up, once that is near. Until then it is 0.
+    NearEndOf = "near_end_of", Syntax;
+    /// The same once it is near. Until then it is minus some time before the end that is yet to come, or NULL long before.
+    DeadlineOf = "deadline_of", Syntax;
     Abs = "abs", Named(1..=1);
     Base64 = "base64", Named(1..=1);
     Coalesce = "coalesce", Named(1..=100);
@@ -211,6 +218,7 @@ impl Function {
         use Function::*;
         self.gives_time()
             || self.gives_interval()
+            || matches!(self, EndOf | NearEndOf | DeadlineOf)
             || matches!(
                 self,
                 Epoch | CompareTimes | TrueIfUnknown | AsFiled | AboutNow | JustNow | NowOrLater

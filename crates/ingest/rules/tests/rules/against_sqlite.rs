@@ -110,25 +110,14 @@ fn expressions_have_the_values_that_sqlite_gives_them() {
     assert!(compared > seeds().end * 39 / 10);
 }
 
-/// Text that is no number, and text that is one. A config that orders claims is judged with each.
-const WORDS: [&str; 2] = ["x", "3.5"];
-
 fn generators() -> impl Iterator<Item = (u64, Generator)> {
-    seeds().flat_map(|seed| {
-        WORDS.map(|word| {
-            let mut generator = Generator::new(seed);
-            generator.word = word;
-            (seed, generator)
-        })
-    })
+    seeds().map(|seed| (seed, Generator::new(seed)))
 }
 
 /// The same random rows in SQLite and in buckets.
 struct Twins {
     database: Connection,
     world: World,
-    /// False if a comparison can fail. Rows may then be missing, but there may be no others.
-    is_exact: bool,
 }
 
 type Rows = BTreeSet<(String, String)>;
@@ -143,9 +132,8 @@ impl Twins {
                     || ["256 branches", "4 deep"].iter().any(|it| errors.to_string().contains(it));
                 assert!(is_excused, "{}", errors.render(&config, "sync.yaml", false));
             });
-        let is_exact = !generator.orders_claims || generator.word != WORDS[0];
         let mut twins =
-            Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?), is_exact };
+            Self { database: Connection::open_in_memory().unwrap(), world: World::new(plan.ok()?) };
         for table in TABLES {
             twins.database.execute_batch(&format!("CREATE TABLE {table} ({})", COLUMNS.join(", "))).unwrap();
             for id in 0..generator.below(14) {
@@ -181,7 +169,7 @@ impl Twins {
 
     fn wrong(&self, request: &Json, expected: &Rows) -> Rows {
         let synced: Rows = self.world.rows(request).into_iter().map(|row| (row.table, row.id)).collect();
-        if self.is_exact { &synced ^ expected } else { &synced - expected }
+        &synced ^ expected
     }
 }
 
@@ -209,13 +197,10 @@ fn compare_streams(is_joined: bool) -> u64 {
             [(); 2].map(|()| (0..=generator.below(2)).map(|_| generator.stream_query()).collect::<Vec<_>>());
         let config = json!({
             "config": {"edition": 3},
-            "streams": {"0": {"queries": ours(&streams[0])}, "1": {"queries": ours(&streams[1])}},
+            "streams": {"0": {"queries": ours(&streams[0])}, "1": {"queries": ours(&streams[1]), "join_at_ingest": "all"}},
         });
-        if generator.word != WORDS[0] && !generator.orders_claims {
-            continue;
-        }
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
-        joined += u64::from(twins.is_exact && !twins.world.plan.joins().is_empty());
+        joined += u64::from(!twins.world.plan.joins().is_empty());
         for _ in 0..4 {
             let chosen: Vec<_> =
                 (0..=generator.below(2)).map(|_| (generator.below(2), generator.record(0))).collect();
@@ -232,7 +217,7 @@ fn compare_streams(is_joined: bool) -> u64 {
                 Rows::new(),
                 "seed {seed}: {config:#} for {request}"
             );
-            with_rows += u64::from(twins.is_exact && !expected.is_empty());
+            with_rows += u64::from(!expected.is_empty());
         }
     }
     println!("{with_rows} requests got rows");
@@ -252,9 +237,6 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
             "config": {"fixed_json_extract": true},
             "bucket_definitions": {"b": {"parameters": ours(&parameters), "data": ours(&data)}},
         });
-        if generator.word != WORDS[0] && !generator.orders_claims {
-            continue;
-        }
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
         let union = |[a, b]: &[Sql; 2]| format!("{} UNION ALL {}", a.sqlite, b.sqlite);
         let query = format!("WITH bucket AS ({}) {}", union(&parameters), union(&data));
@@ -266,7 +248,7 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
                 Rows::new(),
                 "seed {seed}: {config:#} for {request}"
             );
-            with_rows += u64::from(twins.is_exact && !expected.is_empty());
+            with_rows += u64::from(!expected.is_empty());
         }
     }
     println!("{with_rows} requests got rows");

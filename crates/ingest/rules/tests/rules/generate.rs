@@ -76,10 +76,8 @@ pub struct Generator {
     pub is_joined: bool,
     /// Set once something is written that may be refused.
     pub is_doubtful: bool,
-    /// Set once a claim is compared by `<` or `>`. That fails, and grants nothing, for a number and text that is none.
-    pub orders_claims: bool,
-    /// One of the texts in rows and requests.
-    pub word: &'static str,
+    /// Whether an odd number of negations lie around what is being written.
+    is_negated: bool,
 }
 
 impl Generator {
@@ -90,8 +88,7 @@ impl Generator {
             legacy: false,
             is_joined: false,
             is_doubtful: false,
-            orders_claims: false,
-            word: "x",
+            is_negated: false,
         }
     }
 
@@ -124,7 +121,7 @@ impl Generator {
             json!(1.0),
             json!(2.5),
             json!("1"),
-            json!(self.word),
+            json!("x"),
         ])
     }
 
@@ -198,14 +195,18 @@ impl Generator {
         }
     }
 
-    /// In edition 3, `!=` holds for a NULL. Where a claim is ordered, text against a number counts as a number.
+    /// In edition 3, `!=` holds for a NULL. Where a claim is ordered, text against a number counts as a number, and a word as
+    /// whatever grants less.
     fn comparison(&mut self, forms: &[&str], a: &Sql, b: &Sql) -> Sql {
         match self.pick(forms) {
             form @ "$0 != $1" if !self.legacy => fill(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
             form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains(":claims")) => {
-                self.orders_claims = true;
                 let numerically = form.replace("$0", "$0 + 0").replace("$1", "$1 + 0");
-                fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {numerically})"), &[a, b])
+                let unless_a_word = format!(
+                    "iif('x' IN ($0, $1) AND $0 NOT NULL AND $1 NOT NULL, {}, {numerically})",
+                    self.is_negated
+                );
+                fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {unless_a_word})"), &[a, b])
             }
             form => both(form, &[a, b]),
         }
@@ -292,22 +293,29 @@ impl Generator {
                     &other,
                 )
             }
-            23 | 24 => both("NOT EXISTS ($0)", &[&self.select(scope, depth - 1)]),
+            23 | 24 => both("NOT EXISTS ($0)", &[&self.negated(true, |it| it.select(scope, depth - 1))]),
             25 | 26 => {
                 let form = self.pick(&["$0 NOT IN ($2)", "NOT ($0 IN ($2))", "$1 NOT IN ($2)"]);
-                both(form, &[&column, &other, &self.select(scope, depth - 1)])
+                both(form, &[&column, &other, &self.negated(true, |it| it.select(scope, depth - 1))])
             }
-            27 | 28 => both(
-                self.pick(&["$0 IN ($1)", "$0 IN ($1)", "$0 NOT IN ($1)"]),
-                &[&column, &self.tree(depth - 1)],
-            ),
+            27 | 28 => {
+                let form = self.pick(&["$0 IN ($1)", "$0 IN ($1)", "$0 NOT IN ($1)"]);
+                both(form, &[&column, &self.negated(form.contains("NOT"), |it| it.tree(depth - 1))])
+            }
             _ => {
                 self.is_doubtful = true;
-                both("NOT $0", &[&self.filter(scope, depth - 1)])
+                both("NOT $0", &[&self.negated(true, |it| it.filter(scope, depth - 1))])
             }
         };
         // A NULL counts as false, unless it comes from `IN (SELECT …)`.
         fill("($0)", if matches!(form, 0..=9 | 22) { "coalesce($0, 0)" } else { "($0)" }, &[&filter])
+    }
+
+    fn negated(&mut self, is_negated: bool, write: impl FnOnce(&mut Self) -> Sql) -> Sql {
+        self.is_negated ^= is_negated;
+        let written = write(self);
+        self.is_negated ^= is_negated;
+        written
     }
 
     /// A recursive query with two columns, of which it gives one.

@@ -54,6 +54,20 @@ fn parents_and_single_shares_are_joined_and_memberships_are_not() {
             "visits orders",
         ),
         ("id IN DOCS", "shares+"),
+        ("doc IN DOCS", "shares+"),
+        ("site IN (SELECT site FROM grants WHERE who = auth.user_id())", ""),
+        ("crew_id IN (SELECT crew_id FROM user_crews WHERE who = auth.user_id())", ""),
+        ("o IN (SELECT serial FROM orders WHERE owner = auth.user_id())", "orders+"),
+        ("order_label IN (SELECT label FROM orders WHERE owner = auth.user_id())", "orders+"),
+        (
+            "v IN (SELECT x FROM visits WHERE o IN (SELECT id FROM orders WHERE crew IN CREWS))",
+            "visits+ orders",
+        ),
+        (
+            "v IN (SELECT x FROM visits WHERE o IN (SELECT x FROM orders WHERE crew IN CREWS))",
+            "visits+ orders+",
+        ),
+        ("v IN (SELECT x FROM visits WHERE doc IN DOCS)", "visits+ shares+"),
         ("doc IN (SELECT id FROM docs WHERE id IN DOCS)", "docs shares+"),
         ("o = subscription.parameter('o') AND o IN (SELECT id FROM orders WHERE crew IN CREWS)", ""),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS) AND o = subscription.parameter('o')", ""),
@@ -75,8 +89,27 @@ fn a_stored_join_keeps_its_fingerprints() {
     let config = config(json!({"s": {"queries": [CHILDREN, "SELECT * FROM docs WHERE id IN DOCS"]}}));
     let catalog = stored(&config, &Plan::compile_joined(&config).unwrap());
     assert_eq!(catalog.language_revision, Revision::Current as u32);
+    for revision in [Revision::Joins, Revision::Current] {
+        let plan =
+            Plan::compile_stored(&Catalog { language_revision: revision as u32, ..catalog.clone() }).unwrap();
+        assert_eq!(plan.definitions().iter().fold(0, |all, it| all ^ it.fingerprint.0), 11000705486369822719);
+    }
+}
+
+#[test]
+fn a_config_of_an_earlier_revision_gains_no_join_and_no_deadline() {
+    let queries = [
+        "SELECT * FROM t WHERE doc IN DOCS",
+        "SELECT * FROM u WHERE o IN (SELECT id FROM orders WHERE until > now() AND crew IN CREWS)",
+        "SELECT * FROM v WHERE who = auth.user_id() AND until > now()",
+    ];
+    let config = config(json!({"s": {"queries": queries}}));
+    let catalog = Catalog {
+        language_revision: Revision::Joins as u32,
+        ..stored(&config, &Plan::compile_joined(&config).unwrap())
+    };
     let plan = Plan::compile_stored(&catalog).unwrap();
-    assert_eq!(plan.definitions().iter().fold(0, |all, it| all ^ it.fingerprint.0), 11000705486369822719);
+    assert_eq!((plan.joins().is_empty(), plan.definitions().len()), (true, 6));
 }
 
 #[test]

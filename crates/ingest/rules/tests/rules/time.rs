@@ -1,5 +1,7 @@
 //! Grants and denials by two clocks, and the uses of the clock that are refused. Ingest's tests compare conditions with Postgres.
 
+use std::collections::BTreeSet;
+
 use bucketsync_model::{Catalog, FarTime, Period, Value};
 use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, Scratch, UNKNOWN_ROW};
 use rand::rngs::StdRng;
@@ -7,7 +9,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
-use crate::world::{World, compile, stream, user};
+use crate::world::{World, compile, definition, stream, user};
 
 const SECOND: i64 = 1_000_000;
 const GRANTED: &str =
@@ -71,8 +73,8 @@ fn a_grant_ends_by_the_nodes_clock_wherever_it_stands() {
 }
 
 #[test]
-fn a_parent_in_a_window_is_joined_and_a_grant_that_ends_is_not() {
-    for (subquery, is_joined) in [
+fn a_parent_in_a_window_has_no_deadline_and_a_grant_that_ends_has_one() {
+    for (subquery, is_window) in [
         ("id FROM orders WHERE at > now() - interval '30 days'", true),
         ("id FROM orders WHERE day BETWEEN current_date AND current_date + 7", true),
         ("id FROM orders WHERE published <= now()", true),
@@ -87,9 +89,65 @@ fn a_parent_in_a_window_is_joined_and_a_grant_that_ends_is_not() {
         let query = format!("SELECT * FROM t WHERE order_id IN (SELECT {subquery} AND who = auth.user_id())");
         let query = if subquery.contains("shares") { query.replacen("order_id", "id", 1) } else { query };
         let plan = Plan::compile_joined(&stream(&query)).unwrap();
-        assert_eq!(plan.definitions().iter().any(|it| it.is_joined()), is_joined, "{query}");
+        let is_joined = plan.definitions().iter().any(|it| it.is_joined());
+        let has_deadlines =
+            plan.definitions().iter().any(|it| it.kind == DefinitionKind::Lookup && it.role().is_none());
+        assert_eq!((is_joined, has_deadlines), (!subquery.contains("CASE"), !is_window), "{query}");
         for synced in plan.definitions().iter().filter(|it| it.kind == DefinitionKind::Data) {
             assert!(plan.granted_for_a_time().any(|it| it.fingerprint == synced.fingerprint), "{query}");
+        }
+    }
+}
+
+/// Row `n` ends at the `n`th of `ENDS`, in each of the forms that ingest works into a bucket's rows.
+#[test]
+fn a_node_ends_filed_grants_on_time_and_takes_others_only_after_minutes() {
+    const START: i64 = 1_800_000_000;
+    const ENDS: [i64; 9] = [2, 30, 31, 599, 601, 7200, 7321, 200_001, 8_000_001];
+    let mine = "who = auth.user_id() AND to_timestamp(until) > now()";
+    let parameters = "SELECT request.user_id() AS me";
+    let configs = [
+        mine.to_owned(),
+        format!("id IN (SELECT id FROM parents WHERE {mine})"),
+        format!("id IN (SELECT item FROM shares WHERE {mine})"),
+        format!("id IN (SELECT serial FROM parents WHERE item IN (SELECT item FROM shares WHERE {mine}))"),
+        "to_timestamp(until) > now() AND id IN (SELECT item FROM shares WHERE who = auth.user_id())".into(),
+    ];
+    let configs = configs.map(|condition| stream(&format!("SELECT * FROM docs WHERE {condition}")));
+    let legacy =
+        definition(parameters, "SELECT * FROM docs WHERE who = bucket.me AND to_timestamp(until) > now()");
+    let row = |(id, end)| json!({"id": id, "item": id, "serial": id, "who": "ada", "until": START + end});
+    let rows = Json::from_iter(ENDS.into_iter().enumerate().map(row));
+    let times = BTreeSet::from_iter(
+        ENDS.iter().flat_map(|end| [-86_401, -601, -600, -300, -2, -1, 0, 4, 9].map(|it| (end + it).max(0))),
+    );
+    for (config, source) in
+        configs.iter().chain([&legacy]).flat_map(|it| times.iter().map(move |time| (it, *time)))
+    {
+        let mut world = World::new(Plan::compile_joined(config).unwrap());
+        world.scratch = Scratch::at((START + source) * SECOND);
+        world.fill(json!({"docs": rows, "parents": rows, "shares": rows}));
+        let random = &mut StdRng::seed_from_u64(source as u64);
+        world.join(|| random.random());
+        let at = |node: i64| {
+            let mut querier = world.querier(&user("ada"));
+            querier.set_time((START + node) * SECOND);
+            let reached = querier.reach(&world.plan, Limits::default(), world.lookup()).unwrap();
+            let buckets = reached
+                .buckets
+                .into_iter()
+                .filter_map(|it| world.buckets.get(&(it.definition, it.parameters)));
+            let ends =
+                BTreeSet::from_iter(buckets.flatten().map(|row| ENDS[row.id.parse::<usize>().unwrap()]));
+            (ends, reached.until.map_or(i64::MAX, |until| until / SECOND - START))
+        };
+        for &node in times.range(source..) {
+            let (ends, until) = at(node);
+            let is_right = |end: &i64| match ends.contains(end) {
+                true => *end > source && node < end + 9 && until <= end + 9,
+                false => *end <= node || node >= source + 300,
+            };
+            assert!(ENDS.iter().all(is_right), "{config}: {ends:?} until {until}, at {source} and {node}");
         }
     }
 }

@@ -131,6 +131,7 @@ impl World {
                 match (definitions[definition].role(), is_direct) {
                     (None, _) => synced.push((definition, query, parameters, stored)),
                     (Some(Role::Share { .. }), true) | (Some(Role::Direct { .. }), false) => {}
+                    (Some(Role::Direct { .. }), true) => synced.push((definition, query, parameters, stored)),
                     _ => self.buckets.entry((definition, parameters)).or_default().push(stored),
                 }
             }

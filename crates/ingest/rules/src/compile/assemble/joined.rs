@@ -1,20 +1,21 @@
-//! Defines the links of a joined branch, and gives its halves.
+//! Defines the links and the deadlines of a branch, and gives its halves.
 
 use std::collections::HashSet;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Builder;
-use crate::Hop;
+use super::{Builder, Selections};
 use crate::compile::branch::Branch;
 use crate::compile::config::Body;
 use crate::compile::cut::Part;
-use crate::compile::joins::{Choice, Joined, Link, Share, choose};
-use crate::compile::query::Sources;
+use crate::compile::deadlines::{self, Stake};
+use crate::compile::joins::{Joined, Link, Policy, choose};
+use crate::compile::query::{Scalar, Sources};
 use crate::compile::route::Registry;
 use crate::expr::Expr;
 use crate::plan::{Route, Slot, Step};
 use crate::selection::Selection;
+use crate::{DefinitionKind, Hop, Revision};
 
 /// Tables of grants, each as its stream's name and its link's canonical form.
 #[derive(Default)]
@@ -33,45 +34,112 @@ impl Builder<'_> {
         branch: &Branch,
         sources: &Sources,
     ) -> Vec<(Selection, Route)> {
-        if !matches!(self.entry.body, Body::Stream { is_joined: Some(true), .. }) {
+        let Body::Stream { joining: Some(joining), .. } = self.entry.body else { return Vec::new() };
+        let policy =
+            Policy { revision: self.config.revision, joining, ambiguous_keys: &self.config.ambiguous_keys };
+        let choices = choose(output, branch, sources, policy).into_iter();
+        let Some(joined) = choices.take_while(|it| it.links.last().is_some_and(|it| self.accepts(it))).last()
+        else {
             return Vec::new();
-        }
-        let Choice { parents, share } = choose(output, branch, sources, &self.config.ambiguous_keys);
-        let Some(joined) = share.and_then(|it| self.accept(it)).or(parents) else { return Vec::new() };
+        };
         let (parameters, Joined { branch, sources, links, .. }) = (joined.parameters(), joined);
         let route = self.route(&sources, branch, &parameters);
-        let (mut selection, mut halves) = (unjoined.clone(), Vec::new());
-        for Link { selection: link, key, reverse } in links {
-            let (contents, link) = (xxh3_64(link.canonical().as_bytes()), self.lookup(link));
-            if let Some(reverse) = reverse {
-                let (results, direct) = (reverse.keys.len(), self.lookup(reverse));
-                for (own, twin) in [(link, direct), (direct, link)] {
-                    let role = &mut self.shared.definitions[own].selections[0].role;
-                    *role = role.map(|it| it.map(|_| twin));
+        self.follow(unjoined.clone(), &links, 0, route)
+    }
+
+    /// Has a selection follow the links, and gives it once more for each table of shares, as far as that. The links' keys count
+    /// `skipped` parameters before the selection's own.
+    fn follow(
+        &mut self,
+        mut selection: Selection,
+        links: &[Link],
+        skipped: usize,
+        route: Route,
+    ) -> Vec<(Selection, Route)> {
+        let (mut halves, mut width) = (Vec::new(), selection.keys.len());
+        for (nth, Link { selection: link, key, reverse, ending, .. }) in links.iter().enumerate() {
+            let key = Vec::from_iter(key.iter().map(|at| at - skipped));
+            let (contents, link) = (xxh3_64(link.canonical().as_bytes()), self.lookup(link.clone()));
+            let kept = width - key.len();
+            if links[nth].is_share() {
+                let direct = self.lookup(reverse.clone());
+                self.set_twin(link, direct);
+                self.set_twin(direct, link);
+                let beyond = Route { parameters: route.parameters[kept..].to_vec(), ..route.clone() };
+                for (reverse, mut back) in
+                    self.follow(reverse.clone(), &links[nth + 1..], skipped + kept, beyond)
+                {
+                    let direct = self.lookup(reverse);
+                    self.set_twin(direct, link);
+                    let (step, results) = (back.steps.len(), back.parameters.split_off(0));
+                    let result = |column| Expr::Leaf(Slot::Produced { step, column });
+                    back.steps.push(Step::Lookup { definition: direct, key: results });
+                    back.steps.extend(ending.is_some().then(|| deadlines::lasts_until(result(key.len()))));
+                    back.parameters.extend_from_slice(&route.parameters[..kept]);
+                    key.iter()
+                        .enumerate()
+                        .for_each(|(column, &at)| back.parameters.insert(at, result(column)));
+                    halves.push((selection.clone(), back));
                 }
-                halves.push((selection.clone(), step_back(route.clone(), direct, results, &key)));
             }
             selection.hops.push(Hop { link, contents, key });
+            width = kept + reverse.keys.len();
         }
-        halves.push((selection, route));
+        let routes = match links.last() {
+            Some(Link { ending: Some(ending), reverse, .. }) => {
+                let lookup = self.lookup(deadlines::lookup(reverse, ending));
+                deadlines::routes(route, lookup, reverse.keys.len(), width).into()
+            }
+            _ => vec![route],
+        };
+        halves.extend(routes.into_iter().map(|route| (selection.clone(), route)));
         halves
     }
 
-    fn accept(&mut self, Share { joined, is_fine_grained }: Share) -> Option<Joined> {
-        let (shares, name) =
-            (&mut self.shared.shares, (self.entry.name.clone(), joined.links.last()?.selection.canonical()));
-        let is_accepted = is_fine_grained && !shares.coarse.contains(&name);
+    fn set_twin(&mut self, own: usize, twin: usize) {
+        let role = &mut self.shared.definitions[own].selections[0].role;
+        *role = role.map(|it| it.map(|_| twin));
+    }
+
+    fn accepts(&mut self, link: &Link) -> bool {
+        if !link.is_share() {
+            return true;
+        }
+        let (shares, name) = (&mut self.shared.shares, (self.entry.name.clone(), link.selection.canonical()));
+        let is_accepted = link.is_fine_grained && !shares.coarse.contains(&name);
         if is_accepted { &mut shares.joined } else { &mut shares.coarse }.insert(name);
-        is_accepted.then_some(joined)
+        is_accepted
+    }
+
+    /// If any of these synced rows is a grant that can end, keys them all by their near ends, and gives the lookup of their deadlines.
+    /// `parameters` are the request's side of their keys.
+    pub(super) fn add_deadlines(
+        &mut self,
+        selections: &mut [Selection],
+        parameters: &[Scalar],
+    ) -> Option<usize> {
+        // Rows that all users get alike are granted to nobody.
+        if self.config.revision < Revision::Current || parameters.is_empty() {
+            return None;
+        }
+        let stake = if parameters.iter().any(Scalar::is_subject) { Stake::Present } else { Stake::Moment };
+        let endings = Vec::from_iter(selections.iter().map(|it| deadlines::ending(it, stake)));
+        let lookups = selections
+            .iter()
+            .zip(&endings)
+            .filter_map(|(it, ending)| Some(deadlines::lookup(it, ending.as_ref()?)));
+        let lookups = Selections::from_iter(lookups.map(|it| (it.canonical(), it)));
+        let name = format!("{}.{}", self.entry.name, lookups.values().next()?.table.table);
+        selections.iter_mut().zip(&endings).for_each(|(it, ending)| deadlines::add_key(it, ending.as_ref()));
+        Some(self.define(&name, DefinitionKind::Lookup, lookups))
     }
 }
 
-/// Undoes a hop for a request: trades the last `results` parameters for those that were its `key`, through the reverse lookup.
-fn step_back(mut route: Route, definition: usize, results: usize, key: &[usize]) -> Route {
-    let (step, results) = (route.steps.len(), route.parameters.split_off(route.parameters.len() - results));
-    route.steps.push(Step::Lookup { definition, key: results });
-    for (column, &at) in key.iter().enumerate() {
-        route.parameters.insert(at, Expr::Leaf(Slot::Produced { step, column }));
+/// The routes that stand for this one, once its rows may have [deadlines](Builder::add_deadlines).
+pub fn with_deadlines(route: Route, deadlines: Option<usize>) -> Vec<Route> {
+    let keys = route.parameters.len();
+    match deadlines {
+        Some(lookup) => deadlines::routes(route, lookup, keys, 0).into(),
+        None => vec![route],
     }
-    route
 }

@@ -326,6 +326,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
             return Type::of_class(&ColumnType::Other, null != 0);
         }
         F::Epoch => REAL | null,
+        F::EndOf | F::NearEndOf | F::DeadlineOf => NUMBER | NULL,
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
             let either = one_of(arguments.iter());
