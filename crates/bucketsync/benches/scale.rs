@@ -1,6 +1,6 @@
 //! What copies and large commits cost, against the size of a table. docs/performance.md has the figures. Linux only.
 //!
-//! `cargo bench -p bucketsync --bench scale -- copies ROWS CORES`, or `-- commit ROWS CORES`.
+//! `cargo bench -p bucketsync --bench scale -- copies ROWS CORES`, or with `commit` or `midnight` for `copies`.
 //! `BUCKETSYNC_BIN` names another build to measure.
 
 mod support;
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bucketsync_testkit::{Cluster, Postgres};
+use bucketsync_testkit::{Cluster, Node, Postgres};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -35,7 +35,8 @@ async fn main() -> Result<()> {
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["copies", rows, cores] => copies(rows.parse()?, cores.parse()?).await,
         ["commit", rows, cores] => commit(rows.parse()?, cores.parse()?).await,
-        _ => bail!("give `copies ROWS CORES` or `commit ROWS CORES`"),
+        ["midnight", rows, cores] => midnight(rows.parse()?, cores.parse()?).await,
+        _ => bail!("give `copies`, `commit` or `midnight`, and then ROWS CORES"),
     }
 }
 
@@ -97,25 +98,50 @@ async fn bystander(
     Ok(seen)
 }
 
+async fn time_commit(postgres: &Postgres, node: &Node, seen: &Seen, what: &str, sql: &str) -> Result<()> {
+    let (client, cpu) = (postgres.client().await?, cpu_seconds(node)?);
+    client.batch_execute(sql).await?;
+    let end: i64 = client.query_one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", &[]).await?.get(0);
+    while node.status().await?["source"]["committed_lsn"].as_i64() < Some(end) {
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    println!("{what}: others wait {:.2} s; CPU {:.1} s", seen.take_seconds(), cpu_seconds(node)? - cpu);
+    Ok(())
+}
+
+/// Rows in a time window are deleted, and then the same rows leave it together.
+async fn midnight(rows: u64, cores: u32) -> Result<()> {
+    let (postgres, directory, mut tasks) = (source(0).await?, tempfile::tempdir()?, JoinSet::new());
+    postgres.sql("ALTER TABLE jobs ADD at timestamptz DEFAULT now()")?;
+    let cluster = launch(&postgres, cores, directory.path())?;
+    cluster.wait_ready().await?;
+    let node = cluster.node(0);
+    node.deploy(&CONFIG.replace("WHERE", "WHERE at > now() - interval '1 day' AND")).await?;
+    let (seen, began) = (bystander(&postgres, &cluster, &mut tasks).await?, Instant::now());
+    time_commit(&postgres, node, &seen, "insert", &insert(1, rows, rows)).await?;
+    let lead = began.elapsed().as_secs() * 3 / 2 + 3;
+    time_commit(&postgres, node, &seen, "delete", "DELETE FROM jobs").await?;
+
+    postgres.sql(&format!(
+        "ALTER TABLE jobs ALTER at SET DEFAULT now() - interval '1 day' + interval '{lead} s'"
+    ))?;
+    let edge = Instant::now() + Duration::from_secs(lead);
+    time_commit(&postgres, node, &seen, "insert", &insert(1, rows, rows)).await?;
+    ensure!(Instant::now() < edge, "the insert took too long");
+    tokio::time::sleep_until(edge.into()).await;
+    time_commit(&postgres, node, &seen, "midnight", "SELECT pg_sleep(1); UPDATE clock SET id = id").await?;
+    ensure!(node.metric("bucketsync_live_bytes").await? < rows as f64, "the rows have not left");
+    tasks.try_join_next().map_or(Ok(()), |ended| ended?)
+}
+
 async fn commit(rows: u64, cores: u32) -> Result<()> {
     let (postgres, directory, mut tasks) = (source(0).await?, tempfile::tempdir()?, JoinSet::new());
     let cluster = launch(&postgres, cores, directory.path())?;
     cluster.wait_ready().await?;
     let (node, seen) = (cluster.node(0), bystander(&postgres, &cluster, &mut tasks).await?);
     for (what, sql) in [("insert", &*insert(1, rows, rows)), ("update", "UPDATE jobs SET n = n + 1")] {
-        let (client, cpu) = (postgres.client().await?, cpu_seconds(node)?);
-        client.batch_execute(sql).await?;
-        let end: i64 =
-            client.query_one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", &[]).await?.get(0);
-        while node.status().await?["source"]["committed_lsn"].as_i64() < Some(end) {
-            sleep(Duration::from_millis(200)).await;
-        }
-        sleep(Duration::from_secs(2)).await;
-        println!(
-            "{what} of {rows}: others wait {:.2} s; CPU {:.1} s",
-            seen.take_seconds(),
-            cpu_seconds(node)? - cpu
-        );
+        time_commit(&postgres, node, &seen, &format!("{what} of {rows}"), sql).await?;
     }
     node.admin(&["verify"]).await?;
     tasks.try_join_next().map_or(Ok(()), |ended| ended?)

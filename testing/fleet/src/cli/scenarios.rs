@@ -9,7 +9,7 @@ use super::launch::server_binary;
 use crate::scenario::{self, Outcome, Scenario};
 
 const COLUMNS: &str = "Scenario | Size | Tablets | Copy, CPU s | Connect, CPU ms each | Connect p99, ms | Write, CPU ms each \
-    | Ops sent for each | Hang up, CPU s | Last write verified, ms | Bystander's worst wait, ms | Peak MB | Retries";
+    | Ops sent for each | Their kB, uncompressed | Hang up, CPU s | Last write verified, ms | Bystander's worst wait, ms | Peak MB | Retries";
 const RETURN_COLUMNS: &str = " | Missed write, CPU ms each | Warm return, CPU ms each | Its p99, ms \
     | Missed write again | Cold return, CPU ms each | Its p99, ms";
 
@@ -66,6 +66,7 @@ fn row(scenario: &Scenario, outcome: &Outcome) -> String {
         outcome.connect_p99.as_millis().to_string(),
         format!("{:.2}", outcome.write_cpu.as_secs_f64() * 1e3 / writes),
         format!("{:.0}", outcome.live_ops.saturating_sub(outcome.tablets as u64) as f64 / writes),
+        format!("{:.1}", outcome.live_bytes as f64 / 1e3 / writes),
         format!("{:.2}", outcome.hang_up_cpu.as_secs_f64()),
         outcome.last_write_wait.as_millis().to_string(),
         outcome.bystander_wait.as_millis().to_string(),

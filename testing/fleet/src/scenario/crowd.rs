@@ -119,8 +119,12 @@ impl Crowd {
         Ok(())
     }
 
-    pub fn ops(&self) -> u64 {
-        self.tablets.iter().map(|tablet| tablet.tablet.lock().counters().ops()).sum()
+    /// The ops so far, and the bytes of all lines before compression.
+    pub fn received(&self) -> (u64, u64) {
+        self.tablets.iter().fold((0, 0), |(ops, bytes), tablet| {
+            let tablet = tablet.tablet.lock();
+            (ops + tablet.counters().ops(), bytes + tablet.counters().bytes)
+        })
     }
 
     pub fn worst_wait(&self) -> Duration {

@@ -42,6 +42,8 @@ pub struct Outcome {
     pub hang_up_cpu: Duration,
     /// Sent to all tablets during the writes.
     pub live_ops: u64,
+    /// Before compression.
+    pub live_bytes: u64,
     /// From the end of the last write until every tablet had verified it.
     pub last_write_wait: Duration,
     pub bystander_wait: Duration,
@@ -145,11 +147,11 @@ async fn attend(
     let claims = rows.iter().map(|row| serde_json::from_str(row.get(0))).collect::<Result<_, _>>()?;
     let mut crowd = Crowd::new(cluster, claims, "fence", runtime)?;
     let connect_p99 = p99(&crowd.connect(1).await?);
-    let (connect_cpu, ops_before) = (cpu_of_phase().await?, crowd.ops());
+    let (connect_cpu, before) = (cpu_of_phase().await?, crowd.received());
 
     write(scenario, source, 0, scenario.writes_per_second).await?;
     crowd.wait_for(2).await?;
-    let (write_cpu, live_ops) = (cpu_of_phase().await?, crowd.ops() - ops_before);
+    let (write_cpu, after) = (cpu_of_phase().await?, crowd.received());
 
     crowd.hang_up().await;
     while cluster.node(0).metric("bucketsync_tablets").await? > 1.0
@@ -166,7 +168,8 @@ async fn attend(
         connect_cpu,
         write_cpu,
         hang_up_cpu,
-        live_ops,
+        live_ops: after.0 - before.0,
+        live_bytes: after.1 - before.1,
         last_write_wait: crowd.worst_wait(),
         bystander_wait: bystander.worst_wait(),
         peak_bytes: 0,

@@ -19,6 +19,8 @@ pub enum Mark {
     Counted(Key),
     /// It is to be placed again at this time.
     Due(i64),
+    /// Its outputs in this definition stay as they are until this time, and then go. So no drafts of them are kept.
+    Ends(DefinitionId, i64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,6 +44,18 @@ impl Marks {
         self.drafted.iter().find(|(it, _)| *it == definition).map(|(_, hash)| *hash)
     }
 
+    pub fn end_of(&self, definition: DefinitionId) -> Option<i64> {
+        self.marks.iter().find_map(|mark| match *mark {
+            Mark::Ends(of, time) if of == definition => Some(time),
+            _ => None,
+        })
+    }
+
+    /// Those of `drafted` whose drafts are in the row index.
+    pub fn kept(&self) -> impl Iterator<Item = &(DefinitionId, u64)> {
+        self.drafted.iter().filter(|(definition, _)| self.end_of(*definition).is_none())
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let header = if reader.is_empty() { 0 } else { reader.varint()? };
@@ -57,6 +71,7 @@ impl Marks {
                 2 => Mark::Counted(Key::read(&mut reader)?),
                 3 => Mark::Due(reader.u64()?.cast_signed()),
                 4 => Mark::Copied(Key::read(&mut reader)?),
+                5 => Mark::Ends(reader.varint32()?, reader.u64()?.cast_signed()),
                 _ => return Err(Malformed("a row has an unknown mark")),
             });
         }
@@ -86,6 +101,11 @@ impl Marks {
                 Mark::Copied(key) => out.extend([4].into_iter().chain(key.to_bytes())),
                 Mark::Counted(key) => out.extend([2].into_iter().chain(key.to_bytes())),
                 Mark::Due(time) => out.extend([3].into_iter().chain(time.to_le_bytes())),
+                Mark::Ends(definition, time) => {
+                    out.push(5);
+                    put_varint(&mut out, definition.into());
+                    out.extend(time.to_le_bytes());
+                }
             }
         }
         out

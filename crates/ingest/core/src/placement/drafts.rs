@@ -49,9 +49,17 @@ impl<'a> Draft<'a> {
     }
 
     pub fn is_conditional(&self, joins: &Joins) -> bool {
-        self.period != Period::ALWAYS
-            || joins.role(self.definition).is_some()
-            || !joins.query(self.definition, self.query).hops.is_empty()
+        self.period != Period::ALWAYS || self.is_joined(joins)
+    }
+
+    fn is_joined(&self, joins: &Joins) -> bool {
+        joins.role(self.definition).is_some() || !joins.query(self.definition, self.query).hops.is_empty()
+    }
+
+    /// When these drafts all end, if nothing else can happen to them.
+    pub fn common_end(drafts: &[Self], joins: &Joins) -> Option<i64> {
+        let period = Period { until: drafts.first()?.period.until, ..Period::ALWAYS };
+        drafts.iter().all(|it| it.period == period && !it.is_joined(joins)).then_some(period.until)
     }
 
     pub fn object_type(&self, table: &'a str) -> &'a str {

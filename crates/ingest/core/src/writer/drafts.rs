@@ -87,8 +87,13 @@ impl Writer {
         let (joins, clock, earlier) = (rules.joins(), self.progress.clock, Marks::decode(stored.marks)?);
         let mut plain = Vec::from_iter(new.outputs.filter(|it| joins.has(it.place.definition)));
         // The drafts of definitions that were not evaluated go on following their parents.
-        let (carried, mut untouched): (Vec<DefinitionId>, Vec<_>) =
+        let (mut carried, mut untouched): (Vec<DefinitionId>, Vec<_>) =
             new.lapsed.iter().partition(|it| earlier.hash_of(**it).is_some());
+        let mut ends: SmallVec<[_; 2]> =
+            carried.iter().filter_map(|&it| Some((it, earlier.end_of(it)?))).collect();
+        carried.retain(|it| ends.iter().all(|(ending, _)| ending != it));
+        ends.retain(|(definition, end)| clock < *end && joins.has(*definition));
+        untouched.extend(ends.iter().map(|(definition, _)| definition));
         let stored_drafts = if carried.is_empty() { Value::new() } else { self.get(key.drafts())? };
         // A definition that has been taken over is put right by its repair, which then sends only what differs.
         let mut edited = Vec::new();
@@ -110,14 +115,21 @@ impl Writer {
         drafts.sort_unstable();
 
         let mut marks = Marks { is_contested, is_left_out: new.omission.is_some(), ..Marks::default() };
+        marks
+            .drafted
+            .extend(earlier.drafted.iter().copied().filter(|it| ends.iter().any(|end| end.0 == it.0)));
         let is_conditional = |drafts: &[Draft]| drafts.iter().any(|it| it.is_conditional(joins));
         let (keeps_all, mut kept) = (is_contested && is_conditional(&drafts), Vec::new());
         for own in
             drafts.chunk_by(|a, b| a.definition == b.definition).filter(|it| keeps_all || is_conditional(it))
         {
             marks.drafted.push((own[0].definition, Draft::hash(own, joins)));
-            kept.extend_from_slice(own);
+            match Draft::common_end(own, joins).filter(|_| !is_contested) {
+                Some(end) => ends.push((own[0].definition, end)),
+                None => kept.extend_from_slice(own),
+            }
         }
+        marks.drafted.sort_unstable();
         let (kept, mut room) = (Draft::encode(&kept, joins), Room::default());
         plain
             .iter()
@@ -128,6 +140,13 @@ impl Writer {
         let placer = Placer { rules, read, seed: self.state.seed, clock, table, row: key, marks: &earlier };
         let mut placement = placer.place(&drafts, room)?;
         marks.marks = std::mem::take(&mut placement.marks);
+        if !ends.is_empty() {
+            marks.marks.extend(
+                ends.into_iter().flat_map(|(definition, end)| [Mark::Due(end), Mark::Ends(definition, end)]),
+            );
+            marks.marks.sort_unstable();
+            marks.marks.dedup();
+        }
         let mut omission = new.omission.cloned();
         for &(why, definition) in &placement.failures {
             let name = drafts.iter().find(|it| it.definition == definition);
@@ -188,7 +207,7 @@ impl Writer {
         if let Some(records) = self.earlier_records.upgrade().filter(|_| !stored.marks.is_empty()) {
             records.note(key, stored);
         }
-        if row.marks.drafted != row.earlier.drafted {
+        if !row.marks.kept().eq(row.earlier.kept()) {
             self.overlay.put(key.drafts(), &row.drafts);
         }
         let (marks, is_left_out) = (row.marks.encode(), row.marks.is_left_out || row.omission.is_some());
@@ -239,6 +258,7 @@ impl Writer {
                         self.overlay.put(key.reader(row), entry);
                     }
                 }
+                Mark::Ends(..) => {}
                 // Two times may have one key.
                 Mark::Due(time)
                     if was

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bucketsync_ingest::{Host, System};
+use bucketsync_row_index::Key;
 
 use crate::support::Rig;
 
@@ -107,6 +108,26 @@ async fn a_row_that_waits_for_its_time_follows_writes_and_migrations() {
     rig.write_checkpoint("tablet", None).await;
     clock.0.store(0, Relaxed);
     rig.comes_to_serve("all", &truth()).await;
+}
+
+#[tokio::test]
+async fn a_row_that_can_only_leave_has_no_draft_and_leaves_although_its_query_has_lapsed() {
+    let (rig, clock) = before_an_edge(8).await;
+    let drafts = || {
+        let records = rig.disks.index.range(Key::RECORDS).map(|it| it.unwrap().0);
+        records.filter(|key| !rig.disks.index.get(key.drafts()).unwrap().is_empty()).count()
+    };
+    rig.until("drafts of only the rows that are yet to enter", async || (drafts() == 4).then_some(())).await;
+    rig.sql("ALTER TABLE posts RENAME until TO gone; UPDATE posts SET body = 'edited' WHERE id < 5");
+    rig.write_checkpoint("tablet", None).await;
+    clock.0.store(0, Relaxed);
+    let has_left = || {
+        rig.disks.model.lock().published.served("all").all(|(_, row)| row["id"].as_u64().unwrap() % 2 == 0)
+    };
+    rig.until("the odd rows to leave", async || has_left().then_some(())).await;
+    rig.sql("ALTER TABLE posts RENAME gone TO until");
+    rig.comes_to_serve("all", &truth()).await;
+    rig.until("the drafts to go", async || (drafts() == 0).then_some(())).await;
 }
 
 #[tokio::test]
