@@ -29,6 +29,17 @@ const ORDERS: &str = "
     INSERT INTO jobs SELECT n, n % 600, n, 'new' FROM generate_series(0, 1199) n;
     INSERT INTO shares SELECT who, n FROM generate_series(0, 599, 2) n, unnest('{ada,bo}'::text[]) who;
     CREATE PUBLICATION powersync FOR ALL TABLES;";
+/// Arrays that change along with an order's other columns. A few have more elements than are copied for.
+const ARRAYS: &str = "
+    ALTER TABLE orders ADD watchers text[], ADD items int[];
+    CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        NEW.watchers = ARRAY(SELECT generate_series(1, CASE NEW.serial % 97 WHEN 0 THEN 300 ELSE NEW.serial % 3 END)::text)
+            || ARRAY[CASE WHEN NEW.crew < 4 THEN 'ada' END, 'bo', 'bo'];
+        NEW.items = ARRAY[NEW.serial, NEW.id + 600];
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER fill BEFORE INSERT OR UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION fill();
+    UPDATE orders SET open = true;";
 const MY_CREWS: &str = "SELECT crew FROM members WHERE who = auth.user_id()";
 const CHILD: &str = "ord IN (SELECT id FROM orders WHERE open AND crew IN (SELECT crew FROM members WHERE who = auth.user_id()))";
 const SHARED: &str = "id IN (SELECT item FROM shares WHERE who = auth.user_id())";
@@ -109,7 +120,7 @@ async fn every_checkpoint_is_what_postgres_answers_through_moves_shares_folds_an
         &CHILD.replace(MY_CREWS, &tree),
         &CHILD.replace("open", "crew NOT IN (SELECT crew FROM members WHERE who = 'bo')"),
     ];
-    compare_at_random(&conditions, 200).await;
+    compare_at_random(&conditions, 200, usize::MAX).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -128,7 +139,17 @@ async fn so_it_is_for_children_of_shares_and_chains_through_other_columns() {
         "EXISTS (SELECT 1 FROM visits v JOIN orders o ON o.serial = v.ord JOIN members m ON m.crew = o.crew \
          WHERE v.id = jobs.visit AND o.open AND m.who = auth.user_id())",
     ];
-    compare_at_random(&conditions, 400).await;
+    compare_at_random(&conditions, 400, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_for_parents_that_list_their_users_or_their_children() {
+    let conditions = [
+        "ord IN (SELECT id FROM orders WHERE open AND auth.user_id() = ANY(watchers))",
+        "visit IN (SELECT id FROM visits WHERE ord IN (SELECT id FROM orders WHERE auth.user_id() = ANY(watchers)))",
+        &format!("EXISTS (SELECT 1 FROM orders WHERE jobs.id = ANY(items) AND crew IN ({MY_CREWS}))"),
+    ];
+    compare_at_random(&conditions, 200, 100).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,8 +171,11 @@ async fn status_says_when_memberships_are_many_and_they_can_be_joined_too() {
     assert!(!node.admin(&["status"]).await.unwrap().contains("join_at_ingest"));
 }
 
-async fn compare_at_random(conditions: &[&str], most_buckets: usize) {
-    let (cluster, postgres) = start(&config(conditions), 3).await;
+/// Up to `last_changes` are made during a `verify`, whether or not the leader keeps up.
+async fn compare_at_random(conditions: &[&str], most_buckets: usize, last_changes: usize) {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(&format!("{ORDERS} {ARRAYS}")).unwrap();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(conditions)).voters(3).start().await.unwrap();
     let seed = std::env::var("JOIN_SEED").map_or(1, |seed| seed.parse().unwrap());
     let (client, mut random) = (postgres.client().await.unwrap(), StdRng::seed_from_u64(seed));
     let mut truth = BTreeMap::from([(0, expected(&postgres, conditions).await)]);
@@ -183,10 +207,11 @@ async fn compare_at_random(conditions: &[&str], most_buckets: usize) {
     assert!(buckets(&connected).len() < most_buckets, "{:?}", buckets(&connected));
 
     let keep_changing = async {
-        loop {
+        for _ in 0..last_changes {
             client.batch_execute(&random_change(&mut random)).await.unwrap();
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
+        std::future::pending().await
     };
     tokio::select! {
         verdict = cluster.node(0).admin(&["verify"]) => drop(verdict.unwrap()),

@@ -70,6 +70,16 @@ impl Hop {
     }
 }
 
+/// Whether a link's result starts with the values of this key.
+pub fn starts_with_key(result: &str, key: &str) -> bool {
+    let (values, mut text) = (read_tuple(result).unwrap_or_default(), String::new());
+    parts(key).into_iter().zip(&values).all(|(part, value)| {
+        text.clear();
+        push_key(&mut text, value);
+        text == part
+    })
+}
+
 fn parts(parameters: &str) -> Vec<&str> {
     let mut parts = Vec::new();
     // Parameters are always an array.

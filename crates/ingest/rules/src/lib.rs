@@ -51,7 +51,7 @@ pub use access::{Excess, Schema};
 pub use compile::{ClientType, ColumnType, Fault, ParameterType, SourceColumn, SourceTable};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
-pub use joins::{Hop, QueryPlan, Role};
+pub use joins::{Hop, QueryPlan, Role, starts_with_key};
 pub use masks::{Mask, MaskId, MaskKind, StarLimit};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};

@@ -12,7 +12,7 @@ use std::collections::btree_map::Entry;
 
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
-use bucketsync_rules::{MAX_PARAMETER_BYTES, Role};
+use bucketsync_rules::{MAX_PARAMETER_BYTES, Role, starts_with_key};
 
 pub use self::drafts::Draft;
 pub use self::links::Link;
@@ -67,6 +67,7 @@ pub struct Placement {
 }
 
 impl Placer<'_> {
+    /// The drafts must be sorted.
     pub fn place(&self, drafts: &[Draft], mut room: Room) -> Result<Placement> {
         let (mut placement, mut placed) = (Placement::default(), Vec::new());
         for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
@@ -148,22 +149,17 @@ impl Placer<'_> {
 
     /// Whether the draft goes into its definition. If that is a link, it becomes a member.
     fn is_filed(&self, draft: &Draft, drafts: &[Draft], placement: &mut Placement) -> Result<bool> {
-        let twin = |definition| {
-            drafts.iter().find(|it| it.definition == definition && it.period.contains(self.clock))
-        };
         let is_member = match self.rules.joins().role(draft.definition) {
             None => return Ok(true),
             Some(Role::Direct { share, .. }) => {
-                let direct = match self.rules.joins().role(share) {
-                    Some(Role::Share { direct, .. }) if direct != draft.definition => twin(direct),
-                    _ => Some(draft),
-                };
-                let is_direct = !self.is_copied(twin(share), direct, placement)?;
+                let share = self.twin(draft, share, drafts);
+                let direct = share.and_then(|it| self.direct_of(it, drafts));
+                let is_direct = !self.is_copied(share, direct, placement)?;
                 placement.marks.extend(direct.filter(|_| is_direct).map(|it| Mark::Counted(self.key_of(it))));
                 return Ok(is_direct);
             }
-            Some(Role::Share { direct, .. }) => {
-                let is_copied = self.is_copied(Some(draft), twin(direct), placement)?;
+            Some(Role::Share { .. }) => {
+                let is_copied = self.is_copied(Some(draft), self.direct_of(draft, drafts), placement)?;
                 placement.marks.extend(is_copied.then(|| Mark::Copied(self.key_of(draft))));
                 is_copied
             }
@@ -184,6 +180,28 @@ impl Placer<'_> {
             placement.results.push((self.key_of(draft), draft.data.to_owned()));
         }
         Ok(is_member)
+    }
+
+    /// The same grant, as this definition has it the other way round. An array gives a row many. None if they are too many to copy.
+    fn twin<'d>(
+        &self,
+        draft: &Draft,
+        definition: DefinitionId,
+        drafts: &'d [Draft],
+    ) -> Option<&'d Draft<'d>> {
+        let [start, end] = [false, true].map(|is_past| {
+            drafts.partition_point(|it| it.definition < definition || is_past && it.definition == definition)
+        });
+        let is_twin = |it: &Draft| {
+            starts_with_key(it.data, draft.parameters) && starts_with_key(draft.data, it.parameters)
+        };
+        let candidates = Some(&drafts[start..end]).filter(|it| it.len() <= MAX_SHARES)?;
+        candidates.iter().find(|it| it.period.contains(self.clock) && (candidates.len() == 1 || is_twin(it)))
+    }
+
+    fn direct_of<'d>(&self, share: &Draft, drafts: &'d [Draft]) -> Option<&'d Draft<'d>> {
+        let Some(Role::Share { direct, .. }) = self.rules.joins().role(share.definition) else { return None };
+        self.twin(share, direct, drafts)
     }
 
     /// Whether a grant is served by copying rows into its holder's bucket. It keeps to the way in which it was first served, since a

@@ -124,7 +124,8 @@ impl Joined {
     }
 
     fn share(&self, policy: Policy) -> Option<Self> {
-        let mut to_others = self.ties.iter().filter(|tie| !self.leads_to_parent(tie, policy));
+        let is_current = policy.revision >= Revision::Current;
+        let mut to_others = self.ties.iter().filter(|tie| is_current || !self.leads_to_parent(tie, policy));
         to_others.find_map(|tie| {
             let (mut joined, regroups) = self.join(self.table_of(tie)?, true, policy)?;
             let outer = &joined.ties[joined.settled..];
@@ -132,7 +133,7 @@ impl Joined {
             joined.links.last_mut()?.is_fine_grained = (tie.is_identity
                 || is_identity(&tie.other, &self.sources)
                 || outer.iter().any(|it| leads_on(&it.other))
-                || tie.is_of_few_rows && policy.revision >= Revision::Current
+                || tie.is_of_few_rows && is_current
                 || policy.joining == Joining::All)
                 && !outer.iter().any(|it| it.is_identity);
             (regroups && joined.is_narrow()).then_some(joined)
@@ -145,8 +146,8 @@ impl Joined {
         let is_tied = |tie: &Tie| self.sources.owners(&tie.other).contains(&Dependency::Source(table));
         let mut part = Part::take_output(table, &mut branch, &sources).ok()?;
         part.merge_keys(&mut branch);
-        // An array would copy each child for each of its elements.
-        if !part.expansions.is_empty()
+        // Each child is copied for each element of an array, and only a share can fall back to a bucket if those are many.
+        if !(part.expansions.is_empty() || is_share && policy.revision >= Revision::Current)
             || self.ties.iter().any(|tie| is_tied(tie) && self.table_of(tie) != Some(table))
         {
             return None;

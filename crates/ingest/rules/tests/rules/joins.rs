@@ -71,7 +71,7 @@ fn parents_and_single_shares_are_joined_and_memberships_are_not() {
         ("doc IN (SELECT id FROM docs WHERE id IN DOCS)", "docs shares+"),
         ("o = subscription.parameter('o') AND o IN (SELECT id FROM orders WHERE crew IN CREWS)", ""),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS) AND o = subscription.parameter('o')", ""),
-        ("o IN (SELECT id FROM orders WHERE auth.user_id() IN watchers)", ""),
+        ("o IN (SELECT id FROM orders WHERE auth.user_id() IN watchers)", "orders+"),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND level < auth.parameter('level'))", ""),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND crew NOT IN DOCS)", "orders"),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND id NOT IN DOCS)", ""),
