@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bucketsync_config::{Config, Postgres, Source as Settings};
-use bucketsync_ingest::{self as ingest, Source, release_record};
+use bucketsync_ingest::{Source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
 
 /// It does not connect. A leader gives a `scratch` folder, for open transactions.
@@ -18,7 +18,7 @@ pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
                 ..postgres::Database::new(settings.connection.clone())
             };
             database.stream.spooling = scratch.map(|folder| Spooling::new(folder.into()));
-            ingest::postgres(database)
+            bucketsync_ingest_postgres::postgres(database)
         }
     }
 }

@@ -18,7 +18,7 @@
 //!
 //! | Layer | Modules |
 //! | --- | --- |
-//! | Kinds of source | `connector`, `postgres` |
+//! | Kinds of source | `connector`, and other crates by way of `extension` |
 //! | I/O | `handle`, `driver`, `source` |
 //! | The ordered stage | `pipeline` |
 //! | Its parts, each with a state of its own | `deploy`, `reconcile`, `recorder`, `write_checkpoints`, `index_gc` |
@@ -37,6 +37,7 @@ mod connector;
 mod delay;
 mod deploy;
 mod driver;
+pub mod extension;
 mod handle;
 mod identity;
 mod index;
@@ -44,7 +45,7 @@ mod index_gc;
 mod inspect;
 mod pipeline;
 mod placement;
-mod postgres;
+
 mod reconcile;
 mod recorder;
 mod revocations;
@@ -80,7 +81,7 @@ pub use inspect::{
     FixtureTable, FleetPreview, Gains, NearMiss, PassedOver, Preview, PreviewRequest, RowInBucket, RowReport,
     SAMPLED_TABLETS, SecurityReport, SourceRow, TableGain, Unplaced, compare_with_row_security,
 };
-pub use postgres::postgres;
+
 pub use recorder::OWNER_FIELD;
 pub use source::{Source, SourceConnection};
 pub use state::is_torn_down;

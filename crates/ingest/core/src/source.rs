@@ -15,11 +15,17 @@ use crate::driver::{Driver, Monitor};
 use crate::pipeline::{Probe, SchemaTracker};
 use crate::schema::SourceSchema;
 use crate::stop;
+use crate::table::OwnForm;
 
 #[async_trait]
 pub trait Source: Send + Sync + 'static {
     /// Where it is, with no secret.
     fn address(&self) -> String;
+
+    /// How its tables' descriptions are stored, unless that is as they are.
+    fn own_form(&self) -> Option<&'static dyn OwnForm> {
+        None
+    }
 
     /// The other name under which queries read a table, if they may leave its schema out.
     fn alias_of(&self, _name: &TableName) -> Option<TableName> {

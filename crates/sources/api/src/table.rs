@@ -12,7 +12,7 @@ use crate::{ColumnType, RowDecoder};
 pub type ObjectId = u32;
 
 /// A *schema* is whatever holds tables: in MySQL and MongoDB, a database.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableName {
     pub schema: String,
     pub name: String,
@@ -48,7 +48,7 @@ pub struct Unusable {
 }
 
 /// Ingest stores the last description of each table that it follows, but for the decoder.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     /// No two tables of one catalog share it. A hash of the name will do.
     pub id: ObjectId,
@@ -92,7 +92,7 @@ pub struct Column {
 /// How an update or delete says which row it means. Numbers are ascending indexes into [`Table::columns`].
 ///
 /// A row is filed under the text of its key's fields, so keys that are equal must have the same text, for ever.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowIdentity {
     /// An old tuple holds only these columns, and an update may leave [large values out](crate::Field::Unchanged).
     Key(Vec<usize>),
@@ -100,6 +100,7 @@ pub enum RowIdentity {
     /// [snapshots](crate::Contents) and a stream that repeats nothing, so a [`Connection`](crate::Connection) must give a key.
     Full { key: Option<Vec<usize>> },
     /// Nothing that can be relied on, so the table can have only inserts.
+    #[default]
     None,
 }
 
@@ -124,20 +125,8 @@ impl Table {
         decoder: Arc<dyn RowDecoder>,
     ) -> Self {
         key.sort_unstable();
-        Self {
-            id,
-            name,
-            revision,
-            columns,
-            identity: RowIdentity::Full { key: Some(key) },
-            has_documents: false,
-            aliases: Vec::new(),
-            alias_columns: Vec::new(),
-            unstreamed: Vec::new(),
-            is_key_presumed: false,
-            parts: Vec::new(),
-            decoder: Some(decoder),
-        }
+        let identity = RowIdentity::Full { key: Some(key) };
+        Self { id, name, revision, columns, identity, decoder: Some(decoder), ..Self::default() }
     }
 
     pub fn decoder_as<T: RowDecoder>(&self) -> Option<&T> {

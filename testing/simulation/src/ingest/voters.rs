@@ -111,7 +111,7 @@ impl Voter {
         };
         let (handle, ingest) = run_here(Surroundings {
             options,
-            source: bucketsync_ingest::postgres(source.clone()),
+            source: bucketsync_ingest_postgres::postgres(source.clone()),
             log: Arc::new(term),
             index,
             host,

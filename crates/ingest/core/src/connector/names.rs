@@ -46,7 +46,7 @@ impl DefaultSchema {
             existing: tables.iter().map(|it| it.id).collect(),
             tables: tables
                 .into_iter()
-                .map(|it| Description(Table { aliases: aliases(&it.name), ..it }))
+                .map(|it| Description::plain(Table { aliases: aliases(&it.name), ..it }))
                 .collect(),
             excluded: unusable.into_iter().map(excluded).collect(),
             default_schema: Some(self.0.clone()),

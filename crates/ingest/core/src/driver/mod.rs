@@ -114,7 +114,7 @@ impl Driver {
             index.clone(),
             status.clone(),
             incarnation,
-            source.address(),
+            (source.address(), source.own_form()),
             host.rng(),
             now(&**host),
         )?;

@@ -64,7 +64,7 @@ impl Inspector {
     }
 
     pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
-        self.read(|index| ConfigHistory::load(index, State::load(index)?.unwrap_or_default())).await
+        self.read(|index| ConfigHistory::load(index, State::load(index, None)?.unwrap_or_default())).await
     }
 
     /// What `now()` is in the log.
@@ -89,7 +89,8 @@ impl Inspector {
     }
 
     async fn state(&self) -> Result<State, Refusal> {
-        Ok(self.read(State::load).await?.unwrap_or_default())
+        let form = self.source.own_form();
+        Ok(self.read(move |index| State::load(index, form)).await?.unwrap_or_default())
     }
 }
 

@@ -61,6 +61,7 @@ use crate::recorder::{Recorder, SchemaRecorder};
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
+use crate::table::OwnForm;
 use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
 use crate::{Options, Phase, RowIndex};
@@ -104,11 +105,11 @@ impl Pipeline {
         index: Arc<RowIndex>,
         status: Arc<SharedStatus>,
         incarnation: u64,
-        address: String,
+        (address, form): (String, Option<&'static dyn OwnForm>),
         mut rng: StdRng,
         now: Now,
     ) -> Result<Self> {
-        let mut writer = Writer::open(&index, status.clone(), options, &mut rng, now)?;
+        let mut writer = Writer::open(&index, form, status.clone(), options, &mut rng, now)?;
         Ok(Self {
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),

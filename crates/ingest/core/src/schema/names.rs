@@ -34,7 +34,7 @@ pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
     let readers = ReaderIndex::new(plan);
     let columns = schema.tables().flat_map(|table| missing_columns(plan, &readers, schema, table));
     let mut found = columns.collect_vec();
-    for table in schema.tables().filter(|it| schema.filtered.contains(&it.id)) {
+    for table in schema.tables.iter().filter(|it| it.is_filtered()) {
         let denials = readers.of(table.names()).into_iter().filter(|&it| plan.definitions()[it].denies());
         found.extend(denials.map(|definition| Unresolved {
             definition,

@@ -20,8 +20,7 @@ pub struct SourceSchema {
     pub existing: BTreeSet<ObjectId>,
     /// From statistics, so it may be far off.
     pub estimated_rows: BTreeMap<ObjectId, u64>,
-    /// The tables of which only some rows are streamed.
-    pub filtered: BTreeSet<ObjectId>,
+
     /// The tables whose rows the source keeps from some of its users.
     pub row_secured: BTreeSet<TableName>,
     /// Why a column of a table is not streamed, and the fix.

@@ -10,13 +10,15 @@ use super::table_storage::{ExtraEntries, StoredTables};
 use crate::config::deployed::config_hash;
 use crate::config::history::{self, HistoryWriter};
 use crate::index::json::{decode, encode};
+use crate::table::OwnForm;
 use crate::{IndexError, RowIndex};
 
 impl State {
     /// `None` if no entry has been applied.
-    pub fn load(index: &RowIndex) -> Result<Option<Self>, IndexError> {
+    pub fn load(index: &RowIndex, form: Option<&'static dyn OwnForm>) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
-        let [followed, parked] = StoredTables::load(index)?.into_tables();
+        state.tables.with_parked_mut().try_for_each(|(_, table)| table.read(form))?;
+        let [followed, parked] = StoredTables::load(index, form)?.into_tables();
         state.tables.restore(followed, parked);
         // Earlier releases did not note the texts that a command had deployed.
         state.configs.files.upgrade(state.configs.newest().map(|it| config_hash(&it.config)));
@@ -53,9 +55,13 @@ pub struct StateWriter {
 }
 
 impl StateWriter {
-    pub fn open(index: &RowIndex, table_bytes_per_entry: usize) -> Result<Self, IndexError> {
+    pub fn open(
+        index: &RowIndex,
+        form: Option<&'static dyn OwnForm>,
+        table_bytes_per_entry: usize,
+    ) -> Result<Self, IndexError> {
         Ok(Self {
-            tables: StoredTables::load(index)?,
+            tables: StoredTables::load(index, form)?,
             history: HistoryWriter::open(index)?,
             table_bytes_per_entry,
         })

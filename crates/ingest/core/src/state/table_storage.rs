@@ -12,7 +12,7 @@ use bucketsync_row_index::{Changes, Key, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::index::json::{decode, encode};
-use crate::table::SyncedTable;
+use crate::table::{OwnForm, SyncedTable};
 use crate::{IndexError, RowIndex};
 
 /// A table's id, which has 24 bits and is never 0, with these flags above it.
@@ -47,7 +47,7 @@ pub struct StoredTables {
 }
 
 impl StoredTables {
-    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
+    pub fn load(index: &RowIndex, form: Option<&'static dyn OwnForm>) -> Result<Self, IndexError> {
         let mut stored = Self::default();
         // The phase comes first, and staged tables last.
         for entry in index.range(Key::TABLES) {
@@ -58,8 +58,9 @@ impl StoredTables {
                 continue;
             }
             if slot & STAGED == 0 || stored.phase == Some(Phase::InForce) {
-                let table =
+                let mut table: SyncedTable =
                     if slot & PARKED == 0 { decode::<(TableId, _)>(&value)?.1 } else { decode(&value)? };
+                table.read(form)?;
                 stored.tables.insert(slot & !STAGED, table);
             }
             if slot & STAGED != 0 {
@@ -179,7 +180,7 @@ mod tests {
         let (tables, mut changes) = (version(number), Changes::default());
         let tables = tables.iter().map(|(id, table, is_parked)| (*id, table, *is_parked));
         let ExtraEntries { before, after } =
-            StoredTables::load(index).unwrap().write(tables, &mut changes, MOST_BYTES);
+            StoredTables::load(index, None).unwrap().write(tables, &mut changes, MOST_BYTES);
         let place = before.len();
         (before.into_iter().chain([changes]).chain(after).map(Changes::finish).collect(), place)
     }
@@ -193,7 +194,7 @@ mod tests {
         let expected = [false, true].map(|is_parked| {
             version(number).into_iter().filter(|it| it.2 == is_parked).map(|(id, it, _)| (id, it)).collect()
         });
-        assert_eq!(StoredTables::load(index).unwrap().into_tables(), expected);
+        assert_eq!(StoredTables::load(index, None).unwrap().into_tables(), expected);
     }
 
     fn index_with_first_version(directory: &tempfile::TempDir) -> Arc<RowIndex> {

@@ -1,16 +1,74 @@
 //! A table's description, as it is stored.
 
+use std::fmt::Debug;
 use std::ops::Deref;
 
 use bucketsync_source_api::{ObjectId, Table, TableName};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
-type Postgres = bucketsync_postgres_api::Table;
-
-/// Postgres's is stored whole, in its own form. Any other has no decoder once it has been stored.
 #[derive(Clone, Debug)]
-pub struct Description(pub Table);
+pub struct Description(pub Table, Form);
+
+#[derive(Clone, Debug)]
+enum Form {
+    /// It is stored without its decoder.
+    Plain,
+    Own(&'static dyn OwnForm),
+    /// It was stored in some source's own form. Until that [reads](Description::read) it, it is a table with no columns.
+    Unread(Value),
+}
+
+/// For a source that stores more of a table than others do. It has all of that in the table's decoder.
+pub trait OwnForm: Debug + Sync {
+    /// It must have no `revision`.
+    fn write(&self, table: &Table) -> serde_json::Result<Box<RawValue>>;
+
+    fn read(&self, json: &Value) -> serde_json::Result<Table>;
+
+    fn is_same(&self, a: &Table, b: &Table) -> bool;
+
+    /// Those of a table's parts whose rows it has, by their own names.
+    fn streamed_parts<'t>(&self, table: &'t Table) -> Vec<(&'t TableName, ObjectId)>;
+
+    /// Whether only some of its rows are streamed.
+    fn is_filtered(&self, table: &Table) -> bool;
+}
+
+impl Description {
+    pub fn plain(table: Table) -> Self {
+        Self(table, Form::Plain)
+    }
+
+    pub fn own(table: Table, form: &'static dyn OwnForm) -> Self {
+        Self(table, Form::Own(form))
+    }
+
+    /// Completes one that has just been loaded.
+    pub fn read(&mut self, form: &'static dyn OwnForm) -> serde_json::Result<()> {
+        if let Form::Unread(json) = &self.1 {
+            *self = Self::own(form.read(json)?, form);
+        }
+        Ok(())
+    }
+
+    pub fn streamed_parts(&self) -> Vec<(&TableName, ObjectId)> {
+        if let Form::Own(form) = self.1 { form.streamed_parts(self) } else { Vec::new() }
+    }
+
+    pub fn is_filtered(&self) -> bool {
+        matches!(self.1, Form::Own(form) if form.is_filtered(self))
+    }
+
+    /// Whether a row reads the same under both, by what a connector says of its tables.
+    pub fn has_rows_of(&self, other: &Self) -> bool {
+        (self.id, &self.revision, &self.columns, &self.identity)
+            == (other.id, &other.revision, &other.columns, &other.identity)
+            && self.names().eq(other.names())
+    }
+}
 
 impl Deref for Description {
     type Target = Table;
@@ -22,49 +80,33 @@ impl Deref for Description {
 
 impl PartialEq for Description {
     fn eq(&self, other: &Self) -> bool {
-        match (self.decoder_as::<Postgres>(), other.decoder_as::<Postgres>()) {
-            (None, None) => self.has_rows_of(other) && self.decoder.is_some() == other.decoder.is_some(),
-            (ours, theirs) => ours == theirs,
+        match (&self.1, &other.1) {
+            (Form::Plain, Form::Plain) => {
+                self.has_rows_of(other) && self.decoder.is_some() == other.decoder.is_some()
+            }
+            (Form::Own(form), Form::Own(_)) => form.is_same(self, other),
+            (Form::Unread(ours), Form::Unread(theirs)) => ours == theirs,
+            _ => false,
         }
-    }
-}
-
-impl Description {
-    /// Those of its parts whose rows it has, by their own names.
-    pub fn streamed_parts(&self) -> impl Iterator<Item = (&TableName, ObjectId)> {
-        let heaps = self.decoder_as::<Postgres>().into_iter().flat_map(|it| &it.heaps);
-        heaps.filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid))
-    }
-
-    /// Whether only some of its rows are streamed.
-    pub fn is_filtered(&self) -> bool {
-        self.decoder_as::<Postgres>().is_some_and(|it| it.filtered_by.is_some())
-    }
-
-    /// Whether a row reads the same under both, by what a connector says of its tables.
-    pub fn has_rows_of(&self, other: &Self) -> bool {
-        (self.id, &self.revision, &self.columns, &self.identity)
-            == (other.id, &other.revision, &other.columns, &other.identity)
-            && self.names().eq(other.names())
     }
 }
 
 impl Serialize for Description {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.decoder_as::<Postgres>() {
-            Some(table) => table.serialize(serializer),
-            None => self.0.serialize(serializer),
+        match &self.1 {
+            Form::Plain => self.0.serialize(serializer),
+            Form::Own(form) => form.write(self).map_err(serde::ser::Error::custom)?.serialize(serializer),
+            Form::Unread(json) => json.serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for Description {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let json = serde_json::Value::deserialize(deserializer)?;
-        let table = match json.get("revision") {
-            Some(_) => Table::deserialize(json),
-            None => Postgres::deserialize(json).map(Table::from),
-        };
-        table.map(Self).map_err(D::Error::custom)
+        let json = Value::deserialize(deserializer)?;
+        match json.get("revision") {
+            Some(_) => Table::deserialize(json).map(Self::plain).map_err(D::Error::custom),
+            None => Ok(Self(Table::default(), Form::Unread(json))),
+        }
     }
 }

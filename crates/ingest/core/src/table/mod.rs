@@ -5,10 +5,11 @@ mod evolution;
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::codec::Malformed;
 use bucketsync_source_api::{ObjectId, RowScope, TableName};
 use serde::{Deserialize, Serialize};
 
-pub use self::description::Description;
+pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
 use crate::index::record::DefinitionId;
 
@@ -106,6 +107,13 @@ impl SyncedTable {
             changeover: None,
             presumed_key: None,
         }
+    }
+
+    /// Completes one that has just been loaded, if its source has a `form` of its own.
+    pub fn read(&mut self, form: Option<&'static dyn OwnForm>) -> Result<(), Malformed> {
+        let read =
+            self.description.as_mut().zip(form).map_or(Ok(()), |(description, form)| description.read(form));
+        read.map_err(|_| Malformed("a table's description cannot be read"))
     }
 
     /// The more urgent of its need and its incomplete rows.

@@ -34,7 +34,7 @@ use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::{ExtraEntries, Held, PublishGate, State, StateWriter};
 use crate::stop::Result;
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::{CopyReason, OwnForm, SyncedTable};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
@@ -98,13 +98,14 @@ struct Summary {
 impl Writer {
     pub fn open(
         index: &Arc<RowIndex>,
+        form: Option<&'static dyn OwnForm>,
         status: Arc<SharedStatus>,
         options: &Options,
         rng: &mut StdRng,
         now: Now,
     ) -> Result<Self> {
-        let (progress, state) = (Progress::load(index)?, State::load(index)?);
-        let state_writer = StateWriter::open(index, options.table_bytes_per_entry)?;
+        let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
+        let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
         status.committed(&progress, Counters::default());
         status.holds(state.iter().flat_map(State::hold_kinds).collect(), now.instant);
         status.problems(state.iter().flat_map(State::problems).collect());

@@ -1,28 +1,15 @@
 //! A Postgres, and one leader after another ingesting from it.
 
-mod log;
-mod model;
-
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use bucketsync_ingest::{
-    DeployReply, Handle, Host, Options, Refusal, Reply, Request, Status, Surroundings, System, VerifyReport,
-};
-use bucketsync_model::WriteRequest;
 use bucketsync_postgres::{ConnectOptions, Database, Spooling, SslMode};
+use bucketsync_source_contract::Leader;
+pub use bucketsync_source_contract::{Disks, PATIENCE, Published};
 use bucketsync_testkit::{Postgres, wait_for};
 use itertools::Itertools;
 use serde_json::Value;
 use tokio_postgres::SimpleQueryMessage;
-use tokio_util::sync::{CancellationToken, DropGuard};
-
-pub use self::log::Disks;
-use self::log::MemoryLog;
-pub use self::model::{Model, Published};
-
-/// Only a hang should reach this.
-pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Puts each row of `items` in the bucket of its `list`.
 pub const BY_LIST: &str = "
@@ -75,22 +62,11 @@ fn run_sql(postgres: &Postgres, script: &str) -> Result<String, tokio_postgres::
     std::thread::scope(|scope| scope.spawn(|| runtime().block_on(limited())).join().unwrap())
 }
 
-struct Term {
-    handle: Handle,
-    cancel: CancellationToken,
-    ingest: tokio::task::JoinHandle<()>,
-    log: std::thread::JoinHandle<()>,
-}
-
 pub struct Rig {
+    /// It stops before Postgres does.
+    leader: Leader,
     pub postgres: Arc<Postgres>,
-    pub disks: Arc<Disks>,
     pub source: Database,
-    pub options: Options,
-    pub incarnation: u64,
-    pub host: Arc<dyn Host>,
-    terms: u64,
-    term: Option<Term>,
 }
 
 impl Rig {
@@ -109,46 +85,20 @@ impl Rig {
             ssl_mode: SslMode::Disable,
             ..ConnectOptions::from_uri(&postgres.url()).unwrap()
         };
-        let options = Options {
-            catalog_interval: Duration::from_millis(100),
-            workers: 3,
-            copy_connections: 2,
-            standby_time: Duration::from_secs(1),
-            // So that a large transaction outruns it.
-            first_reservation: 1 << 17,
-            ..Options::default()
-        };
         let (mut source, mut spooling) = (Database::new(source), Spooling::new(std::env::temp_dir()));
         // The least that Postgres allows, so that many transactions are spooled.
         spooling.piece_bytes = 64 << 10;
         source.stream.spooling = Some(spooling);
-        let mut rig = Self {
-            postgres,
-            disks: Disks::holding(&[]),
-            source,
-            options,
-            incarnation: 1,
-            host: Arc::new(System),
-            terms: 0,
-            term: None,
-        };
+        let mut rig = Self { leader: Leader::new(Disks::holding(&[]), 1), postgres, source };
         rig.lead();
         rig
     }
 
     /// Another cluster on the same source, with no leader yet.
     pub fn beside(&self, disks: Arc<Disks>) -> Self {
-        let (postgres, source, options) = (self.postgres.clone(), self.source.clone(), self.options.clone());
-        Self {
-            postgres,
-            disks,
-            source,
-            options,
-            incarnation: self.incarnation + 1,
-            host: Arc::new(System),
-            terms: 0,
-            term: None,
-        }
+        let mut leader = Leader::new(disks, self.incarnation + 1);
+        leader.options = self.options.clone();
+        Self { leader, postgres: self.postgres.clone(), source: self.source.clone() }
     }
 
     /// For faults of the server, which must not be shared.
@@ -164,38 +114,11 @@ impl Rig {
     }
 
     pub fn as_source(&self) -> Arc<dyn bucketsync_ingest::Source> {
-        bucketsync_ingest::postgres(self.source.clone())
+        bucketsync_ingest_postgres::postgres(self.source.clone())
     }
 
     pub fn lead(&mut self) {
-        assert!(self.term.is_none());
-        self.terms += 1;
-        let (log, thread) = MemoryLog::start(self.disks.clone(), self.terms, self.incarnation);
-        let cancel = CancellationToken::new();
-        let (options, source, index) = (self.options.clone(), self.as_source(), self.disks.index.clone());
-        let surroundings = Surroundings { options, source, log, index, host: self.host.clone() };
-        let (handle, ended) = bucketsync_ingest::run(surroundings, cancel.clone());
-        let ingest = tokio::spawn(async { ended.await.unwrap() });
-        self.term = Some(Term { handle, cancel, ingest, log: thread });
-    }
-
-    /// Waits for the term to end of itself.
-    pub async fn deposed(&mut self) {
-        let term = self.term.take().unwrap();
-        wait_for("the term to end", async || term.ingest.is_finished().then_some(())).await.unwrap();
-        term.ingest.await.unwrap();
-        term.log.join().unwrap();
-    }
-
-    pub async fn stop(&mut self) {
-        self.term.as_ref().unwrap().cancel.cancel();
-        self.deposed().await;
-    }
-
-    /// Leaves the leader running, cut off from its log, until the result is dropped.
-    pub fn forsake(&mut self) -> DropGuard {
-        self.stall_when(|_| true);
-        self.term.take().unwrap().cancel.drop_guard()
+        self.leader.lead_on(self.as_source());
     }
 
     pub async fn change_leader(&mut self) {
@@ -209,120 +132,6 @@ impl Rig {
 
     pub fn try_sql(&self, script: &str) -> Result<String, tokio_postgres::Error> {
         run_sql(&self.postgres, script)
-    }
-
-    pub fn handle(&self) -> Handle {
-        self.term.as_ref().unwrap().handle.clone()
-    }
-
-    pub async fn ask(&self, request: Request) -> Result<Reply, Refusal> {
-        let reply = tokio::time::timeout(PATIENCE, self.handle().request(request)).await;
-        reply.unwrap_or_else(|_| panic!("no reply; {:#?}", self.handle().status()))
-    }
-
-    /// Asks again for as long as the source is out of reach.
-    pub async fn insist(&self, request: Request) -> Reply {
-        self.until("an answer", async || match self.ask(request.clone()).await {
-            Err(Refusal::Unavailable(_)) => None,
-            reply => Some(reply.unwrap()),
-        })
-        .await
-    }
-
-    pub async fn until<T>(&self, what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
-        let outcome = wait_for(what, async || {
-            assert!(!self.term.as_ref().is_some_and(|term| term.ingest.is_finished()), "the term has ended");
-            probe().await
-        });
-        outcome.await.unwrap_or_else(|error| panic!("{error}; {:#?}", self.handle().status()))
-    }
-
-    pub async fn status_until(&self, what: &str, is_met: impl Fn(&Status) -> bool) -> Status {
-        self.until(what, async || Some(self.handle().status()).filter(&is_met)).await
-    }
-
-    pub async fn stopped_because(&self, words: &str) {
-        self.status_until(words, |status| {
-            status.stopped_because.as_ref().is_some_and(|why| why.contains(words))
-        })
-        .await;
-    }
-
-    pub async fn has_problem(&self, words: &str) {
-        self.status_until(words, |status| status.problems.iter().any(|it| it.message.contains(words))).await;
-    }
-
-    pub async fn begin_deploy(&self, config: &str) -> DeployReply {
-        let Reply::Deploy(reply) = self.insist(Request::Deploy { config: config.into() }).await else {
-            panic!()
-        };
-        reply
-    }
-
-    /// As a node does that starts with this file, and last started with `previous`.
-    pub async fn offer(&self, config: &str, previous: Option<&str>) -> DeployReply {
-        let (config, previous) = (config.into(), previous.map(bucketsync_ingest::config_hash));
-        let request = Request::OfferConfig { config, previous, previous_version: None };
-        let Reply::Deploy(reply) = self.insist(request).await else { panic!() };
-        reply
-    }
-
-    pub async fn deploy(&self, config: &str) {
-        self.active(self.begin_deploy(config).await.version).await;
-    }
-
-    pub async fn active(&self, version: u64) {
-        self.status_until("the config to be active", |status| status.config_version == version).await;
-    }
-
-    pub async fn write_checkpoint(&self, client: &str, requested: Option<u64>) -> u64 {
-        let request = requested.map_or(WriteRequest::Assign, WriteRequest::Choose);
-        let request = Request::WriteCheckpoint { user_id: "user".into(), client_id: client.into(), request };
-        let Reply::WriteCheckpoint(number) = self.insist(request).await else { panic!() };
-        number
-    }
-
-    /// Returns once all that the source has committed is published, and no definition is held.
-    pub async fn catch_up(&self) {
-        self.write_checkpoint("catch up", None).await;
-        self.until("the holds to end", async || {
-            self.disks.model.lock().published.holds.is_empty().then_some(())
-        })
-        .await;
-    }
-
-    pub async fn verify(&self, repair: bool) -> VerifyReport {
-        let Reply::Verify(report) = self.insist(Request::Verify { repair }).await else { panic!() };
-        report
-    }
-
-    pub fn ops(&self) -> u64 {
-        self.disks.model.lock().ops
-    }
-
-    /// Checks every checkpoint that a tablet which reads all definitions would complete.
-    pub fn at_every_checkpoint(&self, mut check: impl FnMut(&Published) + Send + 'static) {
-        self.at_every_checkpoint_held_or_not(move |published| {
-            if published.holds.is_empty() {
-                check(published);
-            }
-        });
-    }
-
-    pub fn at_every_checkpoint_held_or_not(&self, check: impl FnMut(&Published) + Send + 'static) {
-        self.disks.model.lock().invariants.push(Box::new(check));
-    }
-
-    pub fn depose_when(&self, condition: impl Fn(&Model) -> bool + Send + 'static) {
-        *self.disks.depose_when.lock() = Some(Box::new(condition));
-    }
-
-    pub fn stall_when(&self, condition: impl Fn(&Model) -> bool + Send + 'static) {
-        *self.disks.stall_when.lock() = Some(Box::new(condition));
-    }
-
-    pub fn unstall(&self) {
-        *self.disks.stall_when.lock() = None;
     }
 
     /// The next checkpoint must serve exactly the bucket parameters and data that `query` returns.
@@ -360,23 +169,16 @@ impl Rig {
     }
 }
 
-impl Drop for Rig {
-    fn drop(&mut self) {
-        if let Some(term) = self.term.take() {
-            term.cancel.cancel();
-            let deadline = Instant::now() + PATIENCE;
-            while !term.log.is_finished() {
-                // Waiting for a stuck ingest would hide the panic that says where it is stuck.
-                if Instant::now() > deadline {
-                    return assert!(
-                        std::thread::panicking(),
-                        "the term did not end; {:#?}",
-                        term.handle.status()
-                    );
-                }
-                std::thread::sleep(Duration::from_millis(2));
-            }
-            assert!(term.log.join().is_ok() || std::thread::panicking(), "the model refused an entry");
-        }
+impl Deref for Rig {
+    type Target = Leader;
+
+    fn deref(&self) -> &Leader {
+        &self.leader
+    }
+}
+
+impl DerefMut for Rig {
+    fn deref_mut(&mut self) -> &mut Leader {
+        &mut self.leader
     }
 }

@@ -1,15 +1,12 @@
 //! Streamed values that Postgres may have printed otherwise than a copy would today.
 
+use bucketsync_ingest::extension::{
+    Copies, Layout, NewLabels, Result, RowMessage, SyncedTable, Writer, watch_transient_objects,
+};
 use bucketsync_postgres_api::{Column, Field, ObjectId, OldTuple, Table, Tuple};
 
-use super::described;
-use super::evolution::confirms;
-use crate::reconcile::{Copies, watch_transient_objects};
-use crate::rows::layout::Layout;
-use crate::rows::prepare::RowMessage;
-use crate::stop::Result;
-use crate::table::{NewLabels, SyncedTable};
-use crate::writer::Writer;
+use crate::described;
+use crate::evolution::confirms;
 
 const STALE_LABEL: &str = "it was written with an enum label or an object that may have been renamed since";
 const LOST_DEFAULT: &str = "this release of Postgres streams an old row without the default of a column that was added \

@@ -8,13 +8,9 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_ingest::extension::{DefinitionId, Rules, Tables, TransientHold};
 use bucketsync_postgres_api::{Publication, Table, TableName};
 use bucketsync_rules::TablePattern;
-
-use crate::index::record::DefinitionId;
-use crate::rows::rules::Rules;
-use crate::schema::TransientHold;
-use crate::schema::tables::Tables;
 
 /// The hold that is due after a review, given the hold and the tables before it. Without an `earlier` description that probes have
 /// confirmed ever since, any table may have come and gone.
@@ -65,7 +61,7 @@ fn has_moved_a_table(tables: &Tables, earlier: &Publication, now: &Publication) 
 /// missing, or whose row in the catalog has been written.
 fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
     let version = |table: &Table| (table.oid, table.version);
-    let known: BTreeSet<_> = tables.values().filter_map(super::described).map(version).collect();
+    let known: BTreeSet<_> = tables.values().filter_map(crate::described).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));
     let untouched: BTreeSet<_> = untouched.map(|table| &table.name).collect();
     let is_open = |pattern| is_open(pattern, &untouched);

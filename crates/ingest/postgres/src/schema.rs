@@ -1,9 +1,44 @@
 //! A publication, as reviews and checks know any source's tables.
 
-use bucketsync_postgres_api::{Exclusion, Publication, Table, Unpublished, Unstreamed};
+use bucketsync_ingest::extension::{Description, Excluded, OwnForm, SourceSchema, SyncedTable};
+use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName, Unpublished, Unstreamed};
+use bucketsync_source_api as source;
+use serde::Deserialize;
+use serde_json::value::{RawValue, to_raw_value};
 
-use crate::schema::{Excluded, SourceSchema};
-use crate::table::{Description, SyncedTable};
+/// Postgres's whole description of a table is stored, since the next one is judged against it.
+#[derive(Debug)]
+pub struct WholeTable;
+
+impl OwnForm for WholeTable {
+    fn write(&self, table: &source::Table) -> serde_json::Result<Box<RawValue>> {
+        to_raw_value(whole(table))
+    }
+
+    fn read(&self, json: &serde_json::Value) -> serde_json::Result<source::Table> {
+        Table::deserialize(json).map(Into::into)
+    }
+
+    fn is_same(&self, a: &source::Table, b: &source::Table) -> bool {
+        std::ptr::eq(whole(a), whole(b)) || whole(a) == whole(b)
+    }
+
+    fn streamed_parts<'t>(&self, table: &'t source::Table) -> Vec<(&'t TableName, ObjectId)> {
+        whole(table).heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)).collect()
+    }
+
+    fn is_filtered(&self, table: &source::Table) -> bool {
+        whole(table).filtered_by.is_some()
+    }
+}
+
+fn whole(table: &source::Table) -> &Table {
+    table.decoder_as().expect("only Postgres's tables are in its form")
+}
+
+pub fn description(table: Table) -> Description {
+    Description::own(table.into(), &WholeTable)
+}
 
 /// `None` too if it was last described by another kind of source.
 pub fn described(table: &SyncedTable) -> Option<&Table> {
@@ -16,12 +51,12 @@ pub fn schema_of(publication: &Publication) -> SourceSchema {
         table.unstreamed.iter().map(|(name, why)| ((table.oid, name.clone()), explain(*why)))
     });
     SourceSchema {
-        tables: tables().map(|it| Description(it.clone().into())).collect(),
+        tables: tables().map(|it| description(it.clone())).collect(),
         excluded: publication.unpublished.iter().map(|it| excluded(it, &publication.name)).collect(),
         containers: publication.partitioned.clone(),
         existing: publication.existing.clone(),
         estimated_rows: publication.estimated_rows.clone(),
-        filtered: tables().filter(|it| it.filtered_by.is_some()).map(|it| it.oid).collect(),
+
         row_secured: publication.row_secured.clone(),
         unstreamed: unstreamed.collect(),
         default_schema: None,

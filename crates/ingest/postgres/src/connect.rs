@@ -4,19 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_ingest::extension::{
+    Database, Driver, Result, Settings, SharedStatus, SlotOrigin, SourceFacts, State, Stop, Timeline, record,
+};
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
     Changes, Connection, Continuity, Control, ObjectId, Publication, Resumed, Server, Source, TableName,
     WalId,
 };
 
-use super::identity::{self, Found};
-use crate::driver::{Driver, record};
-use crate::identity::{Database, Settings, SlotOrigin, Timeline};
-use crate::recorder::SourceFacts;
-use crate::shared_status::SharedStatus;
-use crate::state::State;
-use crate::stop::{Result, Stop};
+use crate::identity::{self, Found};
 
 const BLOCKER_PATIENCE: Duration = Duration::from_secs(1);
 const BLOCKERS_SHOWN: usize = 3;

@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_ingest::extension::{
+    Changeover, CopyReason, Description, Judge, NewLabels, Rename, Rules, SchemaState, SyncedTable, Tables,
+};
 use bucketsync_postgres_api::{ObjectId, Position, Publication, Table, TableName};
 use bucketsync_row_index::TableId;
 use itertools::Itertools;
 
-use super::changeover::{self, OlderWriters};
-use super::drift::{self, Comparison, Upkeep};
-use super::evolution::{may_be_renumbered, note_renames};
-use super::{described, partition_names, successors, transient};
-use crate::rows::rules::Rules;
-use crate::schema::tables::Tables;
-use crate::schema::{Judge, SchemaState};
-use crate::table::{Changeover, CopyReason, Description, NewLabels, Rename, SyncedTable};
+use crate::changeover::{self, OlderWriters};
+use crate::drift::{self, Comparison, Upkeep};
+use crate::evolution::{may_be_renumbered, note_renames};
+use crate::{described, partition_names, successors, transient};
 
 pub struct CatalogJudge<'a> {
     pub rules: &'a Rules,
@@ -155,7 +154,7 @@ impl<'a> CatalogJudge<'a> {
         }
     }
 
-    /// Whether a table that no query read or reads has a new name, and so [may have had](super::successors) any other.
+    /// Whether a table that no query read or reads has a new name, and so [may have had](crate::successors) any other.
     fn has_renamed_a_stranger(&self, state: &SchemaState, tables: &Tables) -> bool {
         let followed = tables.with_parked().filter_map(|(_, it)| described(it));
         let heaps = |table: &Table| table.heaps.iter().map(|it| it.oid).chain([table.oid]).collect_vec();

@@ -8,15 +8,13 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_ingest::extension::{DefinitionId, Evolution, NewLabels, Target, Usage};
 use bucketsync_postgres_api::{Column, Table};
 use bucketsync_rules::Remedy;
 use itertools::Itertools;
 
-use super::drift::{Comparison, Drift, Upkeep, require};
-use super::shape::prints_alike;
-use crate::index::record::DefinitionId;
-use crate::rows::rules::{Target, Usage};
-use crate::table::{Evolution, NewLabels};
+use crate::drift::{Comparison, Drift, Upkeep, require};
+use crate::shape::prints_alike;
 
 const COLUMNS: Drift = "its columns or their types changed";
 const OBJECT_RENAMED: Drift = "an object that a column may name was renamed or dropped";

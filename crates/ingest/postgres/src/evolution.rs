@@ -1,8 +1,7 @@
 //! What Postgres's catalog and stream prove about a table's past columns, labels and partitions.
 
+use bucketsync_ingest::extension::{Evolution, Lineage, NewLabels, Rename};
 use bucketsync_postgres_api::{Column, Position, Relation, ReplicaIdentity, Table};
-
-use crate::table::{Evolution, Lineage, NewLabels, Rename};
 
 /// Whether a streamed value is sure to read the same today.
 pub fn confirms(labels: &NewLabels, column: &Column, text: &str) -> bool {

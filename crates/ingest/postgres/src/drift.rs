@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_ingest::extension::{Evolution, Rules};
 use bucketsync_postgres_api::{Heap, ObjectId, Position, ReplicaIdentity, RowVersion, Table};
 use itertools::Itertools;
 
-use super::evolution::{may_be_renumbered, note_renames};
-use crate::rows::rules::Rules;
-use crate::table::Evolution;
+use crate::evolution::{may_be_renumbered, note_renames};
 
 /// Why the rows that we hold may be wrong.
 pub type Drift = &'static str;

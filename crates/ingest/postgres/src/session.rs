@@ -5,16 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bucketsync_ingest::extension::{Monitor, Probe, Retention, Session, Stop};
 use bucketsync_postgres_api::{Changes, Connection, Resumed, SlotStatus};
 use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, Wanted};
 use tokio::sync::Notify;
 
-use super::probes::{Answer, Question};
-use crate::driver::Monitor;
-use crate::pipeline::Probe;
-use crate::shared_status::Retention;
-use crate::source::Session;
-use crate::stop;
+use crate::probes::{Answer, Question};
 
 /// Also shows that the holder of the claim is alive, so it must stay well under 2 s.
 const SLOT_INTERVAL: Duration = Duration::from_millis(500);
@@ -40,7 +36,7 @@ impl Session for SlotSession {
         Ok(Box::new(Answer(version, Some(self.connection.describe(&|name| wanted.contains(name)).await?))))
     }
 
-    async fn watch(&self, monitor: Monitor) -> stop::Result<Infallible> {
+    async fn watch(&self, monitor: Monitor) -> Result<Infallible, Stop> {
         let connection = &self.connection;
         let has_moved_far = Notify::new();
         let watch_slot = async {

@@ -2,20 +2,16 @@
 
 use std::sync::Arc;
 
+use bucketsync_ingest::extension::{
+    Copies, Declared, Layout, Reading, Result, RowMessage, Rules, Writer, track_vanished,
+};
 use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, Table};
 use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
-use super::evolution::objection_to_write;
-use super::values::{Labels, check_defaults};
-use super::{described, partition_names, replay, shape};
-use crate::pipeline::{Declared, Reading, track_vanished};
-use crate::reconcile::Copies;
-use crate::rows::layout::Layout;
-use crate::rows::prepare::RowMessage;
-use crate::rows::rules::Rules;
-use crate::stop::Result;
-use crate::writer::Writer;
+use crate::evolution::objection_to_write;
+use crate::values::{Labels, check_defaults};
+use crate::{described, partition_names, replay, shape};
 
 #[derive(Default)]
 pub struct Relations {

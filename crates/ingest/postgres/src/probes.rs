@@ -10,23 +10,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_ingest::extension::{Copies, PresumedKey, Result, Rules, SourceSchema, Writer, review};
 use bucketsync_postgres_api::{
     CatalogScope, CatalogVersion, ObjectId, Position, Publication, ReplicaIdentity,
 };
 use tokio::time::Instant;
 
-use super::changeover::OlderWriters;
-use super::connect::check_origin;
-use super::review::CatalogJudge;
-use super::transient::has_open_names;
-use super::{described, schema_of};
-use crate::pipeline::review;
-use crate::reconcile::Copies;
-use crate::rows::rules::Rules;
-use crate::schema::SourceSchema;
-use crate::stop::Result;
-use crate::table::PresumedKey;
-use crate::writer::Writer;
+use crate::changeover::OlderWriters;
+use crate::connect::check_origin;
+use crate::review::CatalogJudge;
+use crate::transient::has_open_names;
+use crate::{described, schema_of};
 
 /// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
 const SPACING: Duration = Duration::from_millis(2);

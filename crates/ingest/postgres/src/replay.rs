@@ -1,20 +1,14 @@
 //! Changes that a cold start cannot apply, although a log that it has lost may have.
 //!
-//! A download leaves out the rows that are superseded at its checkpoint, and counts on a [replay](crate::identity::Loss) to
+//! A download leaves out the rows that are superseded at its checkpoint, and counts on a [replay](bucketsync_ingest::extension::Loss) to
 //! supersede them again. A repair would not, if a row has since changed back. So such a row is taken out of its buckets,
 //! while their readers are held, and the repair puts it in again.
 
+use bucketsync_ingest::extension::{
+    Result, RowMessage, RowRecord, Rules, SyncedTable, Writer, assume_loss, stored_table,
+};
 use bucketsync_postgres_api::{Error, Field, Relation};
 use bucketsync_row_index::{Key, TableId};
-
-use crate::index::record::RowRecord;
-use crate::pipeline::stored_table;
-use crate::recorder::assume_loss;
-use crate::rows::prepare::RowMessage;
-use crate::rows::rules::Rules;
-use crate::stop::Result;
-use crate::table::SyncedTable;
-use crate::writer::Writer;
 
 /// Removes the row that `row` updates or deletes. The table must be due for a repair, or parked.
 pub fn supersede(

@@ -5,12 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_ingest::extension::{Evolution, Rules, Tables};
 use bucketsync_postgres_api::{Table, TableName};
 use bucketsync_row_index::TableId;
-
-use crate::rows::rules::Rules;
-use crate::schema::tables::Tables;
-use crate::table::{Description, Evolution};
 
 /// Whether a table has the same rows under its own name and the `other`. That is so if queries read it only through its
 /// ancestors, and no output has either name as its type, which a record stores by leaving it out. Another schema may be
@@ -33,7 +30,7 @@ pub(super) fn follow(
     let newcomers: BTreeMap<_, _> =
         wanted.values().filter(|it| !taken.contains(&it.name)).map(|it| (it.oid, &it.name)).collect();
     let renamed = tables.iter().filter_map(|(&id, table)| {
-        let then = super::described(table)?;
+        let then = crate::described(table)?;
         let name = *newcomers.get(&then.oid)?;
         is_alias(name, then, &table.evolution, rules).then(|| (id, name.clone()))
     });
@@ -41,8 +38,8 @@ pub(super) fn follow(
     for (&id, name) in &renamed {
         let table = tables.edit(id);
         table.name = name.clone();
-        let renamed = super::described(table).map(|it| Table { name: name.clone(), ..it.clone() });
-        table.description = renamed.map(|it| Description(it.into()));
+        let renamed = crate::described(table).map(|it| Table { name: name.clone(), ..it.clone() });
+        table.description = renamed.map(crate::description);
     }
     renamed.into_keys().collect()
 }

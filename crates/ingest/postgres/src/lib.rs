@@ -1,5 +1,7 @@
-//! Postgres as a source. Its DDL is not in its stream, and it keeps its changes in a slot, so it has a [tracker](tracker) and a
-//! [way to connect](connect) of its own.
+//! Postgres as a source of ingest. Its DDL is not in its stream, and it keeps its changes in a slot, so it has a schema
+//! `tracker` and a way to `connect` of its own, where a connector has ingest's.
+//!
+//! It reaches the server only through the traits of `bucketsync-postgres-api`, so all of it runs in the simulation.
 
 mod changeover;
 mod columns;
@@ -20,6 +22,9 @@ mod tracker;
 mod transient;
 mod values;
 
+use bucketsync_ingest::extension::{
+    Driver, Following, OwnForm, Source, SourceConnection, SourceSchema, Stop,
+};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -28,13 +33,9 @@ use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
 use tokio::time::Instant;
 
-use self::schema::{described, schema_of};
+use self::schema::{WholeTable, described, description, schema_of};
 use self::session::SlotSession;
 use self::tracker::CatalogTracker;
-use crate::driver::Driver;
-use crate::schema::SourceSchema;
-use crate::source::{Following, Source, SourceConnection};
-use crate::stop;
 
 pub fn postgres(source: impl postgres::Source) -> Arc<dyn Source> {
     Arc::new(Postgres(Arc::new(source)))
@@ -46,6 +47,10 @@ struct Postgres(Arc<dyn postgres::Source>);
 impl Source for Postgres {
     fn address(&self) -> String {
         self.0.address()
+    }
+
+    fn own_form(&self) -> Option<&'static dyn OwnForm> {
+        Some(&WholeTable)
     }
 
     async fn check(&self, wanted: &Wanted, _: Option<&Plan>) -> Result<(Vec<Finding>, Option<SourceSchema>)> {
@@ -61,7 +66,7 @@ impl Source for Postgres {
         }))
     }
 
-    async fn follow(&self, driver: &mut Driver) -> stop::Result<Following> {
+    async fn follow(&self, driver: &mut Driver) -> Result<Following, Stop> {
         let (connection, stream) = connect::connect(&*self.0, driver).await?;
         let (control, history) = (Control(connection.clone()), driver.pipeline.history());
         Ok(Following {

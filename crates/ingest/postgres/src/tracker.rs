@@ -7,27 +7,22 @@
 //! | The stream's relation messages and values | the shapes in which it was written | `relations`, `shape`, `values` |
 //!
 //! The catalog is read ahead of the stream, so a question that it leaves open is noted in the table's
-//! [`Evolution`](crate::table::Evolution) until the stream has caught up. `transient` covers tables that neither witness
+//! [`Evolution`](bucketsync_ingest::extension::Evolution) until the stream has caught up. `transient` covers tables that neither witness
 //! shows, and `changeover` writes that were open during a change.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_ingest::extension::{
+    Copies, Declared, Layout, Probe, Reading, Result, RowMessage, Rules, SchemaTracker, SourceSchema, Writer,
+};
 use bucketsync_postgres_api::{Changes, Message};
 use bucketsync_row_index::TableId;
 use bucketsync_source_api::{CommitId, Cursor, Event, ObjectId, Position};
 use tokio::time::Instant;
 
-use super::probes::Probes;
-use super::relations::Relations;
-use crate::pipeline::{Declared, Probe, Reading, SchemaTracker};
-use crate::reconcile::Copies;
-use crate::rows::layout::Layout;
-use crate::rows::prepare::RowMessage;
-use crate::rows::rules::Rules;
-use crate::schema::SourceSchema;
-use crate::stop::Result;
-use crate::writer::Writer;
+use crate::probes::Probes;
+use crate::relations::Relations;
 
 pub struct CatalogTracker {
     probes: Probes,

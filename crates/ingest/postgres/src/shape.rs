@@ -1,12 +1,10 @@
 //! Whether tuples in the shape that the stream announces can be read as rows of the table that the catalog describes.
 
+use bucketsync_ingest::extension::{Evolution, Rules};
 use bucketsync_postgres_api::{
     Column, ObjectId, Position, Relation, RelationColumn, ReplicaIdentity, Table, Type,
 };
 use itertools::Itertools;
-
-use crate::rows::rules::Rules;
-use crate::table::Evolution;
 
 /// The table with the columns of `relation`, unless they differ in a way that matters. The stream, which has come to
 /// `position`, is usually a little older than the description.

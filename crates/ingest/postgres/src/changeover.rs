@@ -8,9 +8,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_ingest::extension::Changeover;
 use bucketsync_postgres_api::{Column, ObjectId, Publication, StaleRoutes, Table};
-
-use crate::table::Changeover;
 
 /// The open transactions that may be older than the last change to the way any table is streamed.
 #[derive(Default)]

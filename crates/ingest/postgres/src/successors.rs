@@ -4,9 +4,8 @@
 //! renamed before the next description, the catalog shows only that the first is gone and that some table has a new name.
 //! Its readers are then held, just as if the swap had been seen.
 
+use bucketsync_ingest::extension::SeenRenames;
 use bucketsync_postgres_api::{ObjectId, Publication};
-
-use crate::schema::SeenRenames;
 
 pub fn seen_in(publication: &Publication) -> SeenRenames {
     let oldest_open = publication.recent_transactions.0;

@@ -11,9 +11,8 @@
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
 
+use bucketsync_ingest::extension::{ABANDONED, Database, Evidence, Origin, Timeline};
 use bucketsync_postgres_api::{ObjectId, Server, WalId};
-
-use crate::identity::{ABANDONED, Database, Evidence, Origin, Timeline};
 
 /// What a connection has found.
 #[derive(Clone, Copy)]

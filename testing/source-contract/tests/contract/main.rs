@@ -1,0 +1,4 @@
+//! The contract, on each source.
+
+mod memory;
+mod postgres;
