@@ -13,6 +13,7 @@ mod file_set;
 mod fill;
 pub mod frame;
 mod os;
+pub mod paged;
 
 use std::io;
 use std::ops::Range;

@@ -51,6 +51,10 @@ impl Error {
         }
     }
 
+    pub(crate) fn damaged(path: &Path, Malformed(reason): Malformed) -> Self {
+        Self::Damaged(format!("{}: {reason}", path.display()))
+    }
+
     pub(crate) fn is_for_want_of_room(&self) -> bool {
         matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::StorageFull)
     }
@@ -85,6 +89,6 @@ impl<T> At<T> for io::Result<T> {
 
 impl<T> At<T> for Result<T, Malformed> {
     fn at(self, path: &Path) -> Result<T> {
-        self.map_err(|Malformed(reason)| Error::Damaged(format!("{}: {reason}", path.display())))
+        self.map_err(|damage| Error::damaged(path, damage))
     }
 }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use bucketsync_disk::paged::{self, IndexMemory, PagedFile};
 use bucketsync_disk::{Dir, File, Mode, frame};
 use bucketsync_model::codec::Malformed;
 use bytes::Bytes;
 
 use super::block::BlockCache;
-use super::paged::IndexMemory;
 use super::throttle::Throttle;
 use crate::Options;
 use crate::error::{At, Error, Result};
@@ -35,7 +35,7 @@ pub struct Files {
     pub throttle: Throttle,
     /// Of the runs' head indexes, as of the last step of compaction.
     pub head_bytes: AtomicUsize,
-    pub index_memory: IndexMemory,
+    pub index_memory: Arc<IndexMemory>,
     pub tail_bytes: u64,
     last_number: AtomicU64,
     last_serial: AtomicU64,
@@ -153,6 +153,11 @@ impl DataFile {
         })
     }
 
+    pub fn read_tail(&self) -> Result<Bytes> {
+        let len = self.len.min(self.files.tail_bytes);
+        self.read(self.len - len, len as usize, Urgency::Flush)
+    }
+
     /// Reads what [`Files::write_whole`] wrote.
     pub fn read_whole(&self) -> Result<Bytes> {
         let bytes = self.read(0, self.len as usize, Urgency::Flush)?;
@@ -163,6 +168,25 @@ impl DataFile {
     /// From now on only a commit that does not name it deletes it.
     pub fn keep(&self) {
         self.is_kept.store(true, SeqCst);
+    }
+}
+
+pub type PageReader<'a> = paged::PageReader<'a, DataFile>;
+
+impl PagedFile for DataFile {
+    type Error = Error;
+
+    fn size(&self) -> u64 {
+        self.len
+    }
+
+    fn read_pages(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.files.counters.index_reads.add(1);
+        self.read(offset, len, Urgency::Flush)
+    }
+
+    fn damaged(&self, damage: Malformed) -> Error {
+        Error::damaged(self.path(), damage)
     }
 }
 

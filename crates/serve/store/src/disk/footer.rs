@@ -1,4 +1,4 @@
-//! The end of a segment: its summary, filter and index, and the [outline](super::paged) of their pages.
+//! The end of a segment: its summary, filter and index, and the [outline](bucketsync_disk::paged) of their pages.
 //!
 //! ```text
 //! frame(summary | filter | each block's first key and place) | frame(pieces) | outline | the length of those three
@@ -7,14 +7,14 @@
 //! Release 0.3 reads the two frames whole, and ignores the outline. Its runs have none, and may lack the pieces.
 
 use bucketsync_disk::frame;
+use bucketsync_disk::paged::{PAGE_BYTES, Page, Span, WordsOutline, put_frame, put_outline, read_outline};
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_model::filter::Filter;
 use bucketsync_model::{Era, OpId};
 
 use super::block::{Extent, Piece};
-use super::files::DataFile;
+use super::files::{DataFile, PageReader};
 use super::page::Weight;
-use super::paged::{PAGE_BYTES, Page, PageReader, Span, WordsOutline, put_frame, put_outline, read_outline};
 use super::record::Header;
 use crate::compaction::policy::HISTORY_SHARE;
 use crate::error::{At, Result};

@@ -17,7 +17,6 @@ pub mod footer;
 pub mod head_index;
 pub mod page;
 pub mod page_builder;
-pub mod paged;
 pub mod record;
 pub mod root;
 pub mod run;

@@ -9,13 +9,13 @@
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
+use bucketsync_disk::paged::{Priority, Resident, Words};
 use bucketsync_model::filter::Signature;
 use bytes::Bytes;
 
-use super::files::DataFile;
+use super::files::{DataFile, PageReader};
 use super::footer::{BlockRef, Index, Outline, Summary};
 use super::head_index::HeadIndex;
-use super::paged::{PAGE_WORDS, PageReader, Priority, Resident, Words, read_tail};
 use crate::codec::Usage;
 use crate::error::Result;
 use crate::key::Key;
@@ -33,8 +33,9 @@ pub struct Segment {
 impl Segment {
     /// The file ends with `tail`.
     pub fn new(mut outline: Outline, file: DataFile, tail: &Bytes) -> Result<Self> {
-        let index = Resident::new(outline.first_keys.len(), &file.files, Priority::Other);
-        let filter = Words::new(std::mem::take(&mut outline.filter), &file.files, Priority::Filter);
+        let index = Resident::new(outline.first_keys.len(), &file.files.index_memory, Priority::Other);
+        let filter =
+            Words::new(std::mem::take(&mut outline.filter), &file.files.index_memory, Priority::Filter);
         let (usage, heads) = Default::default();
         let run = Self { file: Arc::new(file), outline, index, filter, usage, heads };
         if run.filter.outline.offset >= run.file.len - tail.len() as u64 {
@@ -44,7 +45,7 @@ impl Segment {
     }
 
     pub fn open(file: DataFile) -> Result<Self> {
-        let tail = read_tail(&file)?;
+        let tail = file.read_tail()?;
         Self::new(Outline::read(&mut PageReader::with_tail(&file, tail.clone()))?, file, &tail)
     }
 
@@ -85,13 +86,11 @@ impl Segment {
     /// What the filter says, if that takes no read.
     #[inline]
     pub fn matches_in_memory(&self, signature: Signature) -> Option<bool> {
-        let Some(word) = signature.word_among(self.filter.outline.len) else { return Some(true) };
-        self.filter.resident.get(word / PAGE_WORDS).map(|page| signature.is_in(page[word % PAGE_WORDS]))
+        self.filter.matches_in_memory(signature)
     }
 
     #[inline]
     pub fn matches(&self, signature: Signature) -> Result<bool> {
-        let Some(word) = signature.word_among(self.filter.outline.len) else { return Ok(true) };
-        self.filter.with_page(word / PAGE_WORDS, &self.file, |page| signature.is_in(page[word % PAGE_WORDS]))
+        self.filter.matches(signature, &*self.file)
     }
 }

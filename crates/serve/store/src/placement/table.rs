@@ -1,4 +1,4 @@
-//! Each placed affinity's group, in eight bytes. It is read [a page at a time](crate::disk::paged).
+//! Each placed affinity's group, in eight bytes. It is read [a page at a time](bucketsync_disk::paged).
 //!
 //! ```text
 //! frame((affinity | group)*) | outline
@@ -9,13 +9,13 @@
 use std::sync::Arc;
 
 use bucketsync_disk::frame::{self, HEADER_BYTES};
+use bucketsync_disk::paged::{
+    PAGE_BYTES, PAGE_WORDS, Priority, Words, WordsOutline, put_outline, read_outline,
+};
 use bucketsync_model::codec::{Malformed, Reader};
 
 use super::directory::Directory;
-use crate::disk::files::{DataFile, Files, Urgency};
-use crate::disk::paged::{
-    PAGE_BYTES, PAGE_WORDS, PageReader, Priority, Words, WordsOutline, put_outline, read_outline, read_tail,
-};
+use crate::disk::files::{DataFile, Files, PageReader, Urgency};
 use crate::error::{At, Result};
 use crate::key::{AFFINITY_BITS, Affinity, Group, Key};
 
@@ -146,7 +146,7 @@ impl Table {
     }
 
     pub fn open(file: DataFile) -> Result<Arc<Self>> {
-        let tail = read_tail(&file)?;
+        let tail = file.read_tail()?;
         let is_all_read = tail.len() as u64 == file.len;
         let mut reader = PageReader::with_tail(&file, tail);
         let stored = read_outline(&mut reader, 0)?;
@@ -157,7 +157,7 @@ impl Table {
         if stored.is_none() && file.len != (HEADER_BYTES + 8 * words.len) as u64 {
             return Err(Malformed("its outline is unknown")).at(file.path());
         }
-        let words = Words::new(words, &file.files, Priority::Other);
+        let words = Words::new(words, &file.files.index_memory, Priority::Other);
         if is_all_read {
             words.fill(&mut reader)?;
         }
@@ -206,7 +206,7 @@ impl Table {
 
     pub fn key(&self, affinity: Affinity) -> Result<Key> {
         let search = |(page, mut at): (usize, usize)| {
-            self.words.with_page(page, &self.file, |words| {
+            self.words.with_page(page, &*self.file, |words| {
                 while at > 0 && split(words[at]).0 > affinity {
                     at -= 1;
                 }

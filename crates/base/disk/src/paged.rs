@@ -1,4 +1,4 @@
-//! Indexes that are read a page at a time: the runs' block indexes and filters, and the table of groups.
+//! Indexes that are read a page at a time: block indexes, filters and tables that grow with the data.
 //!
 //! Such a file ends with an *outline*, which says where its pages are, so opening it takes one small read.
 //!
@@ -14,19 +14,27 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use bucketsync_disk::frame;
 use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use bucketsync_model::filter::Signature;
 use bytes::Bytes;
 
-use super::files::{DataFile, Files, Urgency};
-use crate::error::{At, Result};
+use crate::frame;
 
-/// Of a filter, or of the table of groups.
+/// Of an array of [`Words`].
 pub const PAGE_WORDS: usize = 512;
 pub const PAGE_BYTES: usize = 8 * PAGE_WORDS;
 
 const MAGIC: [u8; 8] = *b"\xffoutline";
 const READ_AHEAD_BYTES: u64 = 512 << 10;
+
+/// A write-once file with pages in it. Its owner says how it is read, and what its errors are.
+pub trait PagedFile {
+    type Error;
+
+    fn size(&self) -> u64;
+    fn read_pages(&self, offset: u64, len: usize) -> Result<Bytes, Self::Error>;
+    fn damaged(&self, damage: Malformed) -> Self::Error;
+}
 
 /// Some bytes of a file, and their CRC.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,42 +61,41 @@ impl Span {
 }
 
 /// Reads pages, and keeps what it read last for the next.
-pub struct PageReader<'a> {
-    pub file: &'a DataFile,
+pub struct PageReader<'a, F> {
+    pub file: &'a F,
     least_bytes: u64,
     offset: u64,
     bytes: Bytes,
 }
 
-impl<'a> PageReader<'a> {
-    pub fn single(file: &'a DataFile) -> Self {
+impl<'a, F: PagedFile> PageReader<'a, F> {
+    pub fn single(file: &'a F) -> Self {
         Self { file, least_bytes: 0, offset: 0, bytes: Bytes::new() }
     }
 
-    pub fn sequential(file: &'a DataFile) -> Self {
+    pub fn sequential(file: &'a F) -> Self {
         Self { least_bytes: READ_AHEAD_BYTES, ..Self::single(file) }
     }
 
     /// For a file that is known to end with these bytes.
-    pub fn with_tail(file: &'a DataFile, bytes: Bytes) -> Self {
-        Self { offset: file.len - bytes.len() as u64, bytes, ..Self::sequential(file) }
+    pub fn with_tail(file: &'a F, bytes: Bytes) -> Self {
+        Self { offset: file.size() - bytes.len() as u64, bytes, ..Self::sequential(file) }
     }
 
-    pub fn read(&mut self, span: Span) -> Result<&[u8]> {
-        let path = self.file.path();
+    pub fn read(&mut self, span: Span) -> Result<&[u8], F::Error> {
+        let file = self.file;
         let bytes = self.read_unchecked(span.offset, span.len.into())?;
         let is_sound = crc32fast::hash(bytes) == span.crc;
-        is_sound.then_some(bytes).ok_or(Malformed("a page of an index fails its CRC")).at(path)
+        is_sound.then_some(bytes).ok_or_else(|| file.damaged(Malformed("a page of an index fails its CRC")))
     }
 
-    pub fn read_unchecked(&mut self, offset: u64, len: u64) -> Result<&[u8]> {
+    pub fn read_unchecked(&mut self, offset: u64, len: u64) -> Result<&[u8], F::Error> {
         if len == 0 {
             return Ok(&[]);
         }
         if offset < self.offset || offset.saturating_add(len) > self.offset + self.bytes.len() as u64 {
-            let wanted = len.max(self.least_bytes.min(self.file.len.saturating_sub(offset)));
-            self.file.files.counters.index_reads.add(1);
-            (self.bytes, self.offset) = (self.file.read(offset, wanted as usize, Urgency::Flush)?, offset);
+            let wanted = len.max(self.least_bytes.min(self.file.size().saturating_sub(offset)));
+            (self.bytes, self.offset) = (self.file.read_pages(offset, wanted as usize)?, offset);
         }
         Ok(&self.bytes[(offset - self.offset) as usize..][..len as usize])
     }
@@ -109,27 +116,25 @@ pub fn put_frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     framed.expect("an index is far smaller than its file");
 }
 
-pub fn read_tail(file: &DataFile) -> Result<Bytes> {
-    let len = file.len.min(file.files.tail_bytes);
-    file.read(file.len - len, len as usize, Urgency::Flush)
-}
-
 /// The outline that ends `after` bytes before the file does. Release 0.3 wrote none.
-pub fn read_outline(reader: &mut PageReader, after: u64) -> Result<Option<Vec<u8>>> {
+pub fn read_outline<F: PagedFile>(
+    reader: &mut PageReader<F>,
+    after: u64,
+) -> Result<Option<Vec<u8>>, F::Error> {
     let file = reader.file;
-    let Some(end) = file.len.checked_sub(after + 12) else { return Ok(None) };
+    let Some(end) = file.size().checked_sub(after + 12) else { return Ok(None) };
     let mut trailer = Reader(reader.read_unchecked(end, 12)?);
-    let len = u64::from(trailer.u32().at(file.path())?);
+    let len = u64::from(trailer.u32().map_err(|damage| file.damaged(damage))?);
     if trailer.0 != MAGIC {
         return Ok(None);
     }
     match frame::split(reader.read_unchecked(end.saturating_sub(len), len)?) {
         Ok((body, [])) => Ok(Some(body.to_vec())),
-        _ => Err(Malformed("its outline fails its CRC")).at(file.path()),
+        _ => Err(file.damaged(Malformed("its outline fails its CRC"))),
     }
 }
 
-/// The memory that a store's pages take, and may take.
+/// The memory that the pages of some files take, and may take.
 #[derive(Default)]
 pub struct IndexMemory {
     limit: AtomicUsize,
@@ -164,14 +169,14 @@ pub struct Resident<P> {
     /// Of those that are set.
     count: AtomicUsize,
     bytes: AtomicUsize,
-    files: Arc<Files>,
+    memory: Arc<IndexMemory>,
     priority: Priority,
 }
 
 impl<P: Page> Resident<P> {
-    pub fn new(pages: usize, files: &Arc<Files>, priority: Priority) -> Self {
+    pub fn new(pages: usize, memory: &Arc<IndexMemory>, priority: Priority) -> Self {
         let pages = (0..pages).map(|_| OnceLock::new()).collect();
-        Self { pages, count: 0.into(), bytes: 0.into(), files: files.clone(), priority }
+        Self { pages, count: 0.into(), bytes: 0.into(), memory: memory.clone(), priority }
     }
 
     #[inline]
@@ -180,7 +185,11 @@ impl<P: Page> Resident<P> {
     }
 
     #[inline]
-    pub fn get_or_read(&self, number: usize, read: impl FnOnce() -> Result<P>) -> Result<Cow<'_, P>> {
+    pub fn get_or_read<E>(
+        &self,
+        number: usize,
+        read: impl FnOnce() -> Result<P, E>,
+    ) -> Result<Cow<'_, P>, E> {
         self.get(number).map_or_else(|| Ok(self.offer(number, read()?)), |page| Ok(Cow::Borrowed(page)))
     }
 
@@ -189,7 +198,7 @@ impl<P: Page> Resident<P> {
             return Cow::Owned(page);
         }
         Cow::Borrowed(self.pages[number].get_or_init(|| {
-            self.files.index_memory.held.fetch_add(page.bytes(), Relaxed);
+            self.memory.held.fetch_add(page.bytes(), Relaxed);
             self.bytes.fetch_add(page.bytes(), Relaxed);
             self.count.fetch_add(1, Relaxed);
             page
@@ -197,18 +206,20 @@ impl<P: Page> Resident<P> {
     }
 
     fn room(&self) -> usize {
-        let memory = &self.files.index_memory;
-        (memory.limit.load(Relaxed) / 4 * self.priority as usize).saturating_sub(memory.bytes())
+        (self.memory.limit.load(Relaxed) / 4 * self.priority as usize).saturating_sub(self.memory.bytes())
     }
 
-    /// Reads the other pages in order, while there is room for them.
-    pub fn fill(&self, mut read: impl FnMut(usize) -> Result<P>) -> Result<()> {
-        if self.count.load(Relaxed) < self.pages.len() {
-            let numbers = (0..self.pages.len()).take_while(|_| self.room() >= 4 * PAGE_BYTES);
-            for number in numbers {
-                if let Cow::Owned(_) = self.get_or_read(number, || read(number))? {
-                    break;
-                }
+    /// The other pages in order, while there is room for them.
+    pub fn wanted(&self) -> impl Iterator<Item = usize> {
+        let len = if self.count.load(Relaxed) < self.pages.len() { self.pages.len() } else { 0 };
+        (0..len).take_while(|_| self.room() >= 4 * PAGE_BYTES).filter(|&number| self.get(number).is_none())
+    }
+
+    /// Reads the pages that are [wanted](Self::wanted).
+    pub fn fill<E>(&self, mut read: impl FnMut(usize) -> Result<P, E>) -> Result<(), E> {
+        for number in self.wanted() {
+            if let Cow::Owned(_) = self.offer(number, read(number)?) {
+                break;
             }
         }
         Ok(())
@@ -217,7 +228,7 @@ impl<P: Page> Resident<P> {
 
 impl<P> Drop for Resident<P> {
     fn drop(&mut self) {
-        self.files.index_memory.held.fetch_sub(*self.bytes.get_mut(), Relaxed);
+        self.memory.held.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
 }
 
@@ -263,10 +274,17 @@ impl WordsOutline {
         Ok(Self { offset, len, crcs })
     }
 
-    pub fn read(&self, page: usize, reader: &mut PageReader) -> Result<Box<[u64]>> {
+    pub fn span(&self, page: usize) -> Span {
         let offset = self.offset.saturating_add((page * PAGE_BYTES) as u64);
-        let len = PAGE_BYTES.min(8 * self.len - page * PAGE_BYTES) as u32;
-        let bytes = reader.read(Span { offset, len, crc: self.crcs[page] })?;
+        Span { offset, len: PAGE_BYTES.min(8 * self.len - page * PAGE_BYTES) as u32, crc: self.crcs[page] }
+    }
+
+    pub fn read<F: PagedFile>(
+        &self,
+        page: usize,
+        reader: &mut PageReader<F>,
+    ) -> Result<Box<[u64]>, F::Error> {
+        let bytes = reader.read(self.span(page))?;
         Ok(bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect())
     }
 }
@@ -278,18 +296,36 @@ pub struct Words {
 }
 
 impl Words {
-    pub fn new(outline: WordsOutline, files: &Arc<Files>, priority: Priority) -> Self {
-        Self { resident: Resident::new(outline.pages(), files, priority), outline }
+    pub fn new(outline: WordsOutline, memory: &Arc<IndexMemory>, priority: Priority) -> Self {
+        Self { resident: Resident::new(outline.pages(), memory, priority), outline }
     }
 
     #[inline]
-    pub fn with_page<T>(&self, page: usize, file: &DataFile, visit: impl FnOnce(&[u64]) -> T) -> Result<T> {
+    pub fn with_page<F: PagedFile, T>(
+        &self,
+        page: usize,
+        file: &F,
+        visit: impl FnOnce(&[u64]) -> T,
+    ) -> Result<T, F::Error> {
         Ok(visit(
             &self.resident.get_or_read(page, || self.outline.read(page, &mut PageReader::single(file)))?,
         ))
     }
 
-    pub fn fill(&self, reader: &mut PageReader) -> Result<()> {
+    /// What these words say of a key as a [filter](bucketsync_model::filter), if that takes no read.
+    #[inline]
+    pub fn matches_in_memory(&self, signature: Signature) -> Option<bool> {
+        let Some(word) = signature.word_among(self.outline.len) else { return Some(true) };
+        self.resident.get(word / PAGE_WORDS).map(|page| signature.is_in(page[word % PAGE_WORDS]))
+    }
+
+    #[inline]
+    pub fn matches<F: PagedFile>(&self, signature: Signature, file: &F) -> Result<bool, F::Error> {
+        let Some(word) = signature.word_among(self.outline.len) else { return Ok(true) };
+        self.with_page(word / PAGE_WORDS, file, |page| signature.is_in(page[word % PAGE_WORDS]))
+    }
+
+    pub fn fill<F: PagedFile>(&self, reader: &mut PageReader<F>) -> Result<(), F::Error> {
         self.resident.fill(|page| self.outline.read(page, reader))
     }
 }
