@@ -40,6 +40,14 @@ impl Filter {
         Self(vec![0; keys.div_ceil(KEYS_PER_WORD) as usize])
     }
 
+    /// Halves it for as long as that leaves room for this many keys. It still matches all that it did.
+    pub fn shrink_to(&mut self, keys: u64) {
+        while self.0.len().is_multiple_of(2) && self.0.len() as u64 / 2 >= keys.div_ceil(KEYS_PER_WORD).max(1)
+        {
+            self.0 = self.0.as_chunks().0.iter().map(|[even, odd]| even | odd).collect();
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }
@@ -76,5 +84,17 @@ mod tests {
         let matches = |id: &u32| filter.may_hold(signature(*id));
         assert_eq!((0..100_000).filter(matches).count(), 100_000);
         assert!((100_000..200_000).filter(matches).count() < 700);
+    }
+
+    #[test]
+    fn one_that_has_shrunk_is_as_if_it_had_been_made_small() {
+        let [mut large, small] = [64_000, 1000].map(|room| {
+            let mut filter = Filter::with_room_for(room);
+            (0..900u64)
+                .for_each(|id| filter.insert(Signature::of(xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes()))));
+            filter
+        });
+        large.shrink_to(900);
+        assert_eq!(large.0, small.0);
     }
 }

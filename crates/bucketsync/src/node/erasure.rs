@@ -64,7 +64,7 @@ pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids }: Order) -> Re
             Part::Store => buckets = erase_store(node, before, ids.as_deref()).await?,
             Part::Index => {
                 let index = node.machine.index.clone();
-                blocking(move || index.purge()).await?;
+                blocking(move || index.rewrite()).await?;
             }
             // It also ends the copies that hold the old files of the parts before it.
             Part::Log => {

@@ -99,7 +99,7 @@ pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
     bucketsync_row_index::Options {
         buffer_bytes: index_buffer as usize,
         cache_bytes: index_cache as usize,
-        trailer_bytes: (memory_budget(config) / 16) as usize,
+        trailer_bytes: (memory_budget(config) / 8) as usize,
         ..Default::default()
     }
 }

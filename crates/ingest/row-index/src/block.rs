@@ -71,6 +71,16 @@ impl<B: AsRef<[u8]>> Entries<B> {
         }
     }
 
+    /// Of a part of a block, which starts just after the entry for `key`.
+    pub fn after(key: Key, part: B) -> Self {
+        Self { block: part, key: key.bits(), value: 0..0, has_begun: false }
+    }
+
+    /// Where the next entry starts.
+    pub fn position(&self) -> usize {
+        self.value.end
+    }
+
     /// Moves to the next entry, and returns its key.
     #[inline(always)]
     pub fn advance(&mut self) -> Result<Option<Key>, Malformed> {

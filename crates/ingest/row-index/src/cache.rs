@@ -3,7 +3,7 @@
 //! The page cache does as well for a small index. For a large one, each read from it is a chain of cache misses in the
 //! kernel, and a disk takes too long to fill it again after an eviction.
 //!
-//! Nothing is evicted here: a run's blocks go with the run, and merges replace runs all the time.
+//! Nothing is evicted here: a segment's blocks go with it, and merges replace segments all the time.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -45,7 +45,7 @@ impl Allowance {
 
 type Chunk = (u64, Box<[u8]>);
 
-/// The cached chunks of one run, as they are in its file.
+/// The cached chunks of one segment, as they are in its file.
 pub struct Chunks {
     chunks: Box<[OnceLock<Chunk>]>,
     allowance: Arc<Allowance>,
@@ -61,10 +61,15 @@ impl Chunks {
         self.chunks.get(chunk)?.get().map(|(start, bytes)| (*start, &**bytes))
     }
 
+    pub fn may_take(&self, chunk: usize) -> bool {
+        self.allowance.has_room_for(1) && self.chunks.get(chunk).is_some_and(|it| it.get().is_none())
+    }
+
     /// The chunk's `span`, if it is not cached and there is room for it.
     pub fn wanted(&self, chunk: usize, span: impl FnOnce() -> Range<u64>) -> Option<Range<u64>> {
-        let may_fit = self.allowance.has_room_for(1) && self.get(chunk).is_none();
-        may_fit.then(span).filter(|span| self.allowance.has_room_for((span.end - span.start) as usize))
+        self.may_take(chunk)
+            .then(span)
+            .filter(|span| self.allowance.has_room_for((span.end - span.start) as usize))
     }
 
     pub fn insert(&self, chunk: usize, start: u64, bytes: Vec<u8>) {

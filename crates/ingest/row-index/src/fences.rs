@@ -1,19 +1,22 @@
-//! Which block of a run may hold a key.
+//! Which block of a segment may hold a key. Each block has a *fence*: its last key, and where it ends.
 //!
-//! A large run's fences take tens of megabytes, and each step of a binary search through them misses the processor's
-//! cache. But most keys are hashes, and the rest are mostly consecutive. So a search goes through one fence in
-//! [`GROUP`], and then guesses from the key's value, which is seldom wrong by more than a cache line.
+//! Each step of a binary search through them would miss the processor's cache. But most keys are hashes, and the rest are
+//! mostly consecutive. So a search finds its page, and then guesses from the key's value, which is seldom wrong by more than
+//! a cache line.
 
 use std::ops::Range;
 
+use bucketsync_disk::paged::{Page, Span};
 use bucketsync_model::codec::{Malformed, Reader, put_varint};
 
-use super::block::{Builder, Entries};
+use super::block::Entries;
+use super::cache::CHUNK_BLOCKS;
 use crate::key::Key;
 
-const GROUP: usize = 128;
+/// A page takes about 3 kB in the file, and no chunk lies across two.
+pub const PAGE_FENCES: usize = 4 * CHUNK_BLOCKS;
 
-/// The last key of a block, and where the block ends. The key is in halves, so that the whole takes 24 bytes and not 32.
+/// The key is in halves, so that the whole takes 24 bytes and not 32.
 #[derive(Clone, Copy)]
 struct Fence {
     key: [u64; 2],
@@ -26,114 +29,140 @@ impl Fence {
     }
 }
 
+/// Where the pages are. In the file, all fences together are one block.
 #[derive(Default)]
+pub struct FencesOutline {
+    /// How many there are.
+    pub len: usize,
+    /// Of each page.
+    pub last_keys: Vec<Key>,
+    /// Each page, and the end of its last block.
+    pages: Vec<(Span, u64)>,
+}
+
+impl FencesOutline {
+    /// Cuts the block of fences that lies at `offset` into pages.
+    pub fn of_block(block: &[u8], offset: u64) -> Result<Self, Malformed> {
+        let (mut outline, mut entries) = (Self::default(), Entries::new(block)?);
+        let mut start = entries.position();
+        while let Some(key) = entries.advance()? {
+            outline.len += 1;
+            let end = entries.position();
+            if outline.len.is_multiple_of(PAGE_FENCES) || end == block.len() {
+                let span = Span::of(&block[start..end], offset + start as u64);
+                outline.pages.push((span, Reader(entries.value()).varint()?));
+                outline.last_keys.push(key);
+                start = end;
+            }
+        }
+        Ok(outline)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.len as u64);
+        for (key, (span, end)) in self.last_keys.iter().zip(&self.pages) {
+            out.extend_from_slice(&key.to_bytes());
+            span.encode(out);
+            put_varint(out, *end);
+        }
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut outline = Self { len: reader.varint32()? as usize, ..Self::default() };
+        for _ in 0..outline.len.div_ceil(PAGE_FENCES) {
+            outline.last_keys.push(Key::read(reader)?);
+            outline.pages.push((Span::decode(reader)?, reader.varint()?));
+        }
+        Ok(outline)
+    }
+
+    pub fn span(&self, page: usize) -> Span {
+        self.pages[page].0
+    }
+
+    /// The number of pages, if the key is past the last.
+    pub fn page_of(&self, key: Key) -> usize {
+        self.last_keys.partition_point(|&last| last < key)
+    }
+
+    pub fn decode_page(&self, page: usize, bytes: &[u8]) -> Result<Fences, Malformed> {
+        let before = |page: usize| (self.last_keys[page], self.pages[page].1);
+        let (below, start) = page.checked_sub(1).map_or((*Key::ALL.start(), 0), before);
+        let (mut entries, mut fences) = (Entries::after(below, bytes), Vec::with_capacity(PAGE_FENCES));
+        while let Some(key) = entries.advance()? {
+            let end = Reader(entries.value()).varint()?;
+            fences.push(Fence { key: [(key.bits() >> 64) as u64, key.bits() as u64], end });
+        }
+        match (fences.first().map(Fence::key), fences.last().map(Fence::key)) {
+            (Some(first), Some(last)) if last == self.last_keys[page] => {
+                Ok(Fences { first_block: page * PAGE_FENCES, start, keys: [first, last], all: fences.into() })
+            }
+            _ => Err(Malformed("a page of fences that its outline does not describe")),
+        }
+    }
+}
+
+/// One page. It numbers blocks as its segment does.
+#[derive(Clone)]
 pub struct Fences {
-    all: Vec<Fence>,
-    /// The last key of each whole group.
-    groups: Vec<Key>,
+    first_block: usize,
+    /// Where that starts.
+    start: u64,
+    /// Of its first and last fence.
+    keys: [Key; 2],
+    all: Box<[Fence]>,
 }
 
-/// One key of a batch.
-pub struct BlockSearch {
-    key: Key,
-    /// The number of blocks, if the key is past the last.
-    pub block: usize,
-}
-
-impl BlockSearch {
-    pub fn new(key: Key) -> Self {
-        Self { key, block: 0 }
+impl Page for Fences {
+    fn bytes(&self) -> usize {
+        size_of_val(&*self.all)
     }
 }
 
 impl Fences {
-    pub fn push(&mut self, last_key: Key, end: u64) {
-        self.all.push(Fence { key: [(last_key.bits() >> 64) as u64, last_key.bits() as u64], end });
-        if self.all.len().is_multiple_of(GROUP) {
-            self.groups.push(last_key);
-        }
-    }
-
-    pub fn shrink_to_fit(&mut self) {
-        self.all.shrink_to_fit();
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut fences, mut entries) = (Self::default(), Entries::new(bytes)?);
-        while let Some(key) = entries.advance()? {
-            fences.push(key, Reader(entries.value()).varint()?);
-        }
-        fences.shrink_to_fit();
-        Ok(fences)
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        let (mut block, mut end) = (Builder::default(), Vec::new());
-        for fence in &self.all {
-            end.clear();
-            put_varint(&mut end, fence.end);
-            block.put(fence.key(), &end);
-        }
-        block.finish()
-    }
-
-    /// How many blocks there are.
-    pub fn len(&self) -> usize {
-        self.all.len()
+    pub fn blocks(&self) -> Range<usize> {
+        self.first_block..self.first_block + self.all.len()
     }
 
     pub fn last_key(&self, block: usize) -> Key {
-        self.all[block].key()
+        self.all[block - self.first_block].key()
     }
 
-    /// Where a block starts, or where the one before it ends.
-    fn start(&self, block: usize) -> u64 {
-        block.checked_sub(1).map_or(0, |before| self.all[before].end)
-    }
-
-    /// Where those of these blocks are that exist.
+    /// Where those of these blocks are that it has.
     pub fn span(&self, blocks: Range<usize>) -> Range<u64> {
-        self.start(blocks.start.min(self.len()))..self.start(blocks.end.min(self.len()))
-    }
-
-    /// The first block whose last key is not below `key`, or the number of blocks.
-    pub fn block_of(&self, key: Key) -> usize {
-        self.all.partition_point(|fence| fence.key() < key)
-    }
-
-    /// Finds each key's block. Each step is done for all of them before the next, so that their cache misses overlap.
-    pub fn search(&self, searches: &mut [BlockSearch]) {
-        let mut len = self.groups.len() + 1;
-        while len > 1 {
-            for BlockSearch { key, block: group } in &mut *searches {
-                *group += len / 2 * usize::from(self.groups[*group + len / 2 - 1] < *key);
-            }
-            len -= len / 2;
-        }
-        searches.iter_mut().for_each(|search| search.block = self.guess(search.key, search.block));
-        let around = searches.iter().flat_map(|search| [search.block.saturating_sub(2), search.block + 1]);
-        std::hint::black_box(
-            around.filter_map(|block| self.all.get(block)).fold(0, |sum, fence| sum ^ fence.end),
-        );
-        for BlockSearch { key, block } in searches {
-            *block -= self.all[..*block].iter().rev().take_while(|fence| fence.key() >= *key).count();
-            *block += self.all[*block..].iter().take_while(|fence| fence.key() < *key).count();
-        }
-    }
-
-    /// A block of the key's group.
-    fn guess(&self, key: Key, group: usize) -> usize {
-        let first = group * GROUP;
-        let Some(&[below, last]) =
-            group.checked_sub(1).and_then(|before| self.groups[before..].first_chunk())
-        else {
-            let fences = &self.all[first..self.all.len().min(first + GROUP)];
-            return first + fences.partition_point(|fence| fence.key() < key);
+        let start = |block: usize| {
+            let before = (block - self.first_block).min(self.all.len()).checked_sub(1);
+            before.map_or(self.start, |before| self.all[before].end)
         };
-        let (offset, width) = (key.bits() - below.bits(), last.bits() - below.bits());
-        // Only the highest bits count, so that the sum fits a word.
+        start(blocks.start)..start(blocks.end)
+    }
+
+    /// The first block whose last key is not below `key`, or else the last.
+    pub fn block_of(&self, key: Key) -> usize {
+        self.first_block + self.all.partition_point(|fence| fence.key() < key).min(self.all.len() - 1)
+    }
+
+    /// A block near the key's. It reads no fence.
+    pub fn guess(&self, key: Key) -> usize {
+        let [first, last] = self.keys.map(Key::bits);
+        let (offset, width) = (key.bits().clamp(first, last) - first, last - first);
+        // Only the highest bits count, so that the product fits a word.
         let shift = 96u32.saturating_sub(width.leading_zeros());
-        first + ((offset >> shift) as u64 * GROUP as u64 / ((width >> shift) as u64 + 1)) as usize
+        let nth = (offset >> shift) as u64 * self.all.len() as u64 / ((width >> shift) as u64 + 1);
+        self.first_block + nth as usize
+    }
+
+    /// Loads the fences around a guess. The loads for many guesses overlap.
+    pub fn warm(&self, guess: usize) -> u64 {
+        let nth = guess - self.first_block;
+        self.all[nth.saturating_sub(2)].end ^ self.all[(nth + 1).min(self.all.len() - 1)].end
+    }
+
+    /// As [`Fences::block_of`], for a key of this page.
+    pub fn block_near(&self, key: Key, guess: usize) -> usize {
+        let mut nth = guess - self.first_block;
+        nth -= self.all[..nth].iter().rev().take_while(|fence| fence.key() >= key).count();
+        self.first_block + nth + self.all[nth..].iter().take_while(|fence| fence.key() < key).count()
     }
 }
 
@@ -142,21 +171,31 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::block::Builder;
 
     proptest! {
         #[test]
-        fn a_batch_finds_what_a_binary_search_does(
+        fn a_guess_leads_where_a_binary_search_does(
             keys in prop::collection::btree_set(prop_oneof![0..3000u128, any::<u128>()], 0..900),
             others in prop::collection::vec(prop_oneof![0..3000u128, any::<u128>(), Just(u128::MAX)], 50),
         ) {
-            let mut fences = Fences::default();
-            keys.iter().zip(1..).for_each(|(&key, end)| fences.push(Key::from_bits(key), end));
-            let fences = Fences::decode(&fences.encode()).unwrap();
-            let mut searches = Vec::from_iter(keys.iter().chain(&others).map(|&key| BlockSearch::new(Key::from_bits(key))));
-            fences.search(&mut searches);
-            for BlockSearch { key, block } in searches {
-                prop_assert_eq!(block, keys.range(..key.bits()).count());
-                prop_assert_eq!(fences.span(block..block + 1), block as u64..keys.len().min(block + 1) as u64);
+            let (mut block, mut encoded) = (Builder::default(), Vec::new());
+            for (&key, end) in keys.iter().zip(1..) {
+                let mut value = Vec::new();
+                put_varint(&mut value, end);
+                block.put(Key::from_bits(key), &value);
+            }
+            FencesOutline::of_block(block.bytes(), 0).unwrap().encode(&mut encoded);
+            let outline = FencesOutline::decode(&mut Reader(&encoded)).unwrap();
+            for key in keys.iter().chain(&others).map(|&key| Key::from_bits(key)) {
+                let (page, expected) = (outline.page_of(key), keys.range(..key.bits()).count());
+                prop_assert_eq!(page == outline.last_keys.len(), expected == keys.len());
+                if expected < keys.len() {
+                    let Span { offset, len, .. } = outline.span(page);
+                    let fences = outline.decode_page(page, &block.bytes()[offset as usize..][..len as usize]).unwrap();
+                    prop_assert_eq!([fences.block_of(key), fences.block_near(key, fences.guess(key))], [expected; 2]);
+                    prop_assert_eq!(fences.span(expected..expected + 1), expected as u64..expected as u64 + 1);
+                }
             }
         }
     }

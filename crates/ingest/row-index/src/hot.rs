@@ -5,15 +5,12 @@
 //! runs: a buffer's records enter it before they leave the buffer.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::layers::blocks_of;
-use crate::merge::Merged;
-use crate::run::Run;
+use crate::run::{Run, merged};
 use crate::{IndexError, Key, Value};
 
 /// About 28 records. Smaller sets would more often have too many busy ones by chance.
@@ -33,7 +30,7 @@ pub struct HotRecords {
 }
 
 impl HotRecords {
-    pub fn new(bytes: usize, runs: &[Arc<Run>]) -> Self {
+    pub fn new(bytes: usize, runs: &[Run]) -> Self {
         let count = (bytes / (SET_BYTES + size_of::<Mutex<Vec<u8>>>())).max(1);
         let sets = std::iter::repeat_with(Mutex::default).take(count).collect();
         Self { sets, freezes: 0.into(), warm_up: WarmUp::new(runs, bytes as u64).into() }
@@ -103,7 +100,7 @@ fn insert(set: &mut Vec<u8>, place: usize, key: Key, value: &[u8]) {
 
 /// The keys that a new cache starts with: those of the newest runs, which are the ones that were written last.
 pub struct WarmUp {
-    /// The numbers of the runs that are left, oldest first. One that is merged meanwhile is passed over.
+    /// The ids of the runs that are left, oldest first. One that is merged meanwhile is passed over.
     runs: Vec<u64>,
     /// Where the last of them goes on.
     from: Key,
@@ -113,26 +110,26 @@ impl WarmUp {
     /// About 900 keys, which take 2 ms.
     const BYTES_AT_ONCE: u64 = 64 << 10;
 
-    fn new(runs: &[Arc<Run>], bytes: u64) -> Self {
+    fn new(runs: &[Run], bytes: u64) -> Self {
         let mut room = Some(bytes);
         let newer = runs[..runs.len().saturating_sub(1)].iter().take_while(|run| {
-            let left = room.and_then(|room| room.checked_sub(run.listing.block_bytes));
+            let left = room.and_then(|room| room.checked_sub(run.total().block_bytes));
             std::mem::replace(&mut room, left).is_some()
         });
-        let mut runs = Vec::from_iter(newer.map(|run| run.listing.number));
+        let mut runs = Vec::from_iter(newer.map(|run| run.id));
         runs.reverse();
         Self { runs, from: *Key::ALL.start() }
     }
 
     /// Empty at the end.
-    pub fn next_keys(&mut self, runs: &[Arc<Run>]) -> Result<Vec<Key>, IndexError> {
+    pub fn next_keys(&mut self, runs: &[Run]) -> Result<Vec<Key>, IndexError> {
         let mut keys = Vec::new();
-        while let Some(&number) = self.runs.last() {
-            let run = runs.iter().find(|run| run.listing.number == number);
-            if let Some((run, last)) =
-                run.and_then(|run| Some((run, run.key_after(self.from, Self::BYTES_AT_ONCE)?)))
+        while let Some(&id) = self.runs.last() {
+            let run = runs.iter().find(|run| run.id == id);
+            if let Some(run) = run
+                && let Some(last) = run.key_after(self.from, Self::BYTES_AT_ONCE)?
             {
-                let mut entries = Merged::new(blocks_of(std::slice::from_ref(run), &(self.from..=last)));
+                let mut entries = merged(std::slice::from_ref(run), &(self.from..=last));
                 while let Some((key, _)) = entries.next()? {
                     keys.push(key);
                 }
@@ -151,6 +148,7 @@ impl WarmUp {
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;
+    use std::sync::Arc;
 
     use bucketsync_disk::Dir;
     use rand::rngs::SmallRng;

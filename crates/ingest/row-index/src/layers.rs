@@ -8,7 +8,7 @@ use super::block::Entries;
 use super::buffer::Buffer;
 use super::hot::HotRecords;
 use super::merge::{Block, Blocks, Merged};
-use super::run::Run;
+use super::run::{Run, segments_of, total_of};
 use crate::{Key, Options};
 
 pub struct Layers {
@@ -21,11 +21,11 @@ pub struct Layers {
     /// Some of the runs' records, if the runs are too large to be cached whole.
     pub hot: Option<Arc<HotRecords>>,
     /// Newest first.
-    pub runs: Arc<[Arc<Run>]>,
+    pub runs: Arc<[Run]>,
 }
 
 impl Layers {
-    pub fn of_runs(applied: u64, runs: Arc<[Arc<Run>]>, options: &Options) -> Self {
+    pub fn of_runs(applied: u64, runs: Arc<[Run]>, options: &Options) -> Self {
         let mut layers =
             Self { applied, active: Buffer::default(), frozen: None, spilled: None, hot: None, runs };
         layers.choose_cache(options);
@@ -36,16 +36,17 @@ impl Layers {
     /// change the choice each time.
     pub fn choose_cache(&mut self, options: &Options) {
         let (bytes, room) = (self.disk_bytes(), options.cache_bytes as u64);
-        if room == 0 || bytes <= room || keys_in(&self.runs) <= options.uncached_keys {
+        if room == 0 || bytes <= room || total_of(&self.runs).keys <= options.uncached_keys {
             self.hot = None;
         } else if self.hot.is_none() && bytes / 3 * 2 > room {
-            self.runs.iter().for_each(|run| run.drop_cache());
+            segments_of(&self.runs).for_each(|segment| segment.drop_cache());
             self.hot = Some(HotRecords::new(options.cache_bytes, &self.runs).into());
         }
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.listing.file_bytes).sum()
+        let total = total_of(&self.runs);
+        total.file_bytes + total.outline_bytes
     }
 
     /// Those that no run holds.
@@ -64,15 +65,6 @@ impl Layers {
             Box::new([Entries::new(buffer.to_block(keys)).map(Block::Read).map_err(Into::into)].into_iter())
                 as Blocks
         });
-        Merged::new(buffers.chain(blocks_of(&self.runs, keys)))
+        Merged::new(buffers.chain(self.runs.iter().map(|run| run.blocks(keys))))
     }
-}
-
-pub fn blocks_of(runs: &[Arc<Run>], keys: &RangeInclusive<Key>) -> impl Iterator<Item = Blocks> {
-    runs.iter().map(|run| Box::new(run.clone().blocks(keys)) as Blocks)
-}
-
-/// A key that is in several runs counts for each.
-pub fn keys_in(runs: &[Arc<Run>]) -> u64 {
-    runs.iter().map(|run| run.listing.keys).sum()
 }

@@ -16,10 +16,14 @@ mod merge;
 mod residency;
 mod run;
 mod scratch;
+mod segment;
+mod sweep;
 #[cfg(test)]
 mod tests;
+mod trailer;
 mod transfer;
 mod tree;
+mod writer;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -38,10 +42,11 @@ use self::block::{Entries, FORMAT};
 pub use self::buffer::Buffer;
 use self::cache::Allowance;
 pub use self::key::{Key, TableId};
-use self::layers::keys_in;
 pub use self::manifest::may_outlast_erasure;
-use self::run::{KeySearch, OnMiss};
+use self::run::{segments_of, total_of};
 pub use self::scratch::{ScratchMap, ScratchSpace};
+use self::segment::{KeySearch, OnMiss};
+use self::sweep::Rewrite;
 use self::tree::{SUSPECT, Tree};
 
 /// The same number on every Unix.
@@ -107,8 +112,10 @@ pub struct Options {
     pub buffer_bytes: usize,
     /// The most of the runs, or of their records, that is kept in memory.
     pub cache_bytes: usize,
-    /// What the runs' filters and fences should fit in. New runs get coarser ones if need be.
+    /// The most of the runs' filters and fences that is kept in memory. New runs get fewer fences if need be.
     pub trailer_bytes: usize,
+    /// About how much one step of a merge writes.
+    pub segment_bytes: u64,
     /// An index with no more keys than this is left to the page cache.
     pub uncached_keys: u64,
     /// What `buffer_bytes` is to a [`ScratchMap`].
@@ -124,6 +131,8 @@ impl Default for Options {
             buffer_bytes: 32 << 20,
             cache_bytes: 0,
             trailer_bytes: usize::MAX,
+            // A billion rows take about 400 files.
+            segment_bytes: 256 << 20,
             // About 500 MB, which a default cloud volume reads in 4 s.
             uncached_keys: 8 << 20,
             scratch_bytes: 4 << 20,
@@ -235,16 +244,22 @@ impl RowIndex {
         self.tree.check()
     }
 
-    /// Rewrites the files without the keys and large values of rows that have been deleted or changed. Entries go
-    /// on being applied meanwhile.
+    /// Takes the keys and large values of rows that have been deleted or changed out of the files. It rewrites only the
+    /// segments that have some. Entries go on being applied meanwhile.
     pub fn purge(&self) -> Result<(), IndexError> {
         self.flush()?;
-        self.tree.merge_all()
+        self.tree.merge_all(Rewrite::Changed)
+    }
+
+    /// A purge that leaves none of the files that there were, so that their names prove it.
+    pub fn rewrite(&self) -> Result<(), IndexError> {
+        self.flush()?;
+        self.tree.merge_all(Rewrite::All)
     }
 
     /// Reads and checks every row. What it finds fails the index, as a failed write does.
     pub fn scrub(&self) -> Result<(), IndexError> {
-        self.tree.reread_trailers().map_err(|error| self.tree.fail(error))?;
+        self.tree.scrub_trailers().map_err(|error| self.tree.fail(error))?;
         let mut entries = self.tree.layers.read().snapshot(&Key::ALL);
         while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
         Ok(())
@@ -253,13 +268,13 @@ impl RowIndex {
     /// Durably forgets every row, as a read replica does, and carries on from `index`.
     pub fn clear(&self, index: u64) -> Result<(), IndexError> {
         let _spiller = self.await_spill()?;
-        self.tree.replace(index, 0, |_| Ok(()))
+        self.tree.adopt(index, [].into())
     }
 
     /// Whether it has no key at all, as on a read replica.
     pub fn is_empty(&self) -> bool {
         let layers = self.tree.layers.read();
-        keys_in(&layers.runs) == 0 && layers.buffers().all(Buffer::is_empty)
+        total_of(&layers.runs).keys == 0 && layers.buffers().all(Buffer::is_empty)
     }
 
     /// Also where a copy keeps its scratch files.
@@ -282,8 +297,10 @@ impl RowIndex {
         }
         let (runs, signature) = (layers.runs.clone(), key.signature());
         drop(layers);
-        for run in runs.iter().filter(|run| run.may_hold(signature)) {
-            if let Some(value) = run.get(key)? {
+        for run in &*runs {
+            if let Some(segment) = run.matching(key, signature)?
+                && let Some(value) = segment.get(key)?
+            {
                 return Ok(value);
             }
         }
@@ -332,14 +349,14 @@ impl RowIndex {
             key: keys[place],
             signature: keys[place].signature(),
             place,
-            is_matched: false,
+            is_matched: None,
+            has_ended: false,
         };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
-        self.allowance.size_for(if hot.is_some() { 0 } else { keys_in(&runs) }, &self.tree.options);
-        let mut matched = Vec::with_capacity(lookups.len());
+        self.allowance.size_for(if hot.is_some() { 0 } else { total_of(&runs).keys }, &self.tree.options);
         for run in &*runs {
-            run.look_up(&mut lookups, &mut matched, &self.allowance, on_miss, answers)?;
+            run.look_up(&mut lookups, &self.allowance, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers[lookup.place] = Some(Value::new()));
         Ok(())
@@ -384,21 +401,26 @@ impl RowIndex {
     /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not
     /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
     ///
-    /// If the whole index would not fit, it caches the records that were written last instead.
+    /// Filters and fences come first. If the whole index would not fit, it caches the records that were written last instead.
     pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
         let layers = self.tree.layers.read();
         let (runs, hot) = (layers.runs.clone(), layers.hot.clone());
         drop(layers);
+        for segment in segments_of(&runs) {
+            if segment.trailer.load_some(&segment.file)? {
+                return Ok(true);
+            }
+        }
         if let Some(hot) = hot {
             let keys = hot.warm_up.lock().next_keys(&runs)?;
             return hot.offer(&keys, |keys| self.get_many(keys)).map(|()| !keys.is_empty());
         }
-        self.allowance.size_for(keys_in(&runs), &self.tree.options);
-        if runs.iter().map(|run| run.listing.block_bytes).sum::<u64>() > self.allowance.limit() as u64 {
+        self.allowance.size_for(total_of(&runs).keys, &self.tree.options);
+        if total_of(&runs).block_bytes > self.allowance.limit() as u64 {
             return Ok(false);
         }
         let (mut chunks, mut reads) = (0, 0);
-        for is_cached in runs.iter().flat_map(|run| run.fill_cache(&self.allowance)) {
+        for is_cached in segments_of(&runs).flat_map(|segment| segment.fill_cache(&self.allowance)) {
             (chunks, reads) = (chunks + 1, reads + usize::from(!is_cached?));
             if chunks == CHUNKS_AT_ONCE || reads == READS_AT_ONCE || !goes_on() {
                 break;
@@ -410,12 +432,17 @@ impl RowIndex {
     #[cfg(test)]
     fn drop_cache(&self) {
         let runs = self.tree.layers.read().runs.clone();
-        runs.iter().for_each(|run| run.drop_cache());
+        segments_of(&runs).for_each(|segment| segment.drop_cache());
     }
 
     /// Of whole runs, not of single records.
     pub fn cached_bytes(&self) -> usize {
         self.allowance.used()
+    }
+
+    /// The memory that filters and fences take.
+    pub fn trailer_bytes(&self) -> usize {
+        self.tree.memory.bytes()
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::ops::RangeInclusive;
 
 use bucketsync_model::codec::Malformed;
 
 use super::IndexError;
 use super::block::Entries;
-use super::run::Listing;
+use super::manifest::Listing;
 use crate::key::Key;
 
 /// A run is merged with all newer ones once they weigh this many times as much. Higher writes less, and leaves more
@@ -95,6 +96,20 @@ impl Merged {
             match self.cursors[layer].advance()? {
                 None => _ = PeekMut::pop(head),
                 next => *head = Reverse((next, layer)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Visits the next of `keys`.
+    pub fn next_in<T>(
+        &mut self,
+        keys: &RangeInclusive<Key>,
+        visit: impl FnOnce(Key, &[u8]) -> T,
+    ) -> Result<Option<T>, IndexError> {
+        while let Some((key, value)) = self.next()?.filter(|(key, _)| key <= keys.end()) {
+            if key >= *keys.start() {
+                return Ok(Some(visit(key, value)));
             }
         }
         Ok(None)

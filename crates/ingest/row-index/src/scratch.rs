@@ -31,7 +31,12 @@ impl ScratchSpace {
             let name = format!("{PREFIX}{number}");
             dir.remove_dir(&name).or_else(|_| dir.remove_dir(&name))?;
         }
-        let options = Options { buffer_bytes: options.scratch_bytes, cache_bytes: 0, ..options };
+        let options = Options {
+            buffer_bytes: options.scratch_bytes,
+            cache_bytes: 0,
+            trailer_bytes: options.trailer_bytes / 2,
+            ..options
+        };
         Ok(Self { dir, options, next_number: Arc::new(left.iter().max().map_or(0, |last| last + 1).into()) })
     }
 

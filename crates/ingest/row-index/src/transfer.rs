@@ -6,12 +6,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_disk::{FileSet, Fill, Pinned, Staging};
 use bucketsync_model::codec::Malformed;
-use itertools::Itertools;
 
-use crate::layers::{blocks_of, keys_in};
 use crate::manifest::Manifest;
-use crate::merge::Merged;
-use crate::run::Run;
+use crate::run::{Run, merged, segments_of};
+use crate::trailer::Outline;
 use crate::{IndexError, Key, RowIndex};
 
 impl From<IndexError> for io::Error {
@@ -31,15 +29,14 @@ impl RowIndex {
     }
 
     /// The staged export's log index, and its runs.
-    fn open_staged(&self) -> Result<(u64, Vec<Arc<Run>>), IndexError> {
+    fn open_staged(&self) -> Result<(u64, Vec<Run>), IndexError> {
         let staged = if self.is_staged_in_place.load(SeqCst) {
             self.tree.dir.clone()
         } else {
             self.staging().dir()?
         };
         let manifest = Manifest::read(&staged)?.ok_or(Malformed("a missing manifest"))?;
-        let runs = manifest.runs.iter().map(|&run| Run::open(&staged, run).map(Arc::new)).try_collect()?;
-        Ok((manifest.index, runs))
+        Ok((manifest.index, Run::open_all(&staged, &manifest, &self.tree.memory)?))
     }
 }
 
@@ -54,7 +51,9 @@ impl FileSet for RowIndex {
     }
 
     fn scrub_staged(&self) -> io::Result<()> {
-        let mut entries = Merged::new(blocks_of(&self.open_staged()?.1, &Key::ALL));
+        let (_, runs) = self.open_staged()?;
+        segments_of(&runs).try_for_each(|segment| Outline::scrub(&segment.file))?;
+        let mut entries = merged(&runs, &Key::ALL);
         while entries.next()?.is_some() {}
         Ok(())
     }
@@ -66,13 +65,7 @@ impl FileSet for RowIndex {
         if self.is_staged_in_place.swap(false, SeqCst) {
             return Ok(self.tree.adopt(index, runs.into()).map(|()| index)?);
         }
-        let mut entries = Merged::new(blocks_of(&runs, &Key::ALL));
-        self.tree.replace(index, keys_in(&runs), |run| {
-            while let Some((key, value)) = entries.next()? {
-                run.put(key, value)?;
-            }
-            Ok(())
-        })?;
+        self.tree.replace(index, &runs)?;
         Ok(self.staging().discard().map(|()| index)?)
     }
 

@@ -3,31 +3,37 @@
 //! Each merge has a thread of its own and takes only runs that are newer than any being merged, so a long one never lets
 //! small runs pile up. After one failure nothing more is written, and every later change fails with it.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bucketsync_disk::paged::IndexMemory;
 use bucketsync_disk::{Dir, Mode, Pinned};
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::filter::Signature;
 use itertools::Itertools;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use super::buffer::Buffer;
-use super::layers::{Layers, blocks_of, keys_in};
-use super::manifest::{self, Manifest, run_name};
-use super::merge::{self, Merged};
-use super::run::{Depth, Grain, Run, Writer};
+use super::layers::Layers;
+use super::manifest::{self, Manifest, segment_name};
+use super::merge;
+use super::run::{Run, merged, segments_of, total_of};
+use super::segment::{Depth, Segment};
+use super::sweep::{Rewrite, Step, Sweep};
+use super::trailer::Outline;
+use super::writer::{Writer, block_bytes_within};
 use super::{IndexError, Options, WARMED_AT_ONCE};
 use crate::key::Key;
 
 /// A file that asks the next open for a scrub.
 pub const SUSPECT: &str = "suspect";
-/// One key in so many is looked for in the older runs' filters.
-const SAMPLE_STEP: usize = 32;
+/// So many of a buffer's keys are looked for in the older runs' filters, whose pages may have to be read.
+const SAMPLE_KEYS: usize = 512;
 
 pub struct Tree {
     pub dir: Dir,
     pub options: Options,
+    pub memory: Arc<IndexMemory>,
     pub layers: RwLock<Layers>,
     /// The log entry that the manifest reaches.
     durable: AtomicU64,
@@ -46,15 +52,18 @@ pub struct Frozen(Arc<Buffer>, u64);
 
 impl Tree {
     pub fn open(dir: Dir, options: Options) -> Result<Self, IndexError> {
-        let Manifest { index, runs } = Manifest::recover(&dir)?;
-        let next_number = runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into();
-        let open = runs.iter().map(|&run| Run::open(&dir, run).map(Arc::new));
+        let (manifest, memory) = (Manifest::recover(&dir)?, Arc::<IndexMemory>::default());
+        memory.set_limit(options.trailer_bytes as u64);
+        let (index, runs) = (manifest.index, Run::open_all(&dir, &manifest, &memory)?);
+        let next_number =
+            manifest.segments.iter().map(|it| it.number + 1).fold(manifest.next_number, u64::max);
         Ok(Self {
-            layers: RwLock::new(Layers::of_runs(index, open.try_collect()?, &options)),
+            layers: RwLock::new(Layers::of_runs(index, runs.into(), &options)),
+            memory,
             dir,
             options,
             durable: index.into(),
-            next_number,
+            next_number: next_number.into(),
             lookups: 0.into(),
             merges: Mutex::default(),
             merge_ended: Condvar::new(),
@@ -113,11 +122,12 @@ impl Tree {
                 }
                 let hot = self.layers.read().hot.clone();
                 hot.iter().for_each(|hot| entries.iter().for_each(|(key, value)| hot.put(*key, value)));
-                run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key)));
+                run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key))?);
                 Ok(())
             };
-            let run =
-                (!buffer.is_empty()).then(|| self.write_run(depth, buffer.len() as u64, fill)).transpose()?;
+            let write = || self.write_segment(depth, buffer.len() as u64, fill);
+            let segment = (!buffer.is_empty()).then(write).transpose()?.flatten();
+            let run = segment.map(|it| Run { id: it.listing().number, segments: vec![it] });
 
             let merges = self.merges.lock();
             let is_still_oldest = self.runs().is_empty();
@@ -127,7 +137,7 @@ impl Tree {
             );
             let lookups = self.lookups.swap(0, Ordering::Relaxed);
             let can_wait =
-                run.as_ref().is_some_and(|run| merge::can_wait(&run.listing, lookups, self.runs().len()));
+                run.as_ref().is_some_and(|run| merge::can_wait(&run.total(), lookups, self.runs().len()));
             let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
             self.commit(index, runs, |layers| layers.spilled = layers.frozen.take())?;
             if can_wait { Ok(()) } else { self.merge_if_due(merges) }
@@ -137,29 +147,38 @@ impl Tree {
 
     /// About how many of these keys are in no run. Many filters together match many keys falsely, so keys that cannot exist
     /// are probed too, to show how many.
-    fn count_new(&self, keys: impl ExactSizeIterator<Item = Key> + Clone) -> u64 {
-        let (runs, sample) = (self.runs(), keys.clone().step_by(SAMPLE_STEP));
-        let is_new = |signature: &Signature| !runs.iter().any(|run| run.may_hold(*signature));
-        let new = sample.clone().map(Key::signature).filter(is_new).count();
-        let absent = sample.map(|key| Key::from_bits(!key.bits()).signature()).filter(is_new).count();
-        keys.len() as u64 * new as u64 / absent.max(1) as u64
+    fn count_new(&self, keys: impl ExactSizeIterator<Item = Key>) -> Result<u64, IndexError> {
+        let (runs, len, mut new, mut absent) = (self.runs(), keys.len(), 0, 0);
+        let is_new = |key, signature| {
+            let matches = runs.iter().map(|run| run.matching(key, signature));
+            itertools::process_results(matches, |mut it| it.all(|segment| segment.is_none()))
+        };
+        for key in keys.step_by(len / SAMPLE_KEYS + 1) {
+            new += u64::from(is_new(key, key.signature())?);
+            absent += u64::from(is_new(key, Key::from_bits(!key.bits()).signature())?);
+        }
+        Ok(len as u64 * new / absent.max(1))
     }
 
-    /// Replaces everything with one run, which `fill` writes. No buffer may be frozen.
-    pub fn replace(
-        &self,
-        index: u64,
-        most_keys: u64,
-        fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
-    ) -> Result<(), IndexError> {
-        let run = self.write_run(Depth::Oldest, most_keys, fill)?;
-        self.adopt(index, [run].into())
+    /// Replaces everything with a copy of these runs. No buffer may be frozen.
+    pub fn replace(&self, index: u64, runs: &[Run]) -> Result<(), IndexError> {
+        let (mut copy, mut next) = (Run { id: self.take_number(), segments: Vec::new() }, Some(0));
+        while let Some(first) = next {
+            let written = self.write_merged(runs, Key::from_bits(first)..=*Key::ALL.end(), Depth::Oldest);
+            let discard =
+                |_: &_| copy.listings().for_each(|it| _ = self.dir.remove(&segment_name(it.number)));
+            let (segment, reached) = written.inspect_err(discard)?;
+            copy.segments.extend(segment);
+            next = reached.bits().checked_add(1);
+        }
+        self.adopt(index, [copy].into())
     }
 
     /// The same, with runs that are in the directory already.
-    pub fn adopt(&self, index: u64, runs: Arc<[Arc<Run>]>) -> Result<(), IndexError> {
+    pub fn adopt(&self, index: u64, runs: Arc<[Run]>) -> Result<(), IndexError> {
         let _merges = self.cancel_merges();
-        runs.iter().for_each(|run| _ = self.next_number.fetch_max(run.listing.number + 1, Ordering::Relaxed));
+        let numbers = segments_of(&runs).map(|it| it.listing().number).chain(runs.iter().map(|run| run.id));
+        self.next_number.fetch_max(numbers.max().map_or(0, |last| last + 1), Ordering::Relaxed);
         self.commit(index, runs, |layers| {
             assert!(layers.frozen.is_none(), "a frozen buffer would outlive what replaces it");
             (layers.applied, layers.active, layers.spilled, layers.hot) =
@@ -167,41 +186,42 @@ impl Tree {
         })
     }
 
-    /// The manifest and its runs, and the log entry that they reach.
+    /// The manifest and its segments, and the log entry that they reach.
     pub fn pin(&self) -> Result<(u64, Vec<Pinned>), IndexError> {
         let _merges = self.merges.lock();
         let runs = self.runs();
         let names = [manifest::NAME.to_owned()]
             .into_iter()
-            .chain(runs.iter().map(|run| run_name(run.listing.number)));
+            .chain(segments_of(&runs).map(|segment| segment_name(segment.listing().number)));
         let pinned = names.map(|name| self.dir.pin(&name, None).map_err(IndexError::reading));
         Ok((self.durable(), pinned.try_collect()?))
     }
 
-    /// Checks the parts of the files that are read only on opening, and so by a peer that copies them.
-    pub fn reread_trailers(&self) -> Result<(), IndexError> {
+    /// Checks all but the blocks, under the names by which the next start or a peer would read the files.
+    pub fn scrub_trailers(&self) -> Result<(), IndexError> {
         let merges = self.merges.lock();
-        let listed = Manifest::read(&self.dir)?.ok_or(Malformed("a missing manifest"))?.runs;
+        let listed = Manifest::read(&self.dir)?.ok_or(Malformed("a missing manifest"))?.segments;
         drop(merges);
         for listing in listed {
-            let opened = Run::open(&self.dir, listing);
+            let opened = Segment::open(&self.dir, listing, Depth::Oldest, &self.memory);
+            let checked = opened.and_then(|segment| Outline::scrub(&segment.file));
             // A merge may have removed it meanwhile.
-            if self.runs().iter().any(|run| run.listing.number == listing.number) {
-                opened?;
+            if segments_of(&self.runs()).any(|segment| segment.listing().number == listing.number) {
+                checked?;
             }
         }
         Ok(())
     }
 
     /// Merges all runs into one, on this thread.
-    pub fn merge_all(self: &Arc<Self>) -> Result<(), IndexError> {
+    pub fn merge_all(self: &Arc<Self>, rewrite: Rewrite) -> Result<(), IndexError> {
         let mut merges = self.merges.lock();
         self.merge_ended.wait_while(&mut merges, |merges| !merges.is_empty());
-        let runs = self.runs();
-        if let [newest, ..] = &*runs {
-            merges.push(newest.listing.number);
+        let ids = self.runs().iter().map(|run| run.id).collect_vec();
+        if let Some(&newest) = ids.first() {
+            merges.push(newest);
             drop(merges);
-            self.merge(&runs, Depth::Oldest);
+            self.merge(&ids, Depth::Oldest, rewrite);
         }
         self.check()
     }
@@ -215,89 +235,146 @@ impl Tree {
         merges
     }
 
-    fn runs(&self) -> Arc<[Arc<Run>]> {
+    fn runs(&self) -> Arc<[Run]> {
         self.layers.read().runs.clone()
     }
 
     /// Starts the merge that is due, if one is.
     fn merge_if_due(self: &Arc<Self>, mut merges: MutexGuard<'_, Vec<u64>>) -> Result<(), IndexError> {
         let all = self.runs();
-        let idle = all.iter().map(|run| run.listing).take_while(|run| !merges.contains(&run.number));
-        let runs = all[..merge::due(&idle.collect_vec(), merges.is_empty())].to_vec();
-        let Some(newest) = runs.first().map(|run| run.listing.number) else { return Ok(()) };
-        let depth = if runs.len() == all.len() { Depth::Oldest } else { Depth::AboveOthers };
+        let idle = all.iter().take_while(|run| !merges.contains(&run.id)).map(Run::total);
+        let ids =
+            all[..merge::due(&idle.collect_vec(), merges.is_empty())].iter().map(|run| run.id).collect_vec();
+        let Some(&newest) = ids.first() else { return Ok(()) };
+        let depth = if ids.len() == all.len() { Depth::Oldest } else { Depth::AboveOthers };
+        drop(all);
         if self.options.has_threads {
-            let tree = self.clone();
-            std::thread::Builder::new().name("index-merge".into()).spawn(move || tree.merge(&runs, depth))?;
+            let (tree, thread) = (self.clone(), std::thread::Builder::new().name("index-merge".into()));
+            thread.spawn(move || tree.merge(&ids, depth, Rewrite::Changed))?;
             merges.push(newest);
         } else {
             merges.push(newest);
             drop(merges);
-            self.merge(&runs, depth);
+            self.merge(&ids, depth, Rewrite::Changed);
         }
         Ok(())
     }
 
-    fn merge(self: &Arc<Self>, runs: &[Arc<Run>], depth: Depth) {
-        let is_cancelled = || self.cancels_merges.load(Ordering::Relaxed);
-        let mut merged = Merged::new(blocks_of(runs, &Key::ALL));
-        let written = self.write_run(depth, keys_in(runs), |run| {
-            while let Some((key, value)) = merged.next()?.filter(|_| !is_cancelled()) {
-                run.put(key, value)?;
-            }
-            run.note_new_keys(runs.iter().map(|run| run.listing.new_keys).sum());
-            Ok(())
-        });
-
-        let (newest, mut merges) = (runs[0].listing.number, self.merges.lock());
-        merges.retain(|&number| number != newest);
+    fn merge(self: &Arc<Self>, ids: &[u64], depth: Depth, rewrite: Rewrite) {
+        let swept = self.sweep(ids, depth, rewrite).map_err(|error| self.fail(error));
+        let mut merges = self.merges.lock();
+        merges.retain(|&id| id != ids[0]);
         // A failure is recorded before anybody hears that the merge has ended.
-        let is_installed = written.and_then(|run| {
-            if is_cancelled() {
-                self.dir.remove(&run_name(run.listing.number))?;
-                return Ok(false);
-            }
-            let mut all = self.runs().to_vec();
-            let place = all.iter().take_while(|run| run.listing.number != newest).count();
-            let merged = all.splice(place..place + runs.len(), [run]).map(|run| run.listing.number);
-            assert!(merged.eq(runs.iter().map(|run| run.listing.number)), "the merged runs have moved");
-            let is_last = place + 1 == all.len();
-            assert!(
-                is_last || matches!(depth, Depth::AboveOthers),
-                "a merge dropped removals above another run"
-            );
-            self.commit(self.durable(), all.into(), |_| ()).map(|()| true)
-        });
-        if is_installed.map_err(|error| self.fail(error)).unwrap_or(false) {
-            _ = self.merge_if_due(merges).map_err(|error| self.fail(error));
-        }
+        let outcome =
+            swept.and_then(|()| if self.is_cancelled() { Ok(()) } else { self.merge_if_due(merges) });
+        _ = outcome.map_err(|error| self.fail(error));
         self.merge_ended.notify_all();
     }
 
-    fn write_run(
+    fn is_cancelled(&self) -> bool {
+        self.cancels_merges.load(Ordering::Relaxed)
+    }
+
+    /// Runs that it has emptied keep their places until it ends.
+    fn sweep(&self, ids: &[u64], depth: Depth, rewrite: Rewrite) -> Result<(), IndexError> {
+        let places = |all: &[Run]| {
+            let start = all.iter().take_while(|run| run.id != ids[0]).count();
+            assert!(
+                all[start..].iter().map(|run| &run.id).take(ids.len()).eq(ids),
+                "the merged runs have moved"
+            );
+            start..start + ids.len()
+        };
+        let inputs = || {
+            let all = self.runs();
+            all[places(&all)].to_vec()
+        };
+        let (id, mut sweep) = (self.take_number(), Sweep::plan(&inputs(), depth, rewrite, &self.options)?);
+        while let Some(step) = sweep.next_step().filter(|_| !self.is_cancelled()) {
+            let (segment, reached) = match step {
+                Step::Keep(segment) => (Some(segment.clone()), *segment.keys().end()),
+                Step::Write(keys) => self.write_merged(&inputs(), keys, depth)?,
+            };
+            let (_merges, mut all) = (self.merges.lock(), self.runs().to_vec());
+            let places = places(&all);
+            if all.get(places.end).is_none_or(|run| run.id != id) {
+                all.insert(places.end, Run { id, segments: Vec::new() });
+            }
+            let is_last = places.end + 1 == all.len();
+            assert!(is_last || depth == Depth::AboveOthers, "a merge dropped removals above another run");
+            all[places.end].segments.extend(segment);
+            sweep.advance(reached, &mut all[places.clone()]);
+            if sweep.has_ended() {
+                all.drain(places);
+            }
+            self.commit(self.durable(), all.into(), |_| ())?;
+        }
+        Ok(())
+    }
+
+    /// Writes one segment with the first of these keys, or a short one if merges are cancelled. Also returns how far it reaches.
+    fn write_merged(
+        &self,
+        runs: &[Run],
+        keys: RangeInclusive<Key>,
+        depth: Depth,
+    ) -> Result<(Option<Arc<Segment>>, Key), IndexError> {
+        let (total, most_bytes) = (total_of(runs), self.options.segment_bytes);
+        let most_keys =
+            (most_bytes / (total.block_bytes / total.keys.max(1)).max(1)).min(total.keys + 1).max(1);
+        let (mut entries, mut reached) = (merged(runs, &keys), *keys.end());
+        let segment = self.write_segment(depth, most_keys, |segment| {
+            while let Some(put) =
+                entries.next_in(&keys, |key, value| segment.put(key, value).map(|()| key))?
+            {
+                let (key, so_far) = (put?, &segment.listing);
+                // The filter has its size already, so the count of keys decides, unless these are much larger than most.
+                if so_far.keys == most_keys || so_far.block_bytes >= most_bytes * 3 / 2 || self.is_cancelled()
+                {
+                    reached = key;
+                    break;
+                }
+            }
+            segment.note_new_keys(segment.listing.keys * total.new_keys / total.keys.max(1));
+            Ok(())
+        })?;
+        Ok((segment, reached))
+    }
+
+    fn take_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// `None` if `fill` gave it no key.
+    fn write_segment(
         &self,
         depth: Depth,
         most_keys: u64,
         fill: impl FnOnce(&mut Writer) -> Result<(), IndexError>,
-    ) -> Result<Arc<Run>, IndexError> {
-        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let grain = Grain::within(self.options.trailer_bytes, keys_in(&self.runs()).max(most_keys));
-        let mut writer = Writer::create(&self.dir, number, depth, grain, most_keys)?;
-        fill(&mut writer)
-            .and_then(|()| writer.finish())
-            .map(Arc::new)
-            .inspect_err(|_| _ = self.dir.remove(&run_name(number)))
+    ) -> Result<Option<Arc<Segment>>, IndexError> {
+        let (number, keys) = (self.take_number(), total_of(&self.runs()).keys.max(most_keys));
+        let block_bytes = block_bytes_within(self.options.trailer_bytes / 4 * 3, keys);
+        let mut writer = Writer::create(&self.dir, number, depth, block_bytes, most_keys)?;
+        match fill(&mut writer).and_then(|()| writer.finish(&self.memory)) {
+            Ok(Some(segment)) => Ok(Some(segment.into())),
+            outcome => {
+                let removed = self.dir.remove(&segment_name(number));
+                outcome.and(removed.map(|()| None).map_err(Into::into))
+            }
+        }
     }
 
     /// Makes `runs` the index on disk, and then for readers, together with `change`. The caller holds `merges`.
     fn commit(
         &self,
         index: u64,
-        runs: Arc<[Arc<Run>]>,
+        runs: Arc<[Run]>,
         change: impl FnOnce(&mut Layers),
     ) -> Result<(), IndexError> {
         self.check()?;
-        let manifest = Manifest { index, runs: runs.iter().map(|run| run.listing).collect() };
+        let (segments, next_number) =
+            (runs.iter().flat_map(Run::listings).collect(), self.next_number.load(Ordering::Relaxed));
+        let manifest = Manifest { index, segments, next_number };
         manifest.commit(&self.dir).map_err(|error| self.fail(error.into()))?;
         let mut layers = self.layers.write();
         // If it is replaced, it is freed after the lock.
@@ -308,10 +385,8 @@ impl Tree {
         self.durable.store(index, Ordering::Release);
         drop(layers);
         // A scan that is still reading one keeps it open.
-        for old in
-            replaced.iter().filter(|old| manifest.runs.iter().all(|run| run.number != old.listing.number))
-        {
-            self.dir.remove(&run_name(old.listing.number))?;
+        for old in replaced.iter().flat_map(Run::listings).filter(|old| !manifest.lists(old.number)) {
+            self.dir.remove(&segment_name(old.number))?;
         }
         Ok(())
     }

@@ -12,6 +12,8 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+mod large;
+
 fn key(table: u32, id: u32) -> Key {
     // Odd rows get hashed keys.
     Key::record(TableId(table), 0, &[Some(&format!("{}{id}", ["", "x"][id as usize % 2]))])
@@ -30,7 +32,7 @@ fn contents(index: &RowIndex) -> (u64, Vec<(Key, Value)>) {
 fn with_buffer(directory: &Path, buffer_bytes: usize) -> Arc<RowIndex> {
     RowIndex::open_in(
         Dir::existing(directory),
-        Options { buffer_bytes, has_threads: true, ..Default::default() },
+        Options { buffer_bytes, segment_bytes: 20_000, trailer_bytes: 1000, ..Default::default() },
     )
     .unwrap()
 }
@@ -176,7 +178,7 @@ fn damage_that_only_a_merge_met_stops_changes_and_is_reported_by_the_next_open()
     let index = RowIndex::open(directory.path()).unwrap();
     put(&index, 0..3000, &[7; 60]);
     index.flush().unwrap();
-    let run = directory.path().join(manifest::run_name(0));
+    let run = directory.path().join(manifest::segment_name(0));
     let mut bytes = fs::read(&run).unwrap();
     bytes[100_000] ^= 1;
     fs::write(run, bytes).unwrap();
@@ -277,7 +279,8 @@ fn failed_and_torn_writes_leave_the_index_as_of_one_entry_no_older_than_it_promi
     for seed in 0..150 {
         let (disk, rng, mut promised) = (SimDisk::default(), &mut SmallRng::seed_from_u64(seed), 0);
         for _ in 0..20 {
-            let options = Options { buffer_bytes: 3000, has_threads: false, ..Default::default() };
+            let options =
+                Options { buffer_bytes: 3000, segment_bytes: 1000, has_threads: false, ..Default::default() };
             let index = RowIndex::open_in(disk.root(), options).unwrap();
             assert!(index.applied() >= promised, "seed {seed}");
             let mut rows: BTreeMap<_, _> = (1..=index.applied()).flat_map(entry).collect();
