@@ -15,6 +15,8 @@ pub struct Options {
     pub table_bytes_per_entry: usize,
     /// How many connections a copy reads on.
     pub copy_connections: usize,
+    /// The most that a first copy spends on knowing which rows have come, if that is over 32 MB. It wants 2 bytes a row.
+    pub copy_filter_bytes: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
     pub checkpoint_interval: Duration,
     /// The same, while entries are large.
@@ -48,6 +50,7 @@ impl Options {
             workers,
             in_flight_bytes: usual.in_flight_bytes.min(memory_bytes / 8),
             copy_connections: usual.copy_connections.min(workers.div_ceil(2)),
+            copy_filter_bytes: memory_bytes,
             ..usual
         }
     }
@@ -64,6 +67,7 @@ impl Default for Options {
             largest_entry_bytes: 64 << 20,
             table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
+            copy_filter_bytes: 0,
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),
             catalog_interval: Duration::from_secs(1),

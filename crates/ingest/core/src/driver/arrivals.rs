@@ -4,9 +4,9 @@ use bucketsync_row_index::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// 32 MB, of which a small table touches little.
-const WORDS: usize = 4 << 20;
-/// By then one new key in 25 looks like a repeat.
-const MAX_KEYS: usize = 8 * WORDS;
+const LEAST_WORDS: usize = 4 << 20;
+/// One new key in 300 then looks like a repeat, and with twice as many one in 25.
+const KEYS_PER_WORD: usize = 4;
 
 /// A Bloom filter of the keys that a copy has read.
 pub struct Arrivals {
@@ -15,21 +15,23 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new() -> Self {
-        Self { words: vec![0; WORDS], keys: 0 }
+    pub fn new(estimated_rows: u64, most_bytes: usize) -> Self {
+        let words = (estimated_rows as usize / KEYS_PER_WORD).min(most_bytes / 8).max(LEAST_WORDS);
+        Self { words: vec![0; words], keys: 0 }
     }
 
     /// Returns true only if the key has not come before.
     pub fn insert(&mut self, key: Key) -> bool {
         let hash = xxh3_64(&key.bits().to_le_bytes());
         let bits = [40, 46, 52, 58].iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63));
-        let word = &mut self.words[hash as usize % WORDS];
+        let place = (u64::from(hash as u32) * self.words.len() as u64) >> 32;
+        let word = &mut self.words[place as usize];
         self.keys += 1;
         std::mem::replace(word, *word | bits) & bits != bits
     }
 
     /// Whether so many keys look like repeats that workers had better look them all up.
     pub fn is_full(&self) -> bool {
-        self.keys >= MAX_KEYS
+        self.keys >= 2 * KEYS_PER_WORD * self.words.len()
     }
 }

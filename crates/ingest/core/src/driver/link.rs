@@ -33,6 +33,7 @@ pub struct SourceLink {
     history: u64,
     incarnation: u64,
     workers: usize,
+    copy_filter_bytes: usize,
     preparer: Preparer,
     session: Arc<dyn Session>,
     connection: Arc<dyn SourceConnection>,
@@ -71,6 +72,7 @@ impl SourceLink {
             history: driver.pipeline.history(),
             incarnation: driver.incarnation,
             workers: driver.workers,
+            copy_filter_bytes: driver.copy_filter_bytes,
             preparer: Preparer { index: driver.index.clone(), applied: driver.applied.clone() },
             connection: connection.clone(),
             marker_connection: Arc::default(),
@@ -212,6 +214,7 @@ impl SourceLink {
                 let task = Task {
                     reconciliation,
                     workers: self.workers,
+                    filter_bytes: self.copy_filter_bytes,
                     connections,
                     when_awaited,
                     host,

@@ -36,6 +36,7 @@ pub struct Task {
     pub host: Arc<dyn Host>,
     pub workers: usize,
     pub connections: usize,
+    pub filter_bytes: usize,
     pub when_awaited: WhenAwaited,
     pub preparer: Preparer,
     pub steps: mpsc::Sender<(ReconciliationId, Step)>,
@@ -45,6 +46,8 @@ struct Reading<'a> {
     snapshot: &'a dyn Snapshot,
     /// The end of its last renewal that the stream has passed.
     passed: Option<Position>,
+    /// Of all the tables that are read whole.
+    estimated_rows: u64,
 }
 
 impl Task {
@@ -79,10 +82,11 @@ impl Task {
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
+        let mut reading = Reading { snapshot: &*snapshot, passed: None, estimated_rows: 0 };
         if !whole.is_empty() {
-            self.send(Step::Estimated { rows: snapshot.estimated_rows(&whole).await? }).await?;
+            reading.estimated_rows = snapshot.estimated_rows(&whole).await?;
+            self.send(Step::Estimated { rows: reading.estimated_rows }).await?;
         }
-        let mut reading = Reading { snapshot: &*snapshot, passed: None };
         for job in &jobs {
             if let Some(outcome) = job.withdrawn.run_until_cancelled(self.read(&mut reading, job)).await {
                 self.send(Step::Table(
@@ -144,7 +148,8 @@ impl Task {
         seen: &mut Option<Seen>,
     ) -> Result {
         let (host, preparer, shared) = (self.host.clone(), self.preparer.clone(), layout.clone());
-        let (mut arrivals, are_new) = (are_new.then(Arrivals::new), &AtomicBool::new(are_new));
+        let mut arrivals = are_new.then(|| Arrivals::new(reading.estimated_rows, self.filter_bytes));
+        let are_new = &AtomicBool::new(are_new);
         let wants_every_row = job.wants_every_row;
         let prepared = copy.err_into::<Stop>().map_ok(move |tuples| {
             let (preparer, layout) = (preparer.clone(), shared.clone());
