@@ -7,7 +7,7 @@ mod support;
 
 use std::collections::HashMap;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -153,10 +153,10 @@ async fn copies(rows: u64, cores: u32) -> Result<()> {
     let (node, mut written) = (cluster.node(0), HashMap::new());
     while !node.is_ready().await {
         ensure!(node.is_up(), "the node has stopped: {}", cluster.log_tails());
-        written.extend(files(&node.data_dir()));
+        written.extend(node.data_files());
         sleep(Duration::from_millis(50)).await;
     }
-    let (seconds, kept) = (began.elapsed().as_secs_f64(), files(&node.data_dir()));
+    let (seconds, kept) = (began.elapsed().as_secs_f64(), node.data_files());
     println!(
         "{rows} rows: first copy {seconds:.1} s; CPU {:.0} s; wrote {} MB, keeps {}",
         cpu_seconds(node)?,
@@ -206,15 +206,4 @@ async fn write(client: tokio_postgres::Client, rows: u64, changes: Arc<AtomicU64
         ticks.tick().await;
         changes.fetch_add(client.execute(&statement, &[]).await?, Relaxed);
     }
-}
-
-/// With their sizes, apart from the log and the reserve.
-fn files(directory: &Path) -> Vec<(PathBuf, u64)> {
-    let entries = directory.read_dir().into_iter().flatten().flatten();
-    let entries = entries.filter(|entry| entry.file_name() != "log" && entry.file_name() != "reserve");
-    let list = |entry: std::fs::DirEntry| match entry.metadata() {
-        Ok(file) if file.is_file() => vec![(entry.path(), file.len())],
-        _ => files(&entry.path()),
-    };
-    entries.flat_map(list).collect()
 }

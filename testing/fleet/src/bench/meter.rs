@@ -120,6 +120,6 @@ fn ended_children_cpu_seconds(pid: u32) -> Option<f64> {
     Some(times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND)
 }
 
-fn number_after(text: &str, name: &str) -> Option<f64> {
+pub(crate) fn number_after(text: &str, name: &str) -> Option<f64> {
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }

@@ -15,9 +15,9 @@ use bucketsync_client::Mode;
 use tokio::time::{Instant, sleep};
 
 pub use self::figures::Figure;
-#[cfg(target_os = "linux")]
-pub(crate) use self::meter::own_cpu_seconds;
 pub use self::meter::{Meter, Reading, Source};
+#[cfg(target_os = "linux")]
+pub(crate) use self::meter::{number_after, own_cpu_seconds};
 pub use self::report::{Phase, Report, Section};
 pub use self::shard::Shard;
 use crate::fieldline::Listing;

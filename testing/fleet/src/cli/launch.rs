@@ -120,7 +120,7 @@ impl Launched {
     /// Points `servers` at what was launched.
     pub fn describe(&self, servers: &mut Servers) {
         servers.postgres = Some(self.postgres.url());
-        servers.url = self.urls().collect();
+        servers.url = self.cluster.nodes().iter().map(|node| self.url(node)).collect();
         servers.ca_file = self.ca_file();
         servers.jwt_secret = Some(self.signer.secret().to_owned());
         servers.pid = self.process_ids().collect();
@@ -144,30 +144,26 @@ impl Launched {
 
     /// Runs `bucketsync compact` with these flags on every node.
     pub async fn compact(&self, flags: &[&str]) -> Result<()> {
-        let compact = async |url: String| {
-            let mut command = Command::new(&self.binary);
-            command.arg("compact").args(flags).args(["--url", &url]);
-            if let Some(path) = self.ca_file() {
-                command.arg("--ca-file").arg(path);
-            }
-            let output = command
-                .env("BUCKETSYNC_ADMIN_TOKEN", self.cluster.admin_token())
-                .kill_on_drop(true)
-                .output()
-                .await?;
-            ensure!(
-                output.status.success(),
-                "compact failed on {url}: {}",
-                String::from_utf8_lossy(&output.stderr)
-            );
-            Ok(())
-        };
-        try_join_all(self.urls().map(compact)).await.map(drop)
+        let words = [&["compact"], flags].concat();
+        try_join_all(self.cluster.nodes().iter().map(|node| self.admin(node, &words))).await.map(drop)
     }
 
-    fn urls(&self) -> impl Iterator<Item = String> {
-        let scheme = if self.certificates.is_some() { "https" } else { "http" };
-        self.cluster.nodes().iter().map(move |node| format!("{scheme}://{}", node.address()))
+    /// Runs a command of `bucketsync` against the node.
+    pub async fn admin(&self, node: &Node, words: &[&str]) -> Result<()> {
+        let (mut command, url) = (Command::new(&self.binary), self.url(node));
+        command.args(words).args(["--url", &url]);
+        if let Some(path) = self.ca_file() {
+            command.arg("--ca-file").arg(path);
+        }
+        command.env("BUCKETSYNC_ADMIN_TOKEN", self.cluster.admin_token());
+        let output = command.kill_on_drop(true).output().await?;
+        let said = [output.stdout, output.stderr].concat();
+        ensure!(output.status.success(), "{} failed on {url}: {}", words[0], String::from_utf8_lossy(&said));
+        Ok(())
+    }
+
+    fn url(&self, node: &Node) -> String {
+        format!("{}://{}", if self.certificates.is_some() { "https" } else { "http" }, node.address())
     }
 
     fn process_ids(&self) -> impl Iterator<Item = u32> {

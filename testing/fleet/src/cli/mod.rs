@@ -31,6 +31,9 @@ pub enum Command {
     /// Play one node's share of the full wave against a replica on cores of its own, and show where its CPU goes
     #[cfg(target_os = "linux")]
     Share(Box<share::Share>),
+    /// Time routine jobs and failures beside a large cold archive, with memory in proportion
+    #[cfg(target_os = "linux")]
+    Grown(Box<share::Grown>),
     /// Run any schema, sync config and write script against a private node, at several sizes
     Scenario(scenarios::Scenarios),
     /// Make and fill Fieldline's tables, and the publication `powersync`
@@ -80,6 +83,8 @@ impl Command {
             Self::Bench(whole) => whole.run().await?,
             #[cfg(target_os = "linux")]
             Self::Share(share) => Box::pin(share.run()).await?,
+            #[cfg(target_os = "linux")]
+            Self::Grown(grown) => Box::pin(grown.run()).await?,
             Self::Scenario(scenarios) => scenarios.run().await?,
             Self::Load { postgres, size } => drop(load(&postgres, size.layout()).await?),
             Self::Rules { shape, rules } => print!("{}", Layout::new(shape, 1).rules(rules)),

@@ -10,6 +10,8 @@ mod record;
 mod schema;
 mod writer;
 
+#[cfg(target_os = "linux")]
+pub(crate) use self::record::Content;
 pub use database::Database;
 pub use grants::{Listing, Rules};
 pub use keys::{loaded_row, technician_id};

@@ -98,6 +98,11 @@ impl Node {
         drop_pages(&self.data_dir()).context("cannot drop a node's files from the page cache")
     }
 
+    /// The files of its store and its row index, with their sizes.
+    pub fn data_files(&self) -> Vec<(PathBuf, u64)> {
+        ["store", "index"].iter().flat_map(|part| files_in(&self.data_dir().join(part))).collect()
+    }
+
     pub fn log_path(&self) -> PathBuf {
         self.data_dir().with_extension("log")
     }
@@ -261,6 +266,15 @@ impl Node {
         running.paused = signal == Signal::SIGSTOP;
         Ok(())
     }
+}
+
+fn files_in(directory: &Path) -> Vec<(PathBuf, u64)> {
+    let entries = directory.read_dir().into_iter().flatten().flatten();
+    let list = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(file) if file.is_file() => vec![(entry.path(), file.len())],
+        _ => files_in(&entry.path()),
+    };
+    entries.filter(|entry| entry.file_name() != "reserve").flat_map(list).collect()
 }
 
 #[cfg(target_os = "linux")]

@@ -19,7 +19,7 @@ pub struct Cores {
 impl Cores {
     pub fn divide(voters: usize, for_replica: usize) -> Result<Self> {
         let all = sched_getaffinity(THIS_THREAD)?;
-        let mut free: Vec<_> = (0..CpuSet::count()).filter(|&core| all.is_set(core) == Ok(true)).collect();
+        let mut free = list(&all);
         ensure!(free.len() > for_replica, "--cores must leave one of these {} for the load", free.len());
         let replica = set_of(&free.split_off(free.len() - for_replica))?;
         let mut nodes = if free.len() >= (voters + 1) * VOTER_CORES {
@@ -32,6 +32,12 @@ impl Cores {
         nodes.push(replica);
         move_process(&set_of(&free)?)?;
         Ok(Self { all, nodes })
+    }
+
+    /// All, if there are fewer.
+    pub fn last(&self, count: usize) -> Result<CpuSet> {
+        let all = list(&self.all);
+        set_of(&all[all.len().saturating_sub(count)..])
     }
 }
 
@@ -48,6 +54,10 @@ pub fn on<T>(cores: &CpuSet, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let outcome = work();
     sched_setaffinity(THIS_THREAD, &before)?;
     outcome
+}
+
+fn list(cores: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).collect()
 }
 
 fn set_of(cores: &[usize]) -> Result<CpuSet> {

@@ -43,10 +43,16 @@ pub struct Stage {
 impl Stage {
     /// Loads the company and starts the nodes, which have all cores for now. Tablets go only to the replica.
     pub async fn set(share: &Share, company: &Company) -> Result<(Self, Bench)> {
+        let (stage, bench) = Self::prepare(share, company).await?;
+        cores::on(&stage.cores.all, || stage.nodes().iter().try_for_each(Node::start))?;
+        Ok((stage, bench))
+    }
+
+    /// The same, but it starts no node.
+    pub async fn prepare(share: &Share, company: &Company) -> Result<(Self, Bench)> {
         let cores = Cores::divide(share.voters.into(), share.cores.into())?;
         let launch = Launch::of(share.bucketsync.clone(), share.voters);
         let launched = launch.prepare(share.voters + 1, company.layout.clone(), Rules::Buckets).await?;
-        cores::on(&cores.all, || launched.cluster.nodes().iter().try_for_each(Node::start))?;
         let mut bench = launched.bench(&share.wire, share.patience).await?;
         let endpoints = bench.service.endpoints.clone();
         bench.service.endpoints.drain(..usize::from(share.voters));
@@ -65,12 +71,20 @@ impl Stage {
         cores::on(&self.cores.nodes[self.replica().index()], work)
     }
 
+    pub fn endpoint(&self, node: &Node) -> Endpoint {
+        self.endpoints[node.index()].clone()
+    }
+
+    /// Null if it does not answer.
+    pub async fn status(&self, node: &Node) -> Value {
+        let status = get(&self.endpoint(node), "/admin/status", self.launched.cluster.admin_token()).await;
+        serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default()
+    }
+
     async fn leader(&self) -> Result<&Node> {
         let find = async || {
-            for (node, endpoint) in self.nodes().iter().zip(&self.endpoints) {
-                let status = get(endpoint, "/admin/status", self.launched.cluster.admin_token()).await;
-                let status: Value = serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default();
-                if status["cluster"]["role"] == "leader" {
+            for node in self.nodes() {
+                if self.status(node).await["cluster"]["role"] == "leader" {
                     return Some(node);
                 }
             }
@@ -131,7 +145,12 @@ impl Stage {
         Ok((outcome, spent))
     }
 
-    fn restart(&self, node: &Node) -> Result<()> {
+    /// On the machine's last cores, which it may share with the load.
+    pub fn restart_on(&self, node: &Node, count: usize) -> Result<()> {
+        cores::on(&self.cores.last(count)?, || node.restart())
+    }
+
+    pub fn restart(&self, node: &Node) -> Result<()> {
         cores::on(&self.cores.nodes[node.index()], || node.restart())
     }
 

@@ -1,0 +1,82 @@
+//! The cold part of the data: one table that no writer changes, and no simulated tablet reads.
+//!
+//! Its text is made of enum labels, which Postgres stores in four bytes and prints whole. So a row of 320 bytes takes 84 of
+//! the source's disk. Its ids rise, which makes the primary key quick to build and means nothing to a node, since it hashes them.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::Database;
+use crate::fieldline::Content;
+
+const CONNECTIONS: u64 = 20;
+const PHRASES: usize = 4096;
+/// With a serial number, which keeps them distinct.
+const PHRASE_BYTES: usize = 48;
+const ROWS_PER_TENANT: u64 = 10;
+
+pub struct Archive {
+    pub rows: u64,
+}
+
+impl Archive {
+    /// One more entry of `bucket_definitions`.
+    pub fn definition(name: &str, columns: &str) -> String {
+        format!(
+            "  {name}:
+    parameters: SELECT request.jwt() ->> 'tenant' AS tenant WHERE request.jwt() ->> 'tenant' IS NOT NULL
+    data:
+      - SELECT {columns} FROM archive AS {name} WHERE tenant = bucket.tenant\n"
+        )
+    }
+
+    pub async fn load(&self, database: &Database) -> Result<()> {
+        let mut random = SmallRng::seed_from_u64(database.layout().seed);
+        let phrase = |number| {
+            format!("'{:.*}{number:04}'", PHRASE_BYTES - 4, Content::random(&mut random, PHRASE_BYTES).body)
+        };
+        let phrases = Vec::from_iter((0..PHRASES).map(phrase)).join(",");
+        let client = database.connect().await?;
+        let table = format!(
+            "CREATE TYPE phrase AS ENUM ({phrases});
+             CREATE TABLE archive (
+                 id uuid PRIMARY KEY, tenant uuid, n int8, site phrase, finding phrase, remedy phrase, remark phrase
+             ) WITH (autovacuum_enabled = off);
+             ALTER PUBLICATION powersync ADD TABLE archive"
+        );
+        client.batch_execute(&table).await?;
+        let load = async |part: u64| {
+            let numbers = self.rows * part / CONNECTIONS..self.rows * (part + 1) / CONNECTIONS;
+            anyhow::Ok(database.connect().await?.batch_execute(&self.insert(numbers)).await?)
+        };
+        try_join_all((0..CONNECTIONS).map(load)).await?;
+        // The first read of a page writes it again, which is no part of a copy.
+        let read = "SET max_parallel_workers_per_gather = 8; SELECT count(n) FROM archive; ANALYZE archive";
+        Ok(client.batch_execute(read).await?)
+    }
+
+    /// The largest tenant has the cube root of the tenants' number as its share: 600,000 of 150 million rows.
+    pub fn insert(&self, numbers: Range<u64>) -> String {
+        let phrase = |nth| format!("phrases[(hashint8extended(n, {nth}) & {})::int + 1]", PHRASES - 1);
+        format!(
+            "INSERT INTO archive
+             SELECT (lpad(to_hex(n), 8, '0') || substr(md5(n::text), 9))::uuid,
+                    md5(floor({} * ((hashint8(n) & 2147483647) / 2147483648::float8) ^ 3)::int8::text)::uuid, n, {}
+             FROM (SELECT generate_series({}, {}::int8 - 1)) numbers (n), (SELECT enum_range(NULL::phrase) OFFSET 0) labels (phrases)",
+            self.rows / ROWS_PER_TENANT,
+            [1, 2, 3, 4].map(phrase).join(", "),
+            numbers.start,
+            numbers.end,
+        )
+    }
+
+    /// Of the rows with these numbers.
+    pub fn update(numbers: Range<u64>) -> String {
+        let id = |number: u64| format!("'{number:08x}{:024}'", 0);
+        format!("UPDATE archive SET n = -n WHERE id >= {} AND id < {}", id(numbers.start), id(numbers.end))
+    }
+}
