@@ -6,7 +6,7 @@
 //! Nothing is evicted here: a segment's blocks go with it, and merges replace segments all the time.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// Blocks are read and kept in *chunks* of this many. That is 40 kB, which a default cloud volume gives in one read.
@@ -15,18 +15,40 @@ pub const CHUNK_BLOCKS: usize = 40;
 const MOST_CHUNK_BYTES: usize = 64 << 10;
 /// Each key beyond [`Options::uncached_keys`](crate::Options) allows this much, so that memory grows by degrees.
 const BYTES_PER_KEY: u64 = 256;
+/// A batch of this many lookups shows a *burst*: at 25,000 changes a second, one has about 125.
+const BURST_KEYS: usize = 512;
+/// A burst has ended after this many calls of [`Allowance::note_pause`] with no such batch.
+const BURST_PAUSES: u8 = 3;
 
 /// How much all the runs of one index have cached, and how much they may.
 #[derive(Default)]
 pub struct Allowance {
     used: AtomicUsize,
     limit: AtomicUsize,
+    /// The pauses that are left until a burst has ended.
+    burst: AtomicU8,
 }
 
 impl Allowance {
     pub fn size_for(&self, keys: u64, options: &crate::Options) {
         let wanted = keys.saturating_sub(options.uncached_keys) * BYTES_PER_KEY;
+        let wanted = wanted.max(if self.is_in_burst() { options.burst_bytes } else { 0 });
         self.limit.store(wanted.min(options.cache_bytes as u64) as usize, Ordering::Relaxed);
+    }
+
+    pub fn note_batch(&self, keys: usize) {
+        if keys >= BURST_KEYS {
+            self.burst.store(BURST_PAUSES, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether that ends a burst.
+    pub fn note_pause(&self) -> bool {
+        self.burst.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1)) == Ok(1)
+    }
+
+    pub fn is_in_burst(&self) -> bool {
+        self.burst.load(Ordering::Relaxed) > 0
     }
 
     pub fn used(&self) -> usize {

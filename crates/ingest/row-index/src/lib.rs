@@ -40,7 +40,6 @@ use smallvec::SmallVec;
 pub use self::block::Builder as Changes;
 use self::block::{Entries, FORMAT};
 pub use self::buffer::Buffer;
-use self::cache::Allowance;
 pub use self::key::{Key, TableId};
 pub use self::manifest::may_outlast_erasure;
 use self::run::{segments_of, total_of};
@@ -118,6 +117,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// An index with no more keys than this is left to the page cache.
     pub uncached_keys: u64,
+    /// Except that this much is cached during a burst of lookups, as for a large commit. Unless it is 0, merges then wait too.
+    pub burst_bytes: u64,
     /// What `buffer_bytes` is to a [`ScratchMap`].
     pub scratch_bytes: usize,
     /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
@@ -135,6 +136,7 @@ impl Default for Options {
             segment_bytes: 256 << 20,
             // About 500 MB, which a default cloud volume reads in 4 s.
             uncached_keys: 8 << 20,
+            burst_bytes: 0,
             scratch_bytes: 4 << 20,
             has_threads: true,
         }
@@ -148,7 +150,6 @@ pub struct RowIndex {
     spiller: Mutex<Option<JoinHandle<()>>>,
     /// From [`RowIndex::begin_fill`] until the import.
     is_staged_in_place: std::sync::atomic::AtomicBool,
-    allowance: Arc<Allowance>,
     scratch_space: ScratchSpace,
 }
 
@@ -164,7 +165,6 @@ impl RowIndex {
             tree: Tree::open(dir.clone(), options)?.into(),
             spiller: Mutex::default(),
             is_staged_in_place: false.into(),
-            allowance: Arc::default(),
             scratch_space: ScratchSpace::open(dir.clone(), options)?,
         };
         if dir.contains(SUSPECT)? {
@@ -311,6 +311,9 @@ impl RowIndex {
     /// the disk overlap.
     pub fn get_many(&self, keys: &[Key]) -> Result<Vec<Value>, IndexError> {
         self.tree.lookups.fetch_add(keys.len() as u64, Ordering::Relaxed);
+        if self.tree.options.burst_bytes > 0 {
+            self.tree.allowance.note_batch(keys.len());
+        }
         let mut answers = vec![None; keys.len()];
         for on_miss in [OnMiss::Prefetch, OnMiss::Wait] {
             self.look_up(keys, on_miss, &mut answers)?;
@@ -354,9 +357,11 @@ impl RowIndex {
         };
         let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
-        self.allowance.size_for(if hot.is_some() { 0 } else { total_of(&runs).keys }, &self.tree.options);
+        self.tree
+            .allowance
+            .size_for(if hot.is_some() { 0 } else { total_of(&runs).keys }, &self.tree.options);
         for run in &*runs {
-            run.look_up(&mut lookups, &self.allowance, on_miss, answers)?;
+            run.look_up(&mut lookups, &self.tree.allowance, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers[lookup.place] = Some(Value::new()));
         Ok(())
@@ -402,7 +407,21 @@ impl RowIndex {
     /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
     ///
     /// Filters and fences come first. If the whole index would not fit, it caches the records that were written last instead.
+    ///
+    /// A few calls in a row that find nothing to do, with no large batch of lookups between them, end a burst.
     pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
+        let has_filled = self.fill_some(goes_on)?;
+        if !has_filled && self.tree.allowance.note_pause() {
+            let runs = self.tree.layers.read().runs.clone();
+            self.tree.allowance.size_for(total_of(&runs).keys, &self.tree.options);
+            if self.tree.allowance.limit() < self.cached_bytes().min(self.tree.options.burst_bytes as usize) {
+                self.drop_cache();
+            }
+        }
+        Ok(has_filled)
+    }
+
+    fn fill_some(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
         let layers = self.tree.layers.read();
         let (runs, hot) = (layers.runs.clone(), layers.hot.clone());
         drop(layers);
@@ -415,12 +434,12 @@ impl RowIndex {
             let keys = hot.warm_up.lock().next_keys(&runs)?;
             return hot.offer(&keys, |keys| self.get_many(keys)).map(|()| !keys.is_empty());
         }
-        self.allowance.size_for(total_of(&runs).keys, &self.tree.options);
-        if total_of(&runs).block_bytes > self.allowance.limit() as u64 {
+        self.tree.allowance.size_for(total_of(&runs).keys, &self.tree.options);
+        if total_of(&runs).block_bytes > self.tree.allowance.limit() as u64 {
             return Ok(false);
         }
         let (mut chunks, mut reads) = (0, 0);
-        for is_cached in segments_of(&runs).flat_map(|segment| segment.fill_cache(&self.allowance)) {
+        for is_cached in segments_of(&runs).flat_map(|segment| segment.fill_cache(&self.tree.allowance)) {
             (chunks, reads) = (chunks + 1, reads + usize::from(!is_cached?));
             if chunks == CHUNKS_AT_ONCE || reads == READS_AT_ONCE || !goes_on() {
                 break;
@@ -429,7 +448,6 @@ impl RowIndex {
         Ok(chunks > 0)
     }
 
-    #[cfg(test)]
     fn drop_cache(&self) {
         let runs = self.tree.layers.read().runs.clone();
         segments_of(&runs).for_each(|segment| segment.drop_cache());
@@ -437,7 +455,7 @@ impl RowIndex {
 
     /// Of whole runs, not of single records.
     pub fn cached_bytes(&self) -> usize {
-        self.allowance.used()
+        self.tree.allowance.used()
     }
 
     /// The memory that filters and fences take.

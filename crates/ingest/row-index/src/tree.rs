@@ -14,6 +14,7 @@ use itertools::Itertools;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use super::buffer::Buffer;
+use super::cache::Allowance;
 use super::layers::Layers;
 use super::manifest::{self, Manifest, segment_name};
 use super::merge;
@@ -29,11 +30,14 @@ use crate::key::Key;
 pub const SUSPECT: &str = "suspect";
 /// So many of a buffer's keys are looked for in the older runs' filters, whose pages may have to be read.
 const SAMPLE_KEYS: usize = 512;
+/// Merges leave the cores to a burst until there are this many runs, which a commit of two million rows makes.
+const MOST_RUNS_IN_BURST: usize = 20;
 
 pub struct Tree {
     pub dir: Dir,
     pub options: Options,
     pub memory: Arc<IndexMemory>,
+    pub allowance: Arc<Allowance>,
     pub layers: RwLock<Layers>,
     /// The log entry that the manifest reaches.
     durable: AtomicU64,
@@ -60,6 +64,7 @@ impl Tree {
         Ok(Self {
             layers: RwLock::new(Layers::of_runs(index, runs.into(), &options)),
             memory,
+            allowance: Arc::default(),
             dir,
             options,
             durable: index.into(),
@@ -138,6 +143,7 @@ impl Tree {
             let lookups = self.lookups.swap(0, Ordering::Relaxed);
             let can_wait =
                 run.as_ref().is_some_and(|run| merge::can_wait(&run.total(), lookups, self.runs().len()));
+            let can_wait = can_wait || self.allowance.is_in_burst() && self.runs().len() < MOST_RUNS_IN_BURST;
             let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
             self.commit(index, runs, |layers| layers.spilled = layers.frozen.take())?;
             if can_wait { Ok(()) } else { self.merge_if_due(merges) }

@@ -463,3 +463,24 @@ fn a_step_of_filling_the_cache_is_small_and_passes_few_chunks_that_it_cannot_hav
     assert!(index.fill_cache(goes_on).unwrap());
     assert_eq!((passed.get() + 1, index.cached_bytes()), (READS_AT_ONCE, cached));
 }
+
+#[test]
+fn a_burst_of_lookups_caches_a_small_index_and_puts_off_merges_until_it_has_ended() {
+    let options =
+        Options { cache_bytes: usize::MAX, burst_bytes: 1 << 20, has_threads: false, ..Options::default() };
+    let index = RowIndex::open_in(SimDisk::default().root(), options).unwrap();
+    let update = |batch: usize| {
+        for ids in &(0..5000).chunks(batch) {
+            index.get_many(&ids.map(|id| key(1, id)).collect_vec()).unwrap();
+        }
+        put(&index, 0..5000, &[1; 50]);
+        index.flush().unwrap();
+        (index.tree.layers.read().runs.len(), index.cached_bytes())
+    };
+    assert_eq!([(); 3].map(|()| update(100)), [(1, 0); 3]);
+    let runs = [(); 25].map(|()| update(1000).0);
+    assert_eq!((runs[18], runs[24] < 20), (20, true));
+    assert!((1..=1 << 20).contains(&update(1000).1));
+    while index.fill_cache(|| true).unwrap() || index.tree.allowance.is_in_burst() {}
+    assert_eq!((index.cached_bytes(), update(100)), (0, (1, 0)));
+}
