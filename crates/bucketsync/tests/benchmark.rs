@@ -18,10 +18,14 @@ async fn launch_bench(flags: &str) -> Report {
 }
 
 async fn run(command: &str) -> Report {
+    run_as_given(&format!("{command} --sample 1")).await
+}
+
+async fn run_as_given(command: &str) -> Report {
     let dir = tempfile::tempdir().unwrap();
     let out = dir.path().join("report");
     let paths = ["--bucketsync", BINARY, "--out", out.to_str().unwrap()];
-    let line = format!("bucketsync-fleet {command} --sample 1 --patience 90 --json");
+    let line = format!("bucketsync-fleet {command} --patience 90 --json");
     Command::try_parse_from(line.split(' ').chain(paths)).unwrap().run().await.unwrap();
     Report::load(&out).unwrap()
 }
@@ -166,5 +170,24 @@ async fn one_nodes_share_is_measured_beside_its_floors_although_the_leader_is_ki
     assert!(figure(&report, "herd.rows") > 60.0 * 300.0);
     // Before the night, after the wave, and after the herd.
     assert!(figure(&report, "checked.tablets_against_postgres") > 2.5 * 60.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn every_job_of_the_grown_load_is_timed_and_its_tablets_are_judged() {
+    let report = run_as_given(
+        "grown --rows 600000 --rate 250 --only replica,commit,verify,deploy,repair --seconds 90",
+    )
+    .await;
+
+    let grown = |name: &str| figure(&report, &format!("grown.{name}"));
+    for name in
+        ["first_copy.rows_per_s", "new_replica.served_s", "large_update.longest_wait_s", "repair.served_s"]
+    {
+        assert!(grown(name) > 0.0, "{name}");
+    }
+    assert_eq!(["verify", "deploy", "repair"].map(|job| grown(&format!("{job}.has_ended"))), [1.0; 3]);
+    assert!(figure(&report, "checked.tablets_against_postgres") > 500.0);
     assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
 }

@@ -219,6 +219,7 @@ impl<'a> Jobs<'a> {
         }
         self.bench.service.endpoints = vec![stage.endpoint(stage.replica())];
         self.share.measure(stage, self.bench, self.company, &mut costs).await?;
+        self.bench.report.sections.remove(&Phase::FirstCopy);
         self.figures.extend(costs.figures(&self.bench.report));
         stage.replica().wipe()?;
         (self.bench.service.endpoints, self.bench.database) = (vec![stage.endpoint(self.voter())], database);
@@ -279,7 +280,10 @@ impl<'a> Jobs<'a> {
         let job = self.watch(deploy(self.rules.clone() + &Archive::definition("numbers", "id, n")));
         let pace = self.beside_writes("deploy", self.options.rate, job).await?;
         self.note_pace("deploy", pace);
-        if pace.1 { Ok(()) } else { step("giving the deploy up", deploy(self.rules.clone())).await }
+        match !pace.1 && self.options.only.contains(&Part::Repair) {
+            true => step("giving the deploy up", deploy(self.rules.clone())).await,
+            false => Ok(()),
+        }
     }
 
     /// Tablets are held until the repair ends, so they are judged only if it does in time.
