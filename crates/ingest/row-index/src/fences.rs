@@ -4,7 +4,7 @@
 //! mostly consecutive. So a search finds its page, and then guesses from the key's value, which is seldom wrong by more than
 //! a cache line.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bucketsync_disk::paged::{Page, Span};
 use bucketsync_model::codec::{Malformed, Reader, put_varint};
@@ -83,6 +83,17 @@ impl FencesOutline {
     /// The number of pages, if the key is past the last.
     pub fn page_of(&self, key: Key) -> usize {
         self.last_keys.partition_point(|&last| last < key)
+    }
+
+    /// The pages that may lead to any of `keys`.
+    pub fn pages_of(&self, keys: &RangeInclusive<Key>) -> Range<usize> {
+        self.page_of(*keys.start())..self.pages.len().min(self.page_of(*keys.end()) + 1)
+    }
+
+    /// Where those pages' blocks are.
+    pub fn blocks_around(&self, keys: &RangeInclusive<Key>) -> Range<u64> {
+        let start = |page: usize| page.checked_sub(1).map_or(0, |before| self.pages[before].1);
+        start(self.pages_of(keys).start)..start(self.pages_of(keys).end)
     }
 
     pub fn decode_page(&self, page: usize, bytes: &[u8]) -> Result<Fences, Malformed> {

@@ -52,6 +52,11 @@ impl TableId {
         let first = RECORD | u128::from(self.0) << ROW_BITS;
         Key(first)..=Key(first | ROW_MASK)
     }
+
+    /// Those that are not keyed by an integer.
+    pub fn hashed_records(self) -> RangeInclusive<Key> {
+        Key(self.records().start().0 | HASHED)..=*self.records().end()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -26,6 +26,7 @@ mod tree;
 mod writer;
 
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -282,6 +283,11 @@ impl RowIndex {
         self.tree.dir.path()
     }
 
+    /// Of the disk under its directory.
+    pub fn free_bytes(&self) -> Result<u64, IndexError> {
+        Ok(self.tree.dir.free_bytes()?)
+    }
+
     pub fn scratch_space(&self) -> &ScratchSpace {
         &self.scratch_space
     }
@@ -375,7 +381,7 @@ impl RowIndex {
     /// The values with these keys, in key order, as they were at the call.
     pub fn range(
         &self,
-        keys: std::ops::RangeInclusive<Key>,
+        keys: RangeInclusive<Key>,
     ) -> impl Iterator<Item = Result<(Key, Value), IndexError>> + use<> {
         let mut entries = self.tree.layers.read().snapshot(&keys);
         let mut next = move || {
@@ -394,13 +400,27 @@ impl RowIndex {
     /// key up to which there are no others.
     pub fn scan(
         &self,
-        keys: std::ops::RangeInclusive<Key>,
+        keys: RangeInclusive<Key>,
         most: usize,
     ) -> Result<(Vec<(Key, Value)>, Key), IndexError> {
         let keys = self.tree.layers.read().buffers().fold(keys, |keys, buffer| buffer.narrow(keys, most));
         let entries: Vec<_> = self.range(keys.clone()).take(most).try_collect()?;
         let end = entries.get(most - 1).map_or(*keys.end(), |(key, _)| *key);
         Ok((entries, end))
+    }
+
+    /// How much of the files lies around these keys. It errs by up to a megabyte for each run, and reads nothing.
+    pub fn bytes_in(&self, keys: &RangeInclusive<Key>) -> u64 {
+        let runs = self.tree.layers.read().runs.clone();
+        let spans =
+            runs.iter().flat_map(|run| run.within(keys)).map(|it| it.trailer.outline.blocks_around(keys));
+        spans.map(|span| span.end - span.start).sum()
+    }
+
+    /// Has the disk start on that part of the files.
+    pub fn prefetch(&self, keys: &RangeInclusive<Key>) {
+        let runs = self.tree.layers.read().runs.clone();
+        runs.iter().flat_map(|run| run.within(keys)).for_each(|segment| segment.prefetch(keys));
     }
 
     /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not

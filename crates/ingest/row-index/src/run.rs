@@ -52,7 +52,7 @@ impl Run {
     }
 
     /// The segments that may hold any of `keys`.
-    fn within(&self, keys: &RangeInclusive<Key>) -> &[Arc<Segment>] {
+    pub fn within(&self, keys: &RangeInclusive<Key>) -> &[Arc<Segment>] {
         let rest = &self.segments[self.segments.partition_point(|it| it.keys().end() < keys.start())..];
         &rest[..rest.partition_point(|it| it.keys().start() <= keys.end())]
     }

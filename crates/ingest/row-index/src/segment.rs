@@ -189,6 +189,17 @@ impl Segment {
         (0..self.trailer.outline.len.div_ceil(CHUNK_BLOCKS)).map(fill).filter_map(Result::transpose)
     }
 
+    /// Has the disk start on the blocks around `keys`.
+    pub fn prefetch(&self, keys: &RangeInclusive<Key>) {
+        // Linux reads only so much for each request.
+        const PIECE: u64 = 128 << 10;
+        let blocks = self.trailer.outline.blocks_around(keys);
+        blocks
+            .clone()
+            .step_by(PIECE as usize)
+            .for_each(|start| self.file.file.prefetch(start..blocks.end.min(start + PIECE)));
+    }
+
     pub fn drop_cache(&self) {
         self.chunks.lock().take();
     }
@@ -259,9 +270,7 @@ impl Segment {
         self: Arc<Self>,
         keys: RangeInclusive<Key>,
     ) -> impl Iterator<Item = Result<Block, IndexError>> + use<> {
-        let outline = &self.trailer.outline;
-        let pages =
-            outline.page_of(*keys.start())..outline.last_keys.len().min(outline.page_of(*keys.end()) + 1);
+        let pages = self.trailer.outline.pages_of(&keys);
         let of_page = move |page| {
             let fences = self.trailer.fences(page, &self.file)?.into_owned();
             Ok::<_, IndexError>(self.clone().blocks_in(fences, &keys))

@@ -15,8 +15,7 @@ pub struct Options {
     pub table_bytes_per_entry: usize,
     /// How many connections a copy reads on.
     pub copy_connections: usize,
-    /// The most that a first copy spends on knowing which rows have come, if that is over 32 MB. It wants 2 bytes a row.
-    pub copy_filter_bytes: usize,
+    pub copy_memory: CopyMemory,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
     pub checkpoint_interval: Duration,
     /// The same, while entries are large.
@@ -37,6 +36,14 @@ pub struct Options {
     pub archive_wal_bytes: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct CopyMemory {
+    /// The most that a first copy spends on knowing which rows have come, if that is over 32 MB. It wants 2 bytes a row.
+    pub filter_bytes: usize,
+    /// If a table's records take more of the row index than this, a copy spools its rows, and compares them in key order.
+    pub records_bytes: u64,
+}
+
 /// A chunk of rows, and the most that rules may make of it.
 const WORKER_BYTES: usize = 10 << 20;
 
@@ -50,7 +57,7 @@ impl Options {
             workers,
             in_flight_bytes: usual.in_flight_bytes.min(memory_bytes / 8),
             copy_connections: usual.copy_connections.min(workers.div_ceil(2)),
-            copy_filter_bytes: memory_bytes,
+            copy_memory: CopyMemory { filter_bytes: memory_bytes, ..usual.copy_memory },
             ..usual
         }
     }
@@ -67,7 +74,7 @@ impl Default for Options {
             largest_entry_bytes: 64 << 20,
             table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
-            copy_filter_bytes: 0,
+            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX },
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),
             catalog_interval: Duration::from_secs(1),

@@ -15,6 +15,7 @@
 mod acknowledgement;
 mod appender;
 mod arrivals;
+mod by_key;
 mod connect;
 mod feed;
 mod host;
@@ -74,7 +75,7 @@ pub struct Driver {
     pub index: Arc<RowIndex>,
     pub status: Arc<SharedStatus>,
     workers: usize,
-    copy_filter_bytes: usize,
+    copy_memory: crate::CopyMemory,
     term: u64,
     incarnation: u64,
     inbox: mpsc::Receiver<(Request, Responder)>,
@@ -131,7 +132,7 @@ impl Driver {
             index: index.clone(),
             status,
             workers: options.workers,
-            copy_filter_bytes: options.copy_filter_bytes,
+            copy_memory: options.copy_memory,
             term,
             incarnation,
             inbox,

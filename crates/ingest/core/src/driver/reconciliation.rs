@@ -1,5 +1,6 @@
 //! A reconciliation's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,10 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::arrivals::Arrivals;
+use super::by_key::{Plan, Spool};
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{RUN_KEYS, Seen, Sorted};
 use super::unchanged;
-use crate::Deposed;
 use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
 use crate::rows::layout::Layout;
@@ -26,6 +27,7 @@ use crate::rows::prepare::Preparer;
 use crate::shared_status::PATIENCE;
 use crate::source::SourceConnection;
 use crate::stop::{Result, Stop};
+use crate::{CopyMemory, Deposed};
 
 const KEYS_PER_STEP: usize = 2048;
 /// How often unchanged rows are reported.
@@ -36,7 +38,7 @@ pub struct Task {
     pub host: Arc<dyn Host>,
     pub workers: usize,
     pub connections: usize,
-    pub filter_bytes: usize,
+    pub memory: CopyMemory,
     pub when_awaited: WhenAwaited,
     pub preparer: Preparer,
     pub steps: mpsc::Sender<(ReconciliationId, Step)>,
@@ -48,6 +50,7 @@ struct Reading<'a> {
     passed: Option<Position>,
     /// Of all the tables that are read whole.
     estimated_rows: u64,
+    may_spool: bool,
 }
 
 impl Task {
@@ -75,6 +78,10 @@ impl Task {
             Some(snapshotter) => snapshotter,
             None => connection.snapshotter().await?,
         };
+        let may_spool = self.preparer.index.disk_bytes() > self.memory.records_bytes;
+        if may_spool {
+            self.send(Step::MaySpool).await?;
+        }
         self.ask(Step::Connected).await?;
         let snapshot = snapshotter.snapshot(self.when_awaited).await?;
         let (contents, end) = (snapshot.contents(), snapshot.end());
@@ -82,7 +89,7 @@ impl Task {
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
-        let mut reading = Reading { snapshot: &*snapshot, passed: None, estimated_rows: 0 };
+        let mut reading = Reading { snapshot: &*snapshot, passed: None, estimated_rows: 0, may_spool };
         if !whole.is_empty() {
             reading.estimated_rows = snapshot.estimated_rows(&whole).await?;
             self.send(Step::Estimated { rows: reading.estimated_rows }).await?;
@@ -110,12 +117,15 @@ impl Task {
             .then(|| Seen::new(self.preparer.index.directory(), RUN_KEYS));
         if let Some(Readable { description, layout, extent }) = &job.readable {
             let selection = Selection { table: description, needed: layout.needed_columns(), extent };
-            let mut copy = reading.snapshot.read(&selection, self.connections).await?;
+            let mut copy = reading.snapshot.read(&selection, self.connections).await?.err_into().boxed();
+            let plan = || Plan::of(&self.preparer.index, id, self.memory.records_bytes);
             if let RowScope::Keys(_) = extent {
                 while let Some(tuples) = copy.try_next().await? {
                     self.pass_renewal(reading).await?;
                     self.send(Step::Table(id, TableStep::Fetched(tuples))).await?;
                 }
+            } else if let Some(plan) = (reading.may_spool && is_whole && has_records).then(plan).flatten() {
+                self.compare_by_key(reading, copy, (job, layout), plan.into(), &mut seen).await?;
             } else {
                 self.compare(reading, copy, (job, layout), !has_records && !job.is_counted, &mut seen)
                     .await?;
@@ -139,19 +149,59 @@ impl Task {
         Ok(())
     }
 
+    async fn compare_by_key(
+        &self,
+        reading: &mut Reading<'_>,
+        copy: BoxStream<'static, Result<Vec<Tuple>>>,
+        (job, layout): (&Job, &Arc<Layout>),
+        plan: Arc<Plan>,
+        seen: &mut Option<Seen>,
+    ) -> Result {
+        let (mut copy, index) = (copy.fuse(), &self.preparer.index);
+        while !copy.is_done() {
+            let (plan, shared) = (plan.clone(), index.clone());
+            let spool = Arc::new(blocking(&*self.host, move || Spool::create(plan, &shared)).await?);
+            let (mut adding, mut reported_at) = (VecDeque::new(), Instant::now());
+            while !spool.is_full()
+                && let Some(tuples) = copy.try_next().await?
+            {
+                let (spool, layout) = (spool.clone(), layout.clone());
+                adding.push_back(blocking(&*self.host, move || {
+                    let add =
+                        |tuple| spool.add(layout.key(&layout.fields(tuple)?), tuple).map_err(Stop::scratch);
+                    tuples.iter().try_for_each(add)
+                }));
+                if adding.len() > self.workers
+                    && let Some(oldest) = adding.pop_front()
+                {
+                    oldest.await?;
+                }
+                // It shows that the copy has not stalled.
+                if reported_at.elapsed() >= PATIENCE / 4 {
+                    self.send(Step::Table(job.table, TableStep::Unchanged(0))).await?;
+                    reported_at = Instant::now();
+                }
+            }
+            try_join_all(adding).await?;
+            let rows = spool.into_rows(index.clone(), self.host.clone(), self.workers);
+            self.compare(reading, rows.boxed(), (job, layout), false, seen).await?;
+        }
+        Ok(())
+    }
+
     async fn compare(
         &self,
         reading: &mut Reading<'_>,
-        copy: BoxStream<'static, bucketsync_source_api::Result<Vec<Tuple>>>,
+        copy: BoxStream<'static, Result<Vec<Tuple>>>,
         (job, layout): (&Job, &Arc<Layout>),
         are_new: bool,
         seen: &mut Option<Seen>,
     ) -> Result {
         let (host, preparer, shared) = (self.host.clone(), self.preparer.clone(), layout.clone());
-        let mut arrivals = are_new.then(|| Arrivals::new(reading.estimated_rows, self.filter_bytes));
+        let mut arrivals = are_new.then(|| Arrivals::new(reading.estimated_rows, self.memory.filter_bytes));
         let are_new = &AtomicBool::new(are_new);
         let wants_every_row = job.wants_every_row;
-        let prepared = copy.err_into::<Stop>().map_ok(move |tuples| {
+        let prepared = copy.map_ok(move |tuples| {
             let (preparer, layout) = (preparer.clone(), shared.clone());
             let are_new = are_new.load(Ordering::Relaxed);
             blocking(&*host, move || {

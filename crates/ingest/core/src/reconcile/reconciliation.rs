@@ -66,6 +66,7 @@ pub struct Reconciliation {
     pub reason: String,
     pub rows_copied: u64,
     pub rows_estimated: u64,
+    pub may_spool: bool,
 }
 
 /// Dropping it makes the task go on to the next table.

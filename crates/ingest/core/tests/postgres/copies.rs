@@ -253,3 +253,63 @@ async fn status_names_a_log_that_delays_checkpoints_and_a_copy_that_it_stalls() 
     assert_eq!(tokio::join!(rig.verify(false), watch).0.differences, []);
     rig.status_until("the delay to end", |status| status.late_because.is_none()).await;
 }
+
+/// The table's records take 3 MB, so its rows are spooled, and more than once.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_whose_records_outgrow_memory_is_verified_repaired_and_deployed_beside_writes() {
+    let insert = |first, last| {
+        format!(
+            "INSERT INTO items SELECT 'row ' || n, n % 7, md5(n::text) || md5(-n || '') FROM generate_series({first}, {last}) n;"
+        )
+    };
+    let table = "CREATE TABLE items (id text PRIMARY KEY, list text, body text);";
+    let mut rig = Rig::start(
+        &format!("{table} {} CREATE PUBLICATION powersync FOR TABLE items", insert(1, 90_000)),
+        BY_LIST,
+    )
+    .await;
+    rig.options.copy_memory.records_bytes = 1 << 20;
+    rig.change_leader().await;
+    rig.catch_up().await;
+    rig.disks.index.flush().unwrap();
+
+    // Postgres does not stream the changes of a table that its catalog calls unlogged.
+    let persistence =
+        |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'items';");
+    let unseen =
+        "UPDATE items SET body = 'unseen' WHERE id LIKE '%001'; DELETE FROM items WHERE id LIKE '%002';";
+    rig.sql(&format!(
+        "BEGIN; {} {unseen} {} {} COMMIT;",
+        persistence('u'),
+        insert(90_003, 90_092),
+        persistence('p')
+    ));
+    let lock = rig.postgres.client().await.unwrap();
+    lock.batch_execute("BEGIN; LOCK items").await.unwrap();
+    let unlock = async {
+        rig.status_until("an erasure to have to wait", |it| it.leftovers.is_some()).await;
+        lock.batch_execute("COMMIT").await.unwrap();
+    };
+    let (report, ()) = tokio::join!(rig.verify(false), unlock);
+    assert_eq!((report.rows_checked, report.rows_differing), (90_001, 89 + 89 + 90));
+
+    let writes = async {
+        for n in 100.. {
+            let change = format!(
+                "UPDATE items SET list = 'moved' WHERE id = 'row {n}5'; DELETE FROM items WHERE id = 'row {n}6';"
+            );
+            lock.batch_execute(&(change + &insert(100_000 + n, 100_000 + n))).await.unwrap();
+        }
+    };
+    let copies = async {
+        assert!(rig.verify(true).await.repaired);
+        rig.deploy(&format!("{BY_LIST}  all:\n    data: [SELECT id FROM items]")).await;
+    };
+    tokio::select! {
+        () = copies => {}
+        () = writes => {}
+    }
+    lock.batch_execute("SELECT").await.unwrap();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    rig.assert_serves("all", "SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM items").await;
+}

@@ -1,0 +1,202 @@
+//! Puts a copy's rows roughly in the order of their keys, when the table's records do not fit in memory.
+//!
+//! Keys are hashes, so rows in the source's order would each cost a read of the disk. Instead, many rows are spooled, each to
+//! the *part* of the key space that it falls in, and the parts are read back in turn. The row index is then read in order, once
+//! for each spool. To the rest of the copy, this is only a source that is slow and has another order.
+
+use std::fs::File;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bucketsync_model::codec::{Reader, put_varint};
+use bucketsync_row_index::{Key, RowIndex, TableId};
+use bucketsync_source_api::Tuple;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+
+use super::host::{Host, blocking};
+use crate::stop::{Result, Stop};
+
+/// Of the row index. A default cloud volume reads a part in 64 ms, which is as long as the stream's reads wait behind it.
+const PART_BYTES: u64 = 8 << 20;
+/// A part's rows are written, and later compared, in pieces of about this size.
+const PIECE_BYTES: RangeInclusive<u64> = 64 << 10..=256 << 10;
+
+pub struct Plan {
+    /// In order, and with no gaps.
+    parts: Vec<RangeInclusive<Key>>,
+    piece_bytes: usize,
+    /// The table's records. A spool takes half as much, so that a table of usual rows needs about three.
+    index_bytes: u64,
+}
+
+impl Plan {
+    /// `None` if the records fit in `memory_bytes`. Rows that wait to be written take an eighth of that.
+    pub fn of(index: &RowIndex, table: TableId, memory_bytes: u64) -> Option<Self> {
+        let keys = table.hashed_records();
+        let index_bytes = Some(index.bytes_in(&keys)).filter(|&bytes| bytes > memory_bytes)?;
+        let count = index_bytes.div_ceil(PART_BYTES).min(memory_bytes / 8 / PIECE_BYTES.start()).max(2);
+        let (first, width) =
+            (keys.start().bits(), (keys.end().bits() - keys.start().bits()) / u128::from(count) + 1);
+        let part = |nth: u128| {
+            Key::from_bits(first + nth * width)
+                ..=Key::from_bits(first + (nth + 1) * width - 1).min(*keys.end())
+        };
+        let piece_bytes = (memory_bytes / 8 / count).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end()) as usize;
+        Some(Self { parts: (0..count.into()).map(part).collect(), piece_bytes, index_bytes })
+    }
+
+    /// A key that is no hash goes to the first.
+    fn part_of(&self, key: Key) -> usize {
+        self.parts.partition_point(|part| *part.end() < key)
+    }
+}
+
+/// Where a piece is in the file, and how long it is once decompressed.
+#[derive(Clone, Copy)]
+struct Piece {
+    offset: u64,
+    len: usize,
+    plain_len: usize,
+}
+
+#[derive(Default)]
+struct Part {
+    unwritten: Vec<u8>,
+    pieces: Vec<Piece>,
+}
+
+/// Every method may block.
+pub struct Spool {
+    plan: Arc<Plan>,
+    /// It has no name, and goes when it is closed.
+    file: File,
+    len: AtomicU64,
+    most_bytes: u64,
+    parts: Vec<Mutex<Part>>,
+}
+
+impl Spool {
+    pub fn create(plan: Arc<Plan>, index: &RowIndex) -> Result<Self> {
+        let file = tempfile::tempfile_in(index.directory()).map_err(Stop::scratch)?;
+        let most_bytes = (plan.index_bytes / 2).min(index.free_bytes()? / 4);
+        let parts = plan.parts.iter().map(|_| Mutex::default()).collect();
+        Ok(Self { plan, file, len: 0.into(), most_bytes, parts })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len.load(Relaxed) > self.most_bytes
+    }
+
+    pub fn add(&self, key: Key, tuple: &Tuple) -> io::Result<()> {
+        let part = &self.parts[self.plan.part_of(key)];
+        let full = {
+            let unwritten = &mut part.lock().unwritten;
+            if unwritten.is_empty() {
+                unwritten.reserve_exact(self.plan.piece_bytes / 8 * 9);
+            }
+            put_varint(unwritten, 1 + tuple.byte_len() as u64);
+            tuple.encode(unwritten);
+            (unwritten.len() >= self.plan.piece_bytes).then(|| std::mem::take(unwritten))
+        };
+        let Some(plain) = full else { return Ok(()) };
+        let mut compressor = zstd::bulk::Compressor::new(1)?;
+        compressor.include_checksum(true)?;
+        let packed = compressor.compress(&plain)?;
+        let offset = self.len.fetch_add(packed.len() as u64, Relaxed);
+        self.file.write_all_at(&packed, offset)?;
+        part.lock().pieces.push(Piece { offset, len: packed.len(), plain_len: plain.len() });
+        Ok(())
+    }
+
+    fn read(&self, piece: Piece) -> io::Result<Vec<u8>> {
+        let mut packed = vec![0; piece.len];
+        self.file.read_exact_at(&mut packed, piece.offset)?;
+        zstd::bulk::decompress(&packed, piece.plain_len)
+    }
+
+    /// All that has been added, part by part. It has the disk read each part's records while the one before is compared.
+    pub fn into_rows(
+        self: Arc<Self>,
+        index: Arc<RowIndex>,
+        host: Arc<dyn Host>,
+        workers: usize,
+    ) -> impl Stream<Item = Result<Vec<Tuple>>> + Send + 'static {
+        let of_part = move |nth: usize| {
+            let (spool, index, host) = (self.clone(), index.clone(), host.clone());
+            let Part { unwritten, pieces } = std::mem::take(&mut *spool.parts.get(nth)?.lock());
+            let mut unwritten = Some(unwritten);
+            let read = move |piece: Option<Piece>| {
+                let (spool, index, unwritten) = (spool.clone(), index.clone(), unwritten.take());
+                blocking(&*host, move || {
+                    let plain = match piece {
+                        Some(piece) => spool.read(piece).map_err(Stop::scratch)?,
+                        None => {
+                            let ahead =
+                                spool.plan.parts.iter().take(nth + 2).skip(nth + usize::from(nth > 0));
+                            ahead.for_each(|keys| index.prefetch(keys));
+                            unwritten.unwrap_or_default()
+                        }
+                    };
+                    decode(&plain).ok_or_else(|| Stop::scratch(io::Error::from(io::ErrorKind::InvalidData)))
+                })
+            };
+            Some([None].into_iter().chain(pieces.into_iter().map(Some)).map(read))
+        };
+        stream::iter((0..).map_while(of_part).flatten()).buffered(workers.max(4))
+    }
+}
+
+fn decode(piece: &[u8]) -> Option<Vec<Tuple>> {
+    let mut reader = Reader(piece);
+    std::iter::from_fn(|| (!reader.is_empty()).then(|| Tuple::decode(reader.bytes().ok()?))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_row_index::Changes;
+    use bucketsync_source_api::Field;
+    use futures::TryStreamExt;
+    use itertools::Itertools;
+
+    use super::super::host::System;
+    use super::*;
+
+    #[tokio::test]
+    async fn every_row_comes_back_once_in_the_order_of_the_parts_and_damage_is_an_error() {
+        let (directory, table) = (tempfile::tempdir().unwrap(), TableId(1));
+        let (index, mut changes) = (RowIndex::open(directory.path()).unwrap(), Changes::default());
+        let key = |id: &str| Key::record(table, 0, &[Some(id)]);
+        let ids =
+            (0..40_000).map(|id| format!("{}{id}", &"row "[..4 * usize::from(id % 100 > 0)])).collect_vec();
+        ids.iter().for_each(|id| changes.put(key(id), &[1; 700]));
+        index.apply(1, &changes.finish()).unwrap();
+        index.flush().unwrap();
+        assert!(
+            Plan::of(&index, table, 40 << 20).is_none() && Plan::of(&index, TableId(2), 1 << 20).is_none()
+        );
+
+        let plan = Arc::new(Plan::of(&index, table, 2 << 20).unwrap());
+        assert_eq!(plan.parts.len(), 4);
+        let fill = || {
+            let spool = Spool::create(plan.clone(), &index).unwrap();
+            ids.iter().for_each(|id| spool.add(key(id), &Tuple::from_fields([Field::Text(id)])).unwrap());
+            Arc::new(spool)
+        };
+        let read = |spool: Arc<Spool>| spool.into_rows(index.clone(), Arc::new(System), 2).try_concat();
+        let id_of = |tuple: &Tuple| match tuple.fields().exactly_one().ok().unwrap().unwrap() {
+            Field::Text(id) => id.to_owned(),
+            other => panic!("{other:?}"),
+        };
+        let back = read(fill()).await.unwrap().iter().map(id_of).collect_vec();
+        assert!(back.iter().is_sorted_by_key(|id| plan.part_of(key(id))));
+        assert!(back.iter().sorted().eq(ids.iter().sorted()));
+
+        let damaged = fill();
+        damaged.file.write_all_at(b"damage", 5000).unwrap();
+        assert!(read(damaged).await.is_err());
+    }
+}
