@@ -1,6 +1,5 @@
 //! What is done to the grown cluster, and what is timed meanwhile.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
@@ -44,7 +43,7 @@ impl<'a> Jobs<'a> {
     pub async fn run(&mut self) -> Result<()> {
         self.bench.service.endpoints = vec![self.stage.endpoint(self.voter())];
         self.first_copy().await?;
-        for part in BTreeSet::from_iter(&self.options.only) {
+        for part in &self.options.only {
             match part {
                 Part::Ingest => self.ingest().await?,
                 Part::Replica => self.replica().await?,
@@ -247,9 +246,13 @@ impl<'a> Jobs<'a> {
     /// Gives how many rows a second the voter read from the source while the job ran, and whether that ended in time.
     fn watch<F: Future<Output = Result<()>>>(
         &self,
+        part: Part,
         job: F,
     ) -> impl Future<Output = Result<(f64, bool)>> + use<'a, F> {
-        let (stage, voter, limit) = (self.stage, self.voter(), self.options.seconds);
+        // The others cannot be stopped.
+        let may_be_left = part == Part::Verify || self.options.only.last() == Some(&part);
+        let limit = if may_be_left { self.options.seconds } else { self.bench.patience };
+        let (stage, voter) = (self.stage, self.voter());
         async move {
             let copied = async || rows_copied(&stage.status(voter).await).context("the voter has no status");
             let (before, began) = (copied().await?, Instant::now());
@@ -264,7 +267,7 @@ impl<'a> Jobs<'a> {
     }
 
     async fn verify(&mut self) -> Result<()> {
-        let verify = self.watch(self.stage.launched.admin(self.voter(), &["verify"]));
+        let verify = self.watch(Part::Verify, self.stage.launched.admin(self.voter(), &["verify"]));
         let pace = self.beside_writes("verify", self.options.rate, verify).await?;
         self.note_pace("verify", pace);
         // Nothing else stops it.
@@ -273,17 +276,12 @@ impl<'a> Jobs<'a> {
 
     async fn deploy(&mut self) -> Result<()> {
         let (launched, voter, file) = (&self.stage.launched, self.voter(), tempfile::NamedTempFile::new()?);
-        let deploy = async |rules: String| {
-            std::fs::write(&file, rules)?;
-            launched.admin(voter, &["deploy", "--yes", &file.path().to_string_lossy()]).await
-        };
-        let job = self.watch(deploy(self.rules.clone() + &Archive::definition("numbers", "id, n")));
-        let pace = self.beside_writes("deploy", self.options.rate, job).await?;
+        std::fs::write(&file, self.rules.clone() + &Archive::definition("numbers", "id, n"))?;
+        let words = ["deploy", "--yes", &file.path().to_string_lossy()];
+        let deploy = self.watch(Part::Deploy, launched.admin(voter, &words));
+        let pace = self.beside_writes("deploy", self.options.rate, deploy).await?;
         self.note_pace("deploy", pace);
-        match !pace.1 && self.options.only.contains(&Part::Repair) {
-            true => step("giving the deploy up", deploy(self.rules.clone())).await,
-            false => Ok(()),
-        }
+        Ok(())
     }
 
     /// Tablets are held until the repair ends, so they are judged only if it does in time.
@@ -304,7 +302,7 @@ impl<'a> Jobs<'a> {
             .await;
             Ok(())
         };
-        let pace = step("repair", self.watch(repair)).await?;
+        let pace = step("repair", self.watch(Part::Repair, repair)).await?;
         self.note_pace("repair", pace);
         served.into_iter().for_each(|seconds| self.note("repair.served_s", seconds));
         if pace.1 {

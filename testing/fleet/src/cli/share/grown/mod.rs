@@ -29,8 +29,7 @@ const ROWS_PER_TABLET: u64 = 10_000;
 const BUDGET_BYTES_PER_ROW: u64 = 24;
 const LEAST_BUDGET_MB: u64 = 256;
 
-/// They run in this order, after the first copy.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Part {
     /// Steady writes, before and after `kill -9`
     Ingest,
@@ -55,8 +54,8 @@ pub struct Grown {
     /// The server's binary [default: bucketsync, beside this program]
     #[arg(long, value_name = "PATH")]
     bucketsync: Option<PathBuf>,
-    /// What to measure besides the first copy
-    #[arg(long, value_delimiter = ',', default_value = "ingest,replica,commit,verify,deploy,repair")]
+    /// What to measure after the first copy, in this order
+    #[arg(long, value_delimiter = ',', default_value = "ingest,replica,commit,verify,repair,deploy")]
     only: Vec<Part>,
     /// Each node's memory, with its page cache [default: 24 bytes a row, or 256]
     #[arg(long)]
@@ -64,7 +63,7 @@ pub struct Grown {
     /// Changes a second. The large commit and the replica's absence grow with it
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u64).range(25..))]
     rate: u64,
-    /// The longest that `verify`, the deploy and the repair are each watched. Steady writes last a third of it
+    /// The longest that `verify` is watched, and the deploy or the repair if it comes last. Steady writes last a third of it
     #[arg(long, value_parser = seconds, default_value = "60")]
     seconds: Duration,
     #[arg(long, default_value_t = 1)]
