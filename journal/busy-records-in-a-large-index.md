@@ -43,4 +43,4 @@ They took 2.7 to 3.7 bytes a key, which is 3 GB for a billion rows, and all of i
 filters shrink to 8 bits a key, as the index outgrows a sixteenth of the budget. That reaches 1.2 bytes a key, and the format is the same.
 
 It is not a bound. A billion rows still take 1.2 GB, and 10 s of a default cloud volume to open. Paging them in needs a checksum for each
-page, and so a new format, which nodes of the last release could not copy.
+page, and so a new format, which nodes of the last release could not copy. (It [did not](the-row-index-by-the-page.md).)
