@@ -132,11 +132,18 @@ impl Reader {
         if rows.into_iter().eq(truth) { Ok(()) } else { Err(Breach::WrongRows(checkpoint)) }
     }
 
+    fn next_request(&self) -> StreamRequest {
+        serde_json::from_slice(&self.tablet.clone().connect()).expect("the request is valid")
+    }
+
     /// Whether it stands in the middle of a bucket.
     pub fn was_cut_off(&self) -> bool {
-        let request: bucketsync_wire::StreamRequest =
-            serde_json::from_slice(&self.tablet.clone().connect()).expect("the request is valid");
-        request.buckets.iter().any(|it| it.after.tag().0 != 0)
+        self.next_request().buckets.iter().any(|it| it.after.tag().0 != 0)
+    }
+
+    /// Whether that node may serve it without a read barrier.
+    pub fn is_covered_by(&self, hub: &Hub) -> bool {
+        hub.history().is_ok_and(|it| it.covers(&self.next_request().buckets, &hub.store().snapshot()))
     }
 
     pub fn counters(&self) -> Counters {

@@ -53,6 +53,7 @@ struct ColdStart {
 
 pub struct Excuses {
     pub voters: Voters,
+    pub has_archive: bool,
     former_voters: Vec<Voters>,
     requests: Vec<Request>,
     /// Every `--peers` that a node was started with.
@@ -65,7 +66,7 @@ pub struct Excuses {
 impl Excuses {
     pub fn new(voters: Voters) -> Self {
         let (former_voters, requests, seeds, incarnations, histories) = Default::default();
-        Self { voters, former_voters, requests, seeds, incarnations, histories, cold_start: None }
+        Self { voters, has_archive: false, former_voters, requests, seeds, incarnations, histories, cold_start: None }
     }
 
     pub fn note_request(&mut self, request: Request) {
@@ -89,6 +90,10 @@ impl Excuses {
                 self.requests.push(Request::Found);
             }
             if self.incarnations.insert(record.incarnation) {
+                // Founders keep the history if they restore it.
+                if self.has_archive && self.voters.iter().all(|&voter| nodes[voter].is_at_fault) {
+                    self.requests.push(Request::Found);
+                }
                 let voters = self.voters.iter().map(|&voter| (voter, nodes[voter])).collect();
                 let incarnation = record.incarnation;
                 let invitation = record.as_of.map(|entry| AdmissionPoint { incarnation, entry });

@@ -1,6 +1,8 @@
 //! What goes wrong. Each run allows only some kinds of fault, so that some runs reach states
 //! that the full mix would always interrupt.
 
+mod disasters;
+
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -113,8 +115,7 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
     }),
     ("fault: power cut everywhere beside a laggard", Faults::cut_power_beside_laggard),
     ("fault: witness restarted", |_, world, _| {
-        let witness = &world.around.witness.record;
-        witness.replace(witness.record().map(|record| Owner { may_be_copy: true, ..record }));
+        world.around.witness.restart(world.around.witness.record.record());
     }),
     ("fault: a laggard is the first back from a power cut", Faults::restart_laggard_first),
     ("fault: ever longer pauses", Faults::pause_ever_longer),
@@ -148,6 +149,7 @@ pub struct Faults {
     side_next_at: u64,
     witness_heal_at: u64,
     record_backup: Option<Owner>,
+    disasters: disasters::Disasters,
 }
 
 impl Faults {
@@ -170,6 +172,7 @@ impl Faults {
             side_next_at: own_rng.random_range(0..6000),
             witness_heal_at: 0,
             record_backup: None,
+            disasters: Default::default(),
             rng: own_rng,
         }
     }
@@ -178,6 +181,9 @@ impl Faults {
         let _span = tracing::info_span!("", ms = world.now).entered();
         self.follow_command(world);
         self.step_side(world);
+        if world.has_disasters {
+            self.step_disasters(world);
+        }
         if let Some(due) = self.sequels.iter().position(|(at, _)| *at <= world.now) {
             self.sequels.remove(due).1(self, world);
         }
@@ -254,7 +260,7 @@ impl Faults {
     fn replace_record(&mut self, world: &mut World, record: Option<Owner>) {
         let may_change = ["operator: change voters", "operator: recover", "fault: emptied founder"];
         if !self.kinds.iter().chain(&self.side_kinds).any(|(name, _)| may_change.contains(name)) {
-            world.around.witness.record.replace(record);
+            world.replace_record(record);
             world.count("records lost or rolled back");
         }
     }
@@ -279,6 +285,7 @@ impl Faults {
         tracing::warn!(ms = world.now, "the faults end");
         self.heal(world);
         world.around.witness.heal();
+        *world.around.archive.trouble.lock() = Default::default();
         self.triggers.clear();
         if let Some(command) = self.command.take() {
             command.outcome.abort();

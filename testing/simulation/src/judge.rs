@@ -43,6 +43,8 @@ pub struct Judge {
     /// What new incarnations have shown in this tick, with the node and the sighting that it lacks.
     losses: Vec<(usize, Link, Sighting)>,
     has_seen_disaster: bool,
+    /// The entry that each cold start had to keep, since the archive held it.
+    demands: BTreeMap<u64, u64>,
 }
 
 impl Judge {
@@ -61,6 +63,17 @@ impl Judge {
             Some(kept) => self.excuses.insert(incarnation, (self.now, kept)),
             None => self.excuses.remove(&incarnation),
         };
+    }
+
+    /// No excuse covers the loss of the entry `id` in that incarnation.
+    pub fn demand(&mut self, incarnation: u64, id: u64) {
+        self.demands.insert(incarnation, id);
+    }
+
+    /// The latest incarnation, and a time after which a majority of it was seen at work.
+    pub fn last_at_work(&self) -> Option<(u64, u64)> {
+        let newest = self.newest.filter(|it| it.epoch + 1 == self.incarnations.len())?;
+        Some((self.incarnations[newest.epoch], newest.began))
     }
 
     /// A majority of the voters' disks are at fault, or were declared lost. Only that may call for an operator.
@@ -130,6 +143,13 @@ impl Judge {
     pub fn sight(&mut self, node: usize, start: Start, incarnation: u64, link: Link) {
         // Until an incarnation has had a leader, its place among the others is not known.
         let Some(epoch) = self.incarnations.iter().position(|&each| each == incarnation) else { return };
+        if let Some(&archived) = self.demands.get(&incarnation) {
+            if !self.descends(link.id, archived) {
+                self.condemn(format!("node {node} showed {link:?}, which lacks the archive's entry {archived}"));
+            }
+            self.demands.remove(&incarnation);
+            self.count("cold starts held to the archive");
+        }
         if let Some(before) = start.newest {
             let lacks = !self.descends(link.id, before.link.id);
             if epoch < before.epoch {

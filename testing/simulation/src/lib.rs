@@ -6,6 +6,8 @@
 //!
 //! Its leaders write made-up batches. The real [`ingest`] has a scenario of its own.
 
+mod archive;
+mod audit;
 mod excuses;
 mod faults;
 pub mod ingest;
@@ -13,6 +15,7 @@ mod judge;
 mod machine;
 mod network;
 mod node;
+mod rival;
 #[cfg(test)]
 mod scenarios;
 mod tablets;
@@ -38,7 +41,16 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64) -> Outcome {
-    std::panic::catch_unwind(|| world::World::new(seed).run()).unwrap_or_else(|_| Outcome {
+    run_in(world::World::new, seed)
+}
+
+/// The same, and the whole cluster is lost or restored too. Most seeds have an archive, and half serve without a majority.
+pub fn run_disasters(seed: u64) -> Outcome {
+    run_in(world::World::with_disasters, seed)
+}
+
+fn run_in(world: fn(u64) -> world::World, seed: u64) -> Outcome {
+    std::panic::catch_unwind(|| world(seed).run()).unwrap_or_else(|_| Outcome {
         seed,
         breach: Some("the run panicked".into()),
         counts: BTreeMap::new(),

@@ -26,6 +26,9 @@ struct Arguments {
     /// Run ingest against a fake source, in place of the cluster.
     #[arg(long)]
     ingest: bool,
+    /// Also lose and restore the whole cluster, beside an archive that fails, and serve without a majority.
+    #[arg(long, conflicts_with = "ingest")]
+    disasters: bool,
 }
 
 fn main() -> ExitCode {
@@ -46,8 +49,11 @@ fn main() -> ExitCode {
             eprintln!("{done} of {count} seeds run");
         }
     };
-    let scenario =
-        if arguments.ingest { bucketsync_simulation::ingest::run } else { bucketsync_simulation::run };
+    let scenario = match arguments {
+        Arguments { ingest: true, .. } => bucketsync_simulation::ingest::run,
+        Arguments { disasters: true, .. } => bucketsync_simulation::run_disasters,
+        _ => bucketsync_simulation::run,
+    };
     let outcomes: Vec<_> =
         (first..first.saturating_add(count)).into_par_iter().map(scenario).inspect(finished).collect();
     for (what, total) in bucketsync_simulation::totals(&outcomes) {

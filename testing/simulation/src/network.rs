@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use bucketsync_cluster::Archive;
 use bucketsync_cluster::host::{DirectReads, Exports, Network, Socket};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -110,8 +111,8 @@ impl SimNetwork {
         Arc::new(Port { network: self.clone(), node, accepted: accepted.into() })
     }
 
-    pub fn direct_reads(&self, node: usize) -> Arc<dyn DirectReads> {
-        Arc::new(Shortcut { network: self.clone(), node })
+    pub fn direct_reads(&self, node: usize, archive: Archive) -> Arc<dyn DirectReads> {
+        Arc::new(Shortcut { network: self.clone(), node, archive })
     }
 
     /// Delivers what is due.
@@ -137,9 +138,14 @@ impl SimNetwork {
 struct Shortcut {
     network: SimNetwork,
     node: usize,
+    archive: Archive,
 }
 
 impl DirectReads for Shortcut {
+    fn archive(&self) -> Archive {
+        self.archive.clone()
+    }
+
     fn offer(&self, own: Exports) {
         self.network.0.lock().exports.insert(self.node, own);
     }

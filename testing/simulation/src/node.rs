@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_cluster::host::{Host, Workers};
-use bucketsync_cluster::{Cluster, Error, Failure, NodeStatus, Options, Peering, Tuning};
+use bucketsync_cluster::{Archiving, Cluster, Error, Failure, NodeStatus, Options, Peering, Tuning};
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_stream::{Hub, Limits};
 use futures::FutureExt;
@@ -20,6 +20,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::archive::SimArchive;
+use crate::rival::RIVAL;
 use crate::judge::Judge;
 use crate::machine::SimMachine;
 use crate::network::{SimNetwork, address};
@@ -74,12 +76,17 @@ impl Workers for SimWorkers {
 }
 
 /// What every node is started with.
+#[derive(Clone)]
 pub struct Surroundings {
     /// `None` for a cluster of one.
     pub peers: Option<Vec<String>>,
     pub tuning: Tuning,
     pub network: SimNetwork,
     pub witness: Arc<SimWitness>,
+    pub archive: Arc<SimArchive>,
+    /// Whether the nodes are told of it.
+    pub has_archive: bool,
+    pub serve_stale: Duration,
     pub database: Arc<Mutex<Database>>,
     pub judge: Arc<Mutex<Judge>>,
     /// The nodes whose wall clocks are an hour ahead when they start.
@@ -127,13 +134,18 @@ impl Process {
             network: peers.is_some().then(|| around.network.listen(node)),
             workers: Arc::new(SimWorkers { rng: SmallRng::from_rng(rng).into(), delay: disk_delay.clone() }),
             seed: rng.random(),
-            direct_reads: Some(around.network.direct_reads(node)),
+            direct_reads: Some(around.network.direct_reads(node, around.archive.direct())),
             wall_clock: Arc::new(move || date + began.elapsed()),
         };
         let peering = |peers| Peering { tls: false, ..Peering::new(address(node), peers, "simulated") };
         let options = Options {
             peering: peers.map(peering),
             witness: around.witness.connect(node),
+            archiving: around.has_archive.then(|| Archiving {
+                archive: around.archive.connect(node),
+                source_address: if node == RIVAL { "staging" } else { "production" }.into(),
+                on_demand_from_bytes: if around.tuning.cache_bytes == 0 { 0 } else { u64::MAX },
+            }),
             ..Options::new("log")
         };
         let cluster = Cluster::start_on(host, options, around.tuning, machine.clone())?;
@@ -145,8 +157,11 @@ impl Process {
             judge: around.judge.clone(),
             disk: disks.data.clone(),
             disk_was_mended: Arc::default(),
+            serve_stale: around.serve_stale,
         };
-        workload.spawn(rng);
+        if node != RIVAL {
+            workload.spawn(rng);
+        }
         let cluster = workload.cluster.clone();
         let failure = tokio::spawn(async move { cluster.failed().await });
         let hub = Hub::new(store, Limits { cache_bytes: 64 << 10, ..Limits::default() });
@@ -186,6 +201,10 @@ impl Process {
     pub fn inside<T>(&self, call: impl FnOnce(&Cluster) -> T) -> T {
         let _inside = self.runtime.enter();
         call(&self.workload.cluster)
+    }
+
+    pub fn serves_stale(&self) -> bool {
+        self.inside(|_| self.workload.serves_stale())
     }
 
     pub fn status(&self) -> NodeStatus {

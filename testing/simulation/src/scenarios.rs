@@ -1,5 +1,6 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
+mod archive;
 mod forgetting;
 
 use bucketsync_cluster::{Error, Machine, Owner, Role};

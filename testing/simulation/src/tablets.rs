@@ -1,7 +1,8 @@
 //! Tablets that wander between nodes, and compare their rows with the source at every checkpoint.
 
 use bucketsync_client::Mode;
-use bucketsync_drill::{Breach, Reader};
+use bucketsync_drill::{Breach, Reader, Source};
+use bucketsync_model::OpId;
 use futures::FutureExt;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -21,13 +22,16 @@ pub struct Tablet {
     reader: Reader,
     visit: Option<Visit>,
     offline_until: u64,
+    completed: OpId,
+    /// It has connected without a barrier since, and so may get a lower checkpoint than one that was only announced.
+    has_skipped_barrier: bool,
     /// When it last completed a checkpoint.
     pub verified_at: u64,
 }
 
 impl Tablet {
     pub fn new(user: u32) -> Self {
-        Self { reader: Reader::new(user, Mode::Full), visit: None, offline_until: 0, verified_at: 0 }
+        Self { reader: Reader::new(user, Mode::Full), visit: None, offline_until: 0, completed: OpId::ZERO, has_skipped_barrier: false, verified_at: 0 }
     }
 
     fn leave(&mut self) {
@@ -39,6 +43,20 @@ impl Tablet {
         if self.visit.as_ref().is_some_and(|visit| visit.node == node) {
             self.leave();
         }
+    }
+
+    fn read(&mut self, lines: usize, source: &Source) -> Result<Option<OpId>, Breach> {
+        let completed = match self.reader.read(lines, source) {
+            Err(Breach::WentBack(checkpoint)) if self.has_skipped_barrier && checkpoint >= self.completed => {
+                self.reader.tablet.take_counters();
+                self.reader.judge(checkpoint, source).map(|()| Some(checkpoint))?
+            }
+            outcome => outcome?,
+        };
+        if let Some(checkpoint) = completed {
+            (self.completed, self.has_skipped_barrier) = (checkpoint, false);
+        }
+        Ok(completed)
     }
 
     /// `processes` has `None` for a node that is down or paused. A `restless` tablet drops out now and then.
@@ -62,19 +80,23 @@ impl Tablet {
             return Ok(());
         };
         let Some(process) = processes[visit.node] else { return Ok(()) };
+        let serves_stale = process.serves_stale();
+        let skips_barrier = serves_stale && visit.barrier.is_some() && self.reader.is_covered_by(&process.hub);
         let has_passed = match visit.barrier.as_mut().map(FutureExt::now_or_never) {
+            _ if skips_barrier => true,
             Some(None) => return Ok(()),
             Some(Some(passed)) => passed.unwrap_or(false),
             None => true,
         };
-        if !has_passed || process.id != visit.process || !process.workload.is_ready() {
+        if !has_passed || process.id != visit.process || !process.workload.is_ready() && !serves_stale {
             self.leave();
             return Ok(());
         }
         let (is_new, workload) = (visit.barrier.take().is_some(), &process.workload);
         let connected = if is_new { self.reader.connect(&process.hub) } else { Ok(()) };
         let lines = rng.random_range(1..12);
-        match connected.and_then(|()| self.reader.read(lines, &workload.database.lock().source)) {
+        self.has_skipped_barrier |= skips_barrier;
+        match connected.and_then(|()| self.read(lines, &workload.database.lock().source)) {
             Err(Breach::Server(_)) if workload.machine.is_unfilled() => {
                 workload.judge.lock().count("reads that lost their peer");
                 self.leave();
@@ -84,6 +106,9 @@ impl Tablet {
             Ok(Some(_)) => {
                 self.verified_at = now;
                 workload.judge.lock().count("checkpoints compared with the source");
+                if serves_stale {
+                    workload.judge.lock().count("checkpoints from a node without a majority");
+                }
                 if workload.machine.store.is_filling() {
                     workload.judge.lock().count("checkpoints from a node that was filling");
                 }

@@ -21,6 +21,10 @@ pub struct SimWitness {
     /// The most milliseconds that a request, or a reply, takes.
     pub delay: Mutex<u64>,
     pub date: Mutex<Duration>,
+    /// Names this run of it.
+    instance: Mutex<u64>,
+    /// Whether any leader has begun to read it.
+    pub has_been_read: Mutex<bool>,
     rng: Mutex<SmallRng>,
 }
 
@@ -30,7 +34,14 @@ impl SimWitness {
     pub fn new(seed: u64) -> Arc<Self> {
         let (record, cut_off, rng) =
             (Default::default(), Mutex::default(), SmallRng::seed_from_u64(seed).into());
-        Arc::new(Self { record, cut_off, delay: Self::USUAL_DELAY.into(), date: Mutex::default(), rng })
+        let (date, has_been_read) = Default::default();
+        Arc::new(Self { record, cut_off, delay: Self::USUAL_DELAY.into(), date, instance: seed.into(), has_been_read, rng })
+    }
+
+    /// It comes up with this record.
+    pub fn restart(&self, record: Option<Owner>) {
+        self.record.replace(record.map(|record| Owner { may_be_copy: true, ..record }));
+        *self.instance.lock() += 1;
     }
 
     pub fn connect(self: &Arc<Self>, node: usize) -> Arc<dyn Witness> {
@@ -80,6 +91,14 @@ impl Witness for Connection {
 
     fn compare_and_set(&self, expected: Option<Owner>, new: Owner) -> BoxFuture<'_, Result<bool, String>> {
         self.call(|record| record.compare_and_set(expected, new))
+    }
+
+    fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
+        self.call(|_| async { Ok(*self.witness.has_been_read.lock()) }.boxed())
+    }
+
+    fn accepted_instance(&self) -> Option<String> {
+        Some(self.witness.instance.lock().to_string())
     }
 
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {

@@ -80,6 +80,7 @@ pub struct Workload {
     pub disk: SimDisk,
     /// That disk failed under this process, and has been mended.
     pub disk_was_mended: Arc<AtomicBool>,
+    pub serve_stale: Duration,
 }
 
 fn up_to(millis: u64, rng: &mut SmallRng) -> Duration {
@@ -99,9 +100,17 @@ impl Workload {
 
     /// Whether a real node would serve a tablet now.
     pub fn is_ready(&self) -> bool {
+        *self.cluster.in_sync().borrow() && self.is_confirmed()
+    }
+
+    /// Whether it would without a majority. It reads the clock.
+    pub fn serves_stale(&self) -> bool {
+        self.cluster.stale_time_left(self.serve_stale).is_some() && self.is_confirmed()
+    }
+
+    fn is_confirmed(&self) -> bool {
         let confirmed_incarnation = self.machine.shared_chain().last.confirmed_incarnation;
-        *self.cluster.in_sync().borrow()
-            && !self.machine.is_unfilled()
+        !self.machine.is_unfilled()
             && confirmed_incarnation.is_some()
             && confirmed_incarnation == self.cluster.incarnation()
     }

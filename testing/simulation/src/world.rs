@@ -5,13 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketsync_cluster::{Failure, Tuning};
+use bucketsync_cluster::{Failure, Owner, Tuning};
+use bucketsync_model::Branch;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::Outcome;
+use crate::archive::SimArchive;
+use crate::audit::Audit;
+use crate::rival::Rival;
 use crate::excuses::{Condition, Excuses};
 use crate::faults::Faults;
 use crate::network::{SimNetwork, address, node_named};
@@ -69,6 +73,9 @@ pub struct World {
     pub around: Surroundings,
     pub nodes: Vec<Node>,
     pub excuses: Excuses,
+    pub has_disasters: bool,
+    pub audit: Audit,
+    pub rival: Option<Rival>,
     tablets: Vec<Tablet>,
 }
 
@@ -96,6 +103,9 @@ impl World {
             tuning,
             network: SimNetwork::new(rng.random()),
             witness: SimWitness::new(seed),
+            archive: SimArchive::new(seed),
+            has_archive: false,
+            serve_stale: Duration::ZERO,
             database: Arc::new(Mutex::new(Database::new(rng.random()))),
             judge: Arc::default(),
             fast_clocks: BTreeSet::new(),
@@ -127,8 +137,30 @@ impl World {
             around,
             nodes,
             excuses: Excuses::new((0..voters).collect()),
+            has_disasters: false,
+            audit: Audit::new(),
+            rival: None,
             tablets: (0..USERS).map(Tablet::new).collect(),
         }
+    }
+
+    pub fn with_disasters(seed: u64) -> Self {
+        let mut world = Self { has_disasters: true, ..Self::new(seed) };
+        world.around.has_archive = world.rng.random_bool(0.8);
+        world.excuses.has_archive = world.around.has_archive;
+        world.around.serve_stale = Duration::from_secs(*[0, 0, 6, 300].choose(&mut world.rng).expect("there are choices"));
+        // Tablets then get a bookmark.
+        world.around.database.lock().source.fork(Branch(1));
+        world
+    }
+
+    /// As a fault of the source would.
+    pub fn replace_record(&mut self, record: Option<Owner>) {
+        match record.as_ref().is_some_and(|it| it.may_be_copy) {
+            true => self.around.witness.restart(record.clone()),
+            false => _ = self.around.witness.record.replace(record.clone()),
+        }
+        self.audit.note_record(record);
     }
 
     pub fn run(mut self) -> Outcome {
@@ -220,6 +252,9 @@ impl World {
             self.step_node(node);
         }
         self.note_excuses();
+        if self.around.has_archive {
+            self.review_archive();
+        }
         if self.now.is_multiple_of(TABLET_TICK) {
             let awake =
                 self.nodes.iter().map(|node| node.process.as_ref().filter(|_| node.idle_until <= self.now));
@@ -230,6 +265,17 @@ impl World {
                 }
             }
         }
+    }
+
+    fn review_archive(&mut self) {
+        let (around, judge) = (&self.around, &mut *self.around.judge.lock());
+        *around.witness.has_been_read.lock() = judge.counts.contains_key("leaderships");
+        self.audit.review(&around.archive, around.witness.record.record(), judge);
+        if let Some(rival) = &mut self.rival {
+            let _span = tracing::info_span!("rival", ms = self.now).entered();
+            rival.step(Duration::from_millis(TICK), around, judge);
+        }
+        self.rival.take_if(|rival| self.now >= rival.until);
     }
 
     fn note_excuses(&mut self) {
@@ -339,10 +385,20 @@ impl World {
     fn follow_advice(&mut self) {
         self.correct_peers();
         let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
-        let asking: Vec<_> = reasons.filter(|(_, reason)| reason.starts_with("an operator")).collect();
+        let is_archived = self.audit.has_cluster_of(self.around.witness.record.record().as_ref());
+        // The archive then has what is missing, and the node must fetch that by itself.
+        let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
+        let wants_teardown = |reason: &str| reason.contains("it is empty") || reason.contains("it has no log");
+        let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
+        let asks = |reason: &str| reason.starts_with("an operator") && !is_needless(reason) || wants_teardown(reason) && !is_archived || is_disputed(reason);
+        let asking: Vec<_> = reasons.filter(|(_, reason)| asks(reason)).collect();
         for (at, reason) in asking {
             if !self.around.judge.lock().has_seen_disaster() {
                 return self.condemn(format!("node {at} is waiting for {reason}"));
+            }
+            if wants_teardown(&reason) {
+                self.count("teardowns beside an empty archive");
+                return self.replace_record(None);
             }
             self.count("nodes emptied on their own advice");
             let is_named = |node: &usize| reason.contains(&format!("{} holds data", address(*node)));

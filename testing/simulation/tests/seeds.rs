@@ -1,6 +1,7 @@
 //! A fixed set of seeds. `cargo run --release -p bucketsync-simulation` runs 10,000 more.
 
-use bucketsync_simulation::{run, run_all, totals};
+use bucketsync_simulation::{run, run_all, run_disasters, totals};
+use rayon::prelude::*;
 
 #[test]
 fn every_promise_holds_and_the_hard_paths_are_reached() {
@@ -29,6 +30,24 @@ fn every_promise_holds_and_the_hard_paths_are_reached() {
     }
     assert!(totals["incarnations"] > outcomes.len() as u64, "no run had a cold start");
     assert!(totals["leaderships"] > totals["incarnations"], "no run had an election");
+}
+
+#[test]
+fn every_promise_holds_through_disasters() {
+    let outcomes: Vec<_> = (0..32).into_par_iter().map(run_disasters).collect();
+    let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
+    assert!(broken.is_empty(), "repeat one with `--disasters --seed N`: {broken:#?}");
+    assert_eq!(outcomes[0], run_disasters(0));
+
+    let totals = totals(&outcomes);
+    for what in [
+        "archives restored by the judge",
+        "checkpoints from a node without a majority",
+        "cold starts held to the archive",
+        "second clusters refused",
+    ] {
+        assert!(totals.contains_key(what), "no run had any {what}");
+    }
 }
 
 /// A seed's story changes with the code, so each of their faults also has a model scenario or a scripted run.

@@ -37,7 +37,7 @@ fn may_serve(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Result<
         "this node cannot fetch the data that it still lacks"
     } else if store.failure().is_some() {
         "this node's storage has failed"
-    } else if !*cluster.in_sync().borrow() && stale_time_left(cluster, serve_stale).is_none() {
+    } else if !*cluster.in_sync().borrow() && cluster.stale_time_left(serve_stale).is_none() {
         "this node is not in touch with its cluster"
     } else if store.catalog().is_none() {
         "no sync config is active yet"
@@ -50,9 +50,9 @@ fn may_serve(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Result<
     Err(Unavailable(reason.into()))
 }
 
-/// For how much longer a node that has lost the majority may serve.
-fn stale_time_left(cluster: &Cluster, serve_stale: Duration) -> Option<Duration> {
-    serve_stale.checked_sub(cluster.cut_off_for()?).filter(|left| !left.is_zero())
+/// For how much longer the node will serve without a majority, if it is doing so.
+fn stale_service_left(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Option<Duration> {
+    cluster.stale_time_left(serve_stale).filter(|_| may_serve(cluster, store, serve_stale).is_ok())
 }
 
 fn is_confirmed(cluster: &Cluster, store: &Store) -> bool {
@@ -106,9 +106,7 @@ impl bucketsync_server::Backend for Backend {
     }
 
     fn serves_stale(&self) -> bool {
-        !self.serve_stale.is_zero()
-            && stale_time_left(&self.cluster, self.serve_stale).is_some()
-            && may_serve(&self.cluster, &self.store, self.serve_stale).is_ok()
+        stale_service_left(&self.cluster, &self.store, self.serve_stale).is_some()
     }
 
     fn open_era(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
@@ -138,9 +136,8 @@ impl bucketsync_server::Backend for Backend {
 }
 
 impl Node {
-    /// For how much longer this node will serve without a majority, if it is doing so.
     pub fn stale_time_left(&self) -> Option<Duration> {
-        stale_time_left(&self.cluster, self.config.serve_stale).filter(|_| self.readiness.borrow().is_ok())
+        stale_service_left(&self.cluster, &self.machine.store, self.config.serve_stale)
     }
 
     /// Brings [`Node::readiness`] up to date at once.

@@ -125,6 +125,11 @@ impl bucketsync_cluster::Witness for Witness {
         .boxed()
     }
 
+    fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
+        // Ingest reserves op ids in the record before it uses any.
+        self.call(move |source| async move { Ok(source.record(&self.slot_prefix).await?.has_field_besides(OWNER_FIELD)) }).boxed()
+    }
+
     fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
         // Ingest no longer connects, and whoever has started since has taken the source.
         if is_torn_down(&self.index, incarnation).is_ok_and(|is_so| is_so) {

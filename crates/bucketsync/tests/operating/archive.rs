@@ -259,8 +259,7 @@ async fn an_old_disk_catches_up_from_the_log_or_from_an_image() {
     node.admin(&["verify"]).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_deploy_outlasts_a_restore_of_postgres_and_the_disks() {
+async fn restore_both_sides_to_before_a_deploy(is_archive_late: bool) {
     let bucket = Bucket::folder();
     let (cluster, mut postgres) = bucket.start(1).await;
     let node = cluster.node(0);
@@ -271,11 +270,44 @@ async fn a_deploy_outlasts_a_restore_of_postgres_and_the_disks() {
 
     restore(node, &disk).await;
     snapshot.take_address_of(postgres).unwrap();
-    start_again(node).await;
+    bucket.set_away(is_archive_late);
+    node.start().unwrap();
+    if is_archive_late {
+        let has_decided = async || {
+            let waits = node.status().await.ok()?["problems"].to_string().contains("the archive");
+            (waits || node.is_ready().await).then_some(())
+        };
+        wait_for("the node to wait or serve", has_decided).await.unwrap();
+        bucket.set_away(false);
+    }
+    node.wait_ready().await.unwrap();
     let mut device = Device::new(&cluster);
     device.sync(node, &snapshot).await;
     assert!(device.titles("notices").is_empty(), "the earlier config is served again");
     await_archive(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_outlasts_a_restore_of_postgres_and_the_disks() {
+    restore_both_sides_to_before_a_deploy(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_outlasts_a_restore_of_both_sides_while_the_archive_is_away() {
+    restore_both_sides_to_before_a_deploy(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_archive_does_not_hold_up_nodes_that_postgres_vouches_for() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(3).await;
+    let mut device = Device::new(&cluster);
+    let before = rows_sent(&mut device, cluster.node(0), &postgres).await;
+    bucket.set_away(true);
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, cluster.node(0), &postgres).await, before);
 }
 
 /// As when one machine has all three, and is resumed from a snapshot. The slot is where it should be, and replays nothing.
@@ -627,7 +659,7 @@ async fn fail_halfway_through_a_restore(restarts: bool) {
                 (awaits || problems.contains("it is damaged")).then_some(awaits)
             };
             let awaits = wait_for("the node to say what it awaits", awaits_old_voters).await.unwrap();
-            assert!(!awaits, "known issue: it waits for the old voters again");
+            assert!(!awaits, "it waits for the old voters again");
         }
         fs::write(&path, &bytes).unwrap();
     };
@@ -646,8 +678,7 @@ async fn new_voters_outlast_a_failure_in_the_middle_of_the_archives_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it waits for the old voters again")]
-async fn known_issue_a_restart_halfway_through_a_restore_forgets_the_new_voters() {
+async fn new_voters_outlast_a_restart_halfway_through_a_restore() {
     fail_halfway_through_a_restore(true).await;
 }
 

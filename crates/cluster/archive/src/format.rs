@@ -43,6 +43,9 @@ pub struct Header {
     /// The last entry in the archive.
     pub last: Option<LogId>,
     pub image: ImageLink,
+    /// The node whose files the image holds.
+    #[serde(default)]
+    pub imager: Option<String>,
     /// The size of the entries that have been written since the image was taken.
     pub log_bytes: u64,
 }

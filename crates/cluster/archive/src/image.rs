@@ -26,6 +26,11 @@ const READ_BYTES_PER_SECOND: f64 = 50e6;
 const ATTEMPTS: u32 = 30;
 const RETRY: Duration = Duration::from_secs(2);
 
+/// The least time that an upload of this much takes.
+pub fn upload_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / READ_BYTES_PER_SECOND)
+}
+
 /// The checksums of the large files in a node's last image, which spare it reading them again. They hold until its machine is
 /// replaced.
 #[derive(Default)]
@@ -113,7 +118,7 @@ impl Archive {
         let uploads = stream::iter(wanted).map(|(wanted, held): (Wanted, Option<Chunk>)| {
             let (export, turn) = (export.clone(), next_read.max(Instant::now()));
             if held.is_none() {
-                next_read = turn + Duration::from_secs_f64(f64::from(wanted.bytes) / READ_BYTES_PER_SECOND);
+                next_read = turn + upload_time(wanted.bytes.into());
             }
             async move {
                 if let Some(chunk) = held {

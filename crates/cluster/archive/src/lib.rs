@@ -30,7 +30,8 @@ mod write;
 
 pub use blocks::{BLOCK_BYTES, ImagePart};
 pub use format::{Chunk, Header, Image, ImageLink, Segment, Source};
-pub use image::{KnownFiles, Uploaded};
+pub use image::{KnownFiles, Uploaded, upload_time};
+pub use object_store;
 pub use objects::Archive;
 pub use read::Head;
 

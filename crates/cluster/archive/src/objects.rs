@@ -68,7 +68,8 @@ impl Archive {
         ))
     }
 
-    pub(crate) fn on(url: &str, store: std::result::Result<Box<dyn ObjectStore>, String>) -> Self {
+    /// On any store, such as a simulated one.
+    pub fn on(url: &str, store: std::result::Result<Box<dyn ObjectStore>, String>) -> Self {
         let (uploaded_bytes, has_versions) = Default::default();
         Self(Arc::new(Inner { url: url.to_owned(), store, uploaded_bytes, has_versions }))
     }

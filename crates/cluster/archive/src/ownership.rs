@@ -62,20 +62,37 @@ pub fn continues(lineage: &Lineage, head: &Header) -> bool {
     head.lineage.fork(lineage).is_none_or(|fork| head.last.is_some_and(|last| fork.keeps(last)))
 }
 
-/// Whether a voter should take the archive's log before a cold start. `address` is that of its source.
-pub fn is_worth_restoring(head: &Header, own: &Report, record: Option<&Owner>, address: &str) -> bool {
+/// What a voter goes on from at a cold start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Disk,
+    Archive,
+    /// The archive holds a later branch than the disk and the record. Either both were restored, or a clone at the same address
+    /// has written it.
+    Disputed,
+}
+
+/// `address` is that of the voter's source.
+pub fn choose(head: &Header, own: &Report, record: Option<&Owner>, address: &str) -> Choice {
     let history = head.lineage.history();
     let is_recorded = record.map(|record| Some(record.history) == history);
     if !own.can_lead() {
-        return is_recorded == Some(true) && !own.is_foreign_to(&head.lineage);
+        let is_wanted = is_recorded == Some(true) && !own.is_foreign_to(&head.lineage);
+        return if is_wanted { Choice::Archive } else { Choice::Disk };
     }
     // An operator may have given the archive to a deployment that was cloned from this one.
     let is_ours = head.source.address == address
         || [own.lineage.incarnation(), record.map(|it| it.incarnation)].contains(&head.lineage.incarnation());
     let archived = Report { lineage: head.lineage.clone(), last: head.last, ..own.clone() };
-    is_recorded != Some(false)
-        && own.lineage.history() == history
-        && is_ours
-        && archived.rank() > own.rank()
-        && !archived.diverges_from(own)
+    if is_recorded == Some(false) || own.lineage.history() != history || !is_ours || archived.rank() <= own.rank() {
+        return Choice::Disk;
+    }
+    let names_own = |record: &&Owner| {
+        own.lineage.includes(record.incarnation) && !head.lineage.includes(record.incarnation)
+    };
+    match record.filter(names_own).filter(|_| archived.diverges_from(own)) {
+        None => Choice::Archive,
+        Some(record) if record.may_be_copy => Choice::Disputed,
+        Some(_) => Choice::Disk,
+    }
 }

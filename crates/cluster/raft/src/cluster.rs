@@ -161,10 +161,11 @@ impl Cluster {
         self.node.sync_state.watch()
     }
 
-    /// The time since a majority last answered, if that alone is why the node fell out of sync. What it has applied is
-    /// then still whole.
-    pub fn cut_off_for(&self) -> Option<Duration> {
-        self.node.sync_state.last_contact().map(|moment| moment.elapsed())
+    /// What is left of `limit` since a majority last answered, if that alone is why the node fell out of sync. What it has
+    /// applied is then still whole.
+    pub fn stale_time_left(&self, limit: Duration) -> Option<Duration> {
+        let last_contact = Some(&self.node.sync_state).filter(|_| !limit.is_zero())?.last_contact()?;
+        limit.checked_sub(last_contact.elapsed()).filter(|left| !left.is_zero())
     }
 
     /// A random number that changes at each cold start. `None` until this
@@ -310,7 +311,7 @@ impl Cluster {
         let node = self.node.clone();
         let discard = async move {
             node.service.exporter.end_all();
-            node.uploader.iter().for_each(|uploader| uploader.release_log_if_failing());
+            node.uploader.iter().for_each(|uploader| uploader.make_way_for_erasure());
             node.importer.discard_staged().await.map_err(Error::unavailable)?;
             node.trimmer.discard_before(end).await;
             Ok(())

@@ -38,6 +38,8 @@ pub trait DirectReads: Send + Sync {
     fn offer(&self, own: Exports);
     /// `None` if the peer is down or cut off.
     fn reach(&self, peer: &str) -> Option<Exports>;
+    /// The archive, by a way that answers at once.
+    fn archive(&self) -> crate::Archive;
     /// Holds back each of the other blocks, so that even a tiny fill lasts.
     fn background_delay(&self) -> std::time::Duration;
 }

@@ -49,7 +49,7 @@ mod types;
 mod witness;
 mod zone;
 
-pub use archiving::{ArchiveStatus, Archiving, Rehearsal, rehearse_restore};
+pub use archiving::{ArchiveStatus, Archiving, Rehearsal, rehearse_restore, rehearse_restore_on};
 pub use bucketsync_archive::Archive;
 use bucketsync_log::{self as log, packed};
 pub use bucketsync_recovery::{AdmissionPoint, Owner, Standing};

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use crate::archiving::imager::Imager;
 use crate::consensus::barrier::Barrier;
 use crate::consensus::phase::Lifecycle;
 use crate::copying::Exporter;
@@ -39,6 +40,7 @@ pub struct Service {
     pub gossip: Arc<Gossip>,
     pub feeder: Arc<Feeder>,
     pub exporter: Arc<Exporter>,
+    pub imager: Option<Arc<Imager>>,
     pub leadership: Arc<Leadership>,
     pub reconfigurer: Arc<Reconfigurer>,
     pub known_replicas: Arc<KnownReplicas>,
@@ -147,6 +149,10 @@ impl Connection {
                 }
                 exporter.end(&caller);
                 Ok(Reply::Done)
+            }
+            Request::Image(head) => {
+                let imager = self.service.imager.clone().ok_or_else(|| Error::refused("it has no `archive` setting"))?;
+                self.service.tasks.bulk().run(async move { imager.answer(&head).await }).await.map(Reply::Image)
             }
             Request::Ask { .. } | Request::Change(_) | Request::Replicas { .. } => {
                 self.service.answer_anyone(request).await

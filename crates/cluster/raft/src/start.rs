@@ -7,6 +7,7 @@ use bucketsync_recovery::LOCAL;
 use bucketsync_transport::failure_detector::FailureDetector;
 use tokio::runtime::Handle;
 
+use crate::archiving::imager::Imager;
 use crate::archiving::restore::Restorer;
 use crate::archiving::upload::Uploader;
 use crate::consensus::barrier::Barrier;
@@ -45,7 +46,7 @@ use crate::supervisor::Supervisor;
 use crate::tasks::Tasks;
 use crate::types::named;
 use crate::witness::WitnessClient;
-use crate::{Error, Machine, Options, Peering, Tuning};
+use crate::{Archiving, Error, Machine, Options, Peering, Tuning};
 
 /// The parts that the handle uses. No part knows of this.
 pub struct Parts {
@@ -131,6 +132,7 @@ pub fn start(
     };
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
+    let direct_archive = direct_reads.as_ref().map(|reads| reads.archive());
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
     let unpacker = Unpacker { machine: machine.clone(), workers: workers.clone() };
     let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), unpacker));
@@ -194,10 +196,12 @@ pub fn start(
 
     let restorer = options.archiving.clone().map(|archiving| Restorer {
         archiving,
+        direct_archive,
         lifecycle: lifecycle.clone(),
         storage: storage.clone(),
         trimmer: trimmer.clone(),
         workers: workers.clone(),
+        witness: witness.clone(),
         tasks: tasks.clone(),
         attempts: Default::default(),
         is_unfinished: Default::default(),
@@ -214,17 +218,25 @@ pub fn start(
         wall_clock.clone(),
     ));
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
-    let uploader = options.archiving.clone().map(|archiving| {
-        let (storage, surveyor, witness) = (storage.clone(), surveyor.clone(), options.witness.clone());
-        Arc::new(Uploader::new(
-            archiving,
-            storage,
-            &trimmer,
-            surveyor,
-            witness,
+    let uploader = options.archiving.clone().map(|Archiving { archive, source_address, .. }| {
+        Arc::new(Uploader {
+            imager: Arc::new(Imager::new(archive.clone(), lifecycle.clone(), storage.clone(), workers.clone())),
+            archive,
+            source_address,
+            identity: identity.clone(),
+            storage: storage.clone(),
+            peers: peers.clone(),
+            pins: trimmer.pins.clone(),
+            workers: workers.clone(),
+            surveyor: surveyor.clone(),
+            witness: options.witness.clone(),
             wall_clock,
-            tuning.retain_bytes,
-        ))
+            most_log_bytes: tuning.retain_bytes,
+            standing: Default::default(),
+            renewals: Default::default(),
+            is_reset_ordered: Default::default(),
+            hurry: Default::default(),
+        })
     });
     let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone()));
     let leadership = Arc::new(Leadership::new(
@@ -259,6 +271,7 @@ pub fn start(
             lifecycle.clone(),
             storage.clone(),
             witness.clone(),
+            discovery.clone(),
             restorer,
             tasks.clone(),
         ),
@@ -294,6 +307,7 @@ pub fn start(
         gossip: gossip.clone(),
         feeder,
         exporter: exporter.clone(),
+        imager: uploader.as_ref().map(|uploader| uploader.imager.clone()),
         leadership: leadership.clone(),
         reconfigurer,
         backlog,

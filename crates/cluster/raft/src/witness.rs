@@ -32,6 +32,11 @@ pub trait Witness: Send + Sync + 'static {
         ready(Ok(true)).boxed()
     }
 
+    /// Whether any leader has begun to read the source. If none has, no tablet has had anything from it.
+    fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
+        ready(Ok(true)).boxed()
+    }
+
     /// Asked by the leader of `incarnation`, when the record is another history's.
     fn standing(&self, _incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
         ready(Ok(Standing::Source)).boxed()
@@ -80,6 +85,10 @@ impl WitnessClient {
 
     pub async fn is_in_use(&self) -> Result<bool, String> {
         limited(self.witness.is_in_use()).await
+    }
+
+    pub async fn has_been_read(&self) -> Result<bool, String> {
+        limited(self.witness.has_been_read()).await
     }
 
     pub async fn standing(&self, incarnation: u64) -> Result<Standing, String> {

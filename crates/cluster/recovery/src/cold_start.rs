@@ -135,7 +135,7 @@ impl<N: Name> View<'_, N> {
             coordinator.is_whole.then(|| Membership::of([name.clone()])).ok_or(Obstacle::NoUsableLog(None))
         } else if coordinator.can_lead() && coordinator.membership.has_voter(name) {
             Ok(coordinator.membership.clone())
-        } else if let Some((better, _)) = self.survey.most_advanced() {
+        } else if let Some((better, _)) = self.survey.most_advanced().or_else(|| self.restored_voter()) {
             Err(Obstacle::Coordinator(better.clone()))
         } else if coordinator.is_whole
             && coordinator.machine_end > 0
@@ -178,6 +178,11 @@ impl<N: Name> View<'_, N> {
         Some(membership)
     }
 
+    /// A node that could coordinate, although its log is from before a change of voters.
+    fn restored_voter(&self) -> Option<(&N, &Report<N>)> {
+        self.survey.reports.iter().find(|(name, it)| self.membership_after_restore(name, it).is_some())
+    }
+
     /// The recorded voters, if they all answer and the seeds are from before a change of voters. Seeds that only add to them,
     /// or have none in common with them, may instead be meant to take over.
     fn voters_after_stale_seeds(&self, is_forced: bool) -> Option<&BTreeSet<N>> {
@@ -217,7 +222,12 @@ impl<N: Name> View<'_, N> {
         {
             // A usable log may be on a voter that is only silent, even one that the holder has not heard of.
             let record = self.record.map_err(|why| Obstacle::Witness(why.to_owned()))?;
-            let mut voters = report.membership.voters();
+            let is_outdated = |record: &Owner<N>| {
+                report.lineage.history() == Some(record.history)
+                    && record.permits(report, &report.membership) == Permission::Denied
+            };
+            let mut voters =
+                if record.is_some_and(is_outdated) { BTreeSet::new() } else { report.membership.voters() };
             voters.extend(
                 record.iter().flat_map(|record| &record.voters).filter(|it| !it.is_anonymous()).cloned(),
             );
@@ -271,15 +281,11 @@ impl<N: Name> View<'_, N> {
         let is_owner = |(name, it): &(&N, &Report<N>)| {
             record.permits(it, &it.membership) != Permission::Denied && voters.contains(name)
         };
-        let is_restored = |(name, it): &(&N, &Report<N>)| self.membership_after_restore(name, it).is_some();
         if let Some(why) = self.survey.first_silent(voters.iter().filter(|it| !it.is_anonymous())) {
             let unproven = "they have not written to it since Postgres started";
             Obstacle::SilentOwner(voters, if record.may_be_copy { unproven.into() } else { why })
-        } else if let Some((name, _)) = self
-            .survey
-            .possible_leaders()
-            .find(is_owner)
-            .or_else(|| self.survey.reports.iter().find(is_restored))
+        } else if let Some((name, _)) =
+            self.survey.possible_leaders().find(is_owner).or_else(|| self.restored_voter())
         {
             Obstacle::Coordinator(name.clone())
         } else {

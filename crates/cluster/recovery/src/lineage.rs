@@ -80,7 +80,7 @@ impl Lineage {
     }
 
     /// Whether `incarnation` was joined, or inherited from.
-    pub(crate) fn includes(&self, incarnation: u64) -> bool {
+    pub fn includes(&self, incarnation: u64) -> bool {
         self.incarnations.iter().any(|each| each.id == incarnation)
     }
 

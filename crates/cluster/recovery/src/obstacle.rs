@@ -97,7 +97,7 @@ impl<N: Name> fmt::Display for Obstacle<N> {
             Self::Archive(url, why) => write!(
                 f,
                 "the archive {url}, which cannot be restored: {why}. To start without it, take `archive` out of \
-                 service.yaml; tablets then download everything"
+                 service.yaml; tablets may then download everything, and a later deploy may be undone"
             ),
             Self::NoUsableLog(None) => write!(f, "an operator: no voter has a usable log"),
             Self::NoUsableLog(Some(holder)) => write!(

@@ -42,6 +42,12 @@ impl<N: Name> Owner<N> {
         self.voters.iter().filter(|name| !self.may_be_copy && !name.is_anonymous())
     }
 
+    /// Whether the witness has never gone back since it knew of this log. What it remembers, such as the last deploy, is then
+    /// at least as new as anything in an archive.
+    pub fn vouches_for(&self, report: &Report<N>) -> bool {
+        !self.may_be_copy && report.lineage.has_passed(report.last, self.incarnation, self.as_of)
+    }
+
     /// For a cold start with `membership` from the log of `coordinator`.
     pub(crate) fn permits(&self, coordinator: &Report<N>, membership: &Membership<N>) -> Permission {
         let Report { lineage, last, .. } = coordinator;

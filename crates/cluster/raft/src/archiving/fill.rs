@@ -15,13 +15,16 @@ use bucketsync_archive::{Archive, BLOCK_BYTES, Error, Image, ImagePart};
 use bucketsync_disk::Fill;
 use bucketsync_recovery::Obstacle;
 use bucketsync_transfer::{BlockSource, Filler, Interruption, Pace, Piece, SourceError};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::restore::Restorer;
 use crate::FillStatus;
 use crate::consensus::phase::Lifecycle;
+use crate::log::Contents;
 
 const PACE: Pace = Pace { piece_bytes: 2 << 20, depth: 32 };
 const TICK: Duration = Duration::from_millis(250);
@@ -35,7 +38,11 @@ struct Traffic {
     unanswered: AtomicUsize,
 }
 
-struct Source(ImagePart, Arc<Traffic>);
+struct Source {
+    part: ImagePart,
+    direct_part: Option<ImagePart>,
+    traffic: Arc<Traffic>,
+}
 
 impl BlockSource for Source {
     async fn read(
@@ -45,7 +52,7 @@ impl BlockSource for Source {
         _: Option<[u64; 2]>,
         is_urgent: bool,
     ) -> Result<Piece, SourceError> {
-        let Self(part, traffic) = self;
+        let Self { part, traffic, .. } = self;
         traffic.unanswered.fetch_add(is_urgent.into(), SeqCst);
         let outcome = part.read(name, bytes).await.inspect(|_| traffic.unanswered.store(0, SeqCst));
         *traffic.failure.lock() = outcome.as_ref().err().map(Error::to_string);
@@ -54,11 +61,17 @@ impl BlockSource for Source {
             damage => SourceError::Gone(damage.to_string()),
         })
     }
+
+    fn read_in_place(&self, name: &str, bytes: Range<u64>) -> Option<Result<Piece, String>> {
+        let read = self.direct_part.as_ref()?.read(name, bytes).now_or_never()?;
+        Some(read.map(Piece::Data).map_err(|error| error.to_string()))
+    }
 }
 
 impl Restorer {
     /// Stages the image's files empty, and fetches them in the background. The machine must have been cleared. If that fails, the node stops.
-    pub(super) async fn begin_fill(&self, image: &Image) -> io::Result<()> {
+    /// Dropping the guard calls it off.
+    pub(super) async fn begin_fill(&self, image: &Image) -> io::Result<DropGuard> {
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for (file, _) in &image.files {
             parts.entry(file.part.clone()).or_default().push((file.name.clone(), file.bytes));
@@ -71,20 +84,31 @@ impl Restorer {
 
         let traffic = Arc::<Traffic>::default();
         let fillers = try_join_all(fills.iter().map(|(fill, part)| {
-            let source = Source(ImagePart::new(&archive, image, part), traffic.clone());
+            let source = Source {
+                part: ImagePart::new(&archive, image, part),
+                direct_part: self.direct_archive.as_ref().map(|it| ImagePart::new(it, image, part)),
+                traffic: traffic.clone(),
+            };
             Filler::new(fill.clone(), source, self.workers.clone(), PACE).run()
         }));
         let fills: Vec<_> = fills.into_iter().map(|(fill, _)| fill).collect();
         let (lifecycle, tasks, began) = (self.lifecycle.clone(), self.tasks.clone(), Instant::now());
+        let (stop, storage) = (CancellationToken::new(), self.storage.clone());
+        let (guard, imported) = (stop.clone().drop_guard(), storage.copies() + 1);
         self.tasks.bulk().spawn(async move {
             let outcome = tokio::select! {
                 biased;
+                () = stop.cancelled() => return lifecycle.set_fill(None),
                 never = show(&lifecycle, &archive, &fills, &traffic) => match never {},
                 outcome = fillers => outcome,
             };
             match outcome {
                 Ok(_) => {
                     tracing::info!(took = ?began.elapsed(), "all of the archive's image has arrived");
+                    lifecycle.set_fill(None);
+                }
+                // The machine has been given up since, or replaced.
+                Err(_) if storage.copies() > imported || storage.copies() == imported && storage.log().contents() == Contents::Void => {
                     lifecycle.set_fill(None);
                 }
                 Err(Interruption::Sender(why)) => {
@@ -98,7 +122,7 @@ impl Restorer {
                 }
             }
         });
-        Ok(())
+        Ok(guard)
     }
 }
 

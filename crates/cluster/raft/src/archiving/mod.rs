@@ -2,12 +2,13 @@
 //! layout, and the rules of who may do either.
 
 mod fill;
+pub mod imager;
 mod rehearsal;
 pub mod restore;
 mod status;
 pub mod upload;
 
-pub use rehearsal::{Rehearsal, rehearse_restore};
+pub use rehearsal::{Rehearsal, rehearse_restore, rehearse_restore_on};
 pub use status::ArchiveStatus;
 
 /// Where a cluster is archived.

@@ -22,7 +22,11 @@ pub struct Rehearsal {
 
 /// Fills an empty machine, and writes nothing to the archive.
 pub async fn rehearse_restore(archive: &Archive, machine: Arc<dyn Machine>) -> Result<Rehearsal> {
-    let workers: Arc<dyn Workers> = Arc::new(Threads(tokio::runtime::Handle::current()));
+    rehearse_restore_on(Arc::new(Threads(tokio::runtime::Handle::current())), archive, machine).await
+}
+
+/// The same, with other workers than the runtime's threads.
+pub async fn rehearse_restore_on(workers: Arc<dyn Workers>, archive: &Archive, machine: Arc<dyn Machine>) -> Result<Rehearsal> {
     let mut tried = None;
     loop {
         let head = match archive.restorable().await {

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use bucketsync_archive::ownership::{continues, is_worth_restoring};
-use bucketsync_archive::{Error, Header, Image, Result};
+use bucketsync_archive::ownership::{Choice, choose, continues};
+use bucketsync_archive::{Archive, Error, Header, Image, Result};
 use bucketsync_recovery::{Lineage, Obstacle, Owner, Report};
 use bucketsync_transfer::Download;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::DropGuard;
 
 use super::Archiving;
 use crate::consensus::phase::{Lifecycle, Phase};
@@ -24,20 +25,26 @@ use crate::log::{Contents, Manifest};
 use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
 use crate::tasks::Tasks;
+use crate::witness::WitnessClient;
 
-/// How long voters that have a log wait to hear whether the archive has more.
+/// How long a voter that the record vouches for waits to hear whether the archive has more.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Between attempts. It is longer after damage, which a whole download may be needed to find.
 const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 const EMPTY: &str = "it is empty, although the database has had a cluster. Check its URL and its mount, or run \
                      `bucketsync teardown --yes --config FILE` if that cluster is not wanted";
+const DISPUTED: &str = "it holds a later branch of the log than the disks and the database do. If those were restored, \
+                        empty the voters' data directories";
 
 pub struct Restorer {
     pub archiving: Archiving,
+    /// Set only in a simulation.
+    pub direct_archive: Option<Archive>,
     pub lifecycle: Arc<Lifecycle>,
     pub storage: Arc<Storage>,
     pub trimmer: Arc<Trimmer>,
     pub workers: Arc<dyn Workers>,
+    pub witness: Arc<WitnessClient>,
     pub tasks: Tasks,
     pub attempts: AtomicU64,
     /// Whether a restore has begun and not ended. The node then waits for the archive, whatever it holds.
@@ -61,7 +68,11 @@ impl Restorer {
             return Err(obstacle);
         }
         let Archiving { archive, source_address, .. } = &self.archiving;
-        let head = if own.can_lead() && !self.is_unfinished.load(SeqCst) {
+        let has_log = own.can_lead() && !self.is_unfinished.load(SeqCst);
+        // Otherwise the source may have been restored along with the disks, and only the archive knows of a later deploy.
+        let can_do_without =
+            |record: &Owner| record.vouches_for(own) || own.lineage.history() != Some(record.history);
+        let head = if has_log && record.is_some_and(can_do_without) {
             let late = |_| Err(Error::Unavailable("it does not answer".into()));
             let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
             head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
@@ -71,36 +82,36 @@ impl Restorer {
             if self.failure.lock().is_none() {
                 self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
             }
-            let head = archive.restorable().await.and_then(|head| match head {
+            let head = match has_log {
+                true => archive.head().await.and_then(|head| head.header),
+                false => archive.restorable().await,
+            };
+            let head = head.and_then(|head| match head {
                 // A new cluster would replace the record, without which the right archive is never restored.
                 None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
                 head => Ok(head),
             });
-            head.map_err(|error| self.note_failure(error))?
+            match head {
+                // The founding of the record's cluster was cut short, so nothing can be lost.
+                Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
+                head => head.map_err(|error| self.note_failure(error))?,
+            }
         };
-        Ok(head.filter(|head| is_worth_restoring(head, own, record, source_address)))
+        match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
+            Choice::Disk => Ok(None),
+            Choice::Archive => Ok(head),
+            Choice::Disputed => Err(self.note_failure(Error::Refused(DISPUTED.into()))),
+        }
     }
 
     /// The node's nonce is spent, whatever the outcome. An outer error is a failure of the local log.
-    ///
-    /// With `persists`, it tries until it succeeds.
-    pub async fn restore(
-        &self,
-        mut head: Header,
-        persists: bool,
-    ) -> io::Result<std::result::Result<(), Obstacle>> {
+    pub async fn restore(&self, head: &Header) -> io::Result<std::result::Result<(), Obstacle>> {
         self.lifecycle.enter(Phase::Preparing(None));
         self.attempts.fetch_add(1, SeqCst);
         self.is_unfinished.store(true, SeqCst);
         let began = Instant::now();
-        while let Err(error) = self.take(&head).await? {
-            let (pause, obstacle) = (pause_after(&error), self.note_failure(error));
-            if !persists {
-                return Ok(Err(obstacle));
-            }
-            sleep(pause).await;
-            let later = self.archiving.archive.restorable().await.ok().flatten();
-            head = later.filter(|later| continues(&later.lineage, &head)).unwrap_or(head);
+        if let Err(error) = self.take(head).await? {
+            return Ok(Err(self.note_failure(error)));
         }
         self.is_unfinished.store(false, SeqCst);
         tracing::info!(index = head.end(), took = ?began.elapsed(), "restored from the archive");
@@ -118,7 +129,7 @@ impl Restorer {
     }
 
     fn note_failure(&self, error: Error) -> Obstacle {
-        let pause = pause_after(&error);
+        let pause = if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 };
         let obstacle = Obstacle::Archive(self.archiving.archive.url().into(), error.to_string());
         self.lifecycle.wait_for(obstacle.to_string());
         self.failure.lock().insert((obstacle, Instant::now() + pause)).0.clone()
@@ -179,12 +190,19 @@ impl Restorer {
             Err(error) => return Ok(Err(error)),
         };
         let manifest = Manifest { base, lineage: head.lineage.clone(), contents: Contents::Whole };
-        let Some(image) = unfetched else {
-            return Ok(self.storage.import(&self.workers, manifest).await?.map_err(Error::Local));
-        };
-        self.storage.clear().await?;
-        self.begin_fill(&image).await?;
-        self.storage.import(&self.workers, manifest).await?.map(Ok)
+        let mut fill = None;
+        if let Some(image) = unfetched {
+            self.storage.clear().await?;
+            match self.begin_fill(&image).await {
+                Ok(begun) => fill = Some(begun),
+                Err(error) => return Ok(Err(error.into())),
+            }
+        }
+        let imported = self.storage.import(&self.workers, manifest).await?;
+        if imported.is_ok() {
+            fill.map(DropGuard::disarm);
+        }
+        Ok(imported.map_err(Error::Local))
     }
 
     async fn check_room(&self, image: &Image, is_cleared_first: bool) -> io::Result<()> {
@@ -201,8 +219,4 @@ impl Restorer {
             ))),
         }
     }
-}
-
-fn pause_after(error: &Error) -> Duration {
-    if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 }
 }

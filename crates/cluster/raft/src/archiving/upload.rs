@@ -1,4 +1,4 @@
-//! The leader's side. It ships the log every second, and now and then an image of its machine, after which the earlier log can go.
+//! The leader's side. It ships the log every second, and now and then an image of a voter's machine, after which the earlier log can go.
 //!
 //! Nothing else waits for this. If the archive falls behind the start of the log, it starts again from a new image.
 
@@ -11,23 +11,24 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_archive::ownership::{Claimant, Right, continues};
 use bucketsync_archive::{
-    Archive, Chunk, Error, Head, Header, ImageLink, KnownFiles, Result, Segment, Source, Uploaded,
+    Archive, Error, Head, Header, ImageLink, Result, Segment, Source, upload_time,
 };
-use bucketsync_recovery::{LogId, end_after};
+use bucketsync_recovery::end_after;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ArchiveStatus;
+use super::imager::{Imager, Progress};
 use super::status::Standing;
-use super::{ArchiveStatus, Archiving};
+use crate::identity::NodeIdentity;
+use crate::peer::{NewImage, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::host::{WallClock, Workers};
 use crate::leases::Pins;
-use crate::machine::end_of;
 use crate::membership::survey::Surveyor;
-use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
 use crate::tasks::until;
-use crate::types::{LogEntry, Payload, plain};
+use crate::types::{LogEntry, Payload, named, plain};
 use crate::{Leader, Witness};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +41,8 @@ const REFUSED_RETRY: Duration = Duration::from_secs(15);
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// An hour's worth. A restore fetches them all.
 const MOST_SEGMENTS: u64 = 3600;
+/// Enough for a reboot. The log that a restore must apply grows meanwhile.
+const LONGEST_WAIT_FOR_IMAGER: Duration = Duration::from_secs(300);
 const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 /// After so long a gap, a rival may have written the next segment and deleted it again.
 const LONG_PAUSE: Duration = Duration::from_secs(10);
@@ -47,30 +50,31 @@ const LONG_PAUSE: Duration = Duration::from_secs(10);
 const PIN: (&str, Duration) = ("the archive", Duration::from_secs(90));
 
 pub struct Uploader {
-    archive: Archive,
-    source_address: String,
-    storage: Arc<Storage>,
-    pins: Arc<Pins>,
-    workers: Arc<dyn Workers>,
-    surveyor: Arc<Surveyor>,
-    witness: Arc<dyn Witness>,
-    wall_clock: WallClock,
+    pub archive: Archive,
+    pub source_address: String,
+    pub identity: Arc<NodeIdentity>,
+    pub storage: Arc<Storage>,
+    pub imager: Arc<Imager>,
+    pub peers: Arc<Peers>,
+    pub pins: Arc<Pins>,
+    pub workers: Arc<dyn Workers>,
+    pub surveyor: Arc<Surveyor>,
+    pub witness: Arc<dyn Witness>,
+    pub wall_clock: WallClock,
     /// The most log that may follow an image. It is less for a small machine.
-    most_log_bytes: u64,
+    pub most_log_bytes: u64,
     /// `None` unless this node leads.
-    standing: watch::Sender<Option<Standing>>,
-    renewals: AtomicU64,
-    is_reset_ordered: AtomicBool,
-    hurry: Notify,
-    /// With the count of [copies](Storage::copies) that they are true of.
-    known: Mutex<(u64, KnownFiles)>,
+    pub standing: watch::Sender<Option<Standing>>,
+    pub renewals: AtomicU64,
+    pub is_reset_ordered: AtomicBool,
+    pub hurry: Notify,
 }
 
 /// An image that has been uploaded, and waits for the log to reach all of its parts.
-struct NewImage {
-    list: Chunk,
-    last: Option<LogId>,
-    machine_end: u64,
+struct PendingImage {
+    image: NewImage,
+    /// The node that made it.
+    imager: Option<String>,
     /// The head's count when it was taken.
     log_bytes: u64,
 }
@@ -79,38 +83,10 @@ struct NewImage {
 struct Chain {
     /// `None` until the first segment, if that follows no earlier one.
     head: watch::Sender<Option<Header>>,
-    new_image: Mutex<Option<NewImage>>,
+    new_image: Mutex<Option<PendingImage>>,
 }
 
 impl Uploader {
-    pub fn new(
-        Archiving { archive, source_address, .. }: Archiving,
-        storage: Arc<Storage>,
-        Trimmer { pins, workers, .. }: &Trimmer,
-        surveyor: Arc<Surveyor>,
-        witness: Arc<dyn Witness>,
-        wall_clock: WallClock,
-        most_log_bytes: u64,
-    ) -> Self {
-        let (standing, renewals, is_reset_ordered, hurry, known) = Default::default();
-        Self {
-            archive,
-            source_address,
-            storage,
-            pins: pins.clone(),
-            workers: workers.clone(),
-            surveyor,
-            witness,
-            wall_clock,
-            most_log_bytes,
-            standing,
-            renewals,
-            is_reset_ordered,
-            hurry,
-            known,
-        }
-    }
-
     pub fn status(&self) -> Option<ArchiveStatus> {
         self.standing.borrow().as_ref().map(|standing| standing.status(&self.archive))
     }
@@ -280,8 +256,9 @@ impl Uploader {
         Err(still_written())
     }
 
-    /// An erasure does not wait for an archive that is failing.
-    pub fn release_log_if_failing(&self) {
+    /// An erasure waits neither for an archive that is failing, nor for an image of the rows that it removes.
+    pub fn make_way_for_erasure(&self) {
+        self.imager.call_off();
         if self.standing.borrow().as_ref().is_none_or(|standing| standing.is_failing) {
             self.pins.remove(PIN.0);
         }
@@ -308,27 +285,31 @@ impl Uploader {
                 (chain.head.borrow().clone(), Instant::now(), log.progress().committed);
             let (mut last, least_end) = match (&head, &*chain.new_image.lock()) {
                 (Some(head), _) => (head.last, 0),
-                (None, Some(image)) => (image.last, image.machine_end),
+                (None, Some(PendingImage { image, .. })) => (image.last, image.machine_end),
                 (None, None) => unreachable!("a chain begins with an image"),
             };
             let start = end_after(last);
             let (entries, bytes) = self.read(start, least_end, committed).await?;
             last = entries.last().map(|entry| plain(entry.log_id)).or(last);
             let end = end_after(last);
-            let new_image = chain.new_image.lock().take_if(|image| image.machine_end <= end);
+            let new_image = chain.new_image.lock().take_if(|it| it.image.machine_end <= end);
             if end > start || new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= IDLE_INTERVAL)
             {
                 starts.push_back((sequence, start));
                 let mut log_bytes = head.as_ref().map_or(0, |head| head.log_bytes) + bytes;
-                let image = new_image.as_ref().map(|image| {
+                let image = new_image.as_ref().map(|PendingImage { image, log_bytes: covered, .. }| {
                     starts.drain(
                         ..starts
                             .partition_point(|(_, start)| *start <= end_after(image.last))
                             .saturating_sub(1),
                     );
-                    log_bytes = log_bytes.saturating_sub(image.log_bytes);
+                    log_bytes = log_bytes.saturating_sub(*covered);
                     ImageLink { list: image.list, first_segment: starts[0].0, first_entry: starts[0].1 }
                 });
+                let imager = match &new_image {
+                    Some(new) => new.imager.clone(),
+                    None => head.as_ref().and_then(|head| head.imager.clone()),
+                };
                 let image =
                     image.or(head.map(|head| head.image)).expect("the first segment reaches its image");
                 if let Some(instance) = self.witness.accepted_instance() {
@@ -338,7 +319,7 @@ impl Uploader {
                     (self.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
                 let (lineage, term, source) = (log.manifest().lineage, leader.term(), source.clone());
                 let header =
-                    Header { sequence, lineage, term, source, time_ms, start, last, image, log_bytes };
+                    Header { sequence, lineage, term, source, time_ms, start, last, image, imager, log_bytes };
                 self.append(leader, &Segment { header: header.clone(), entries }).await?;
                 if new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= LONG_PAUSE) {
                     self.archive.check_head(sequence).await?;
@@ -402,9 +383,14 @@ impl Uploader {
                     sleep(IDLE_INTERVAL).await;
                 }
                 if is_due {
-                    let image = self.upload_image(Some(&head), head.sequence + 1, false).await?;
+                    // An erasure needs the files of this node, which has vouched for them.
+                    let is_urgent = || is_damaged || self.renewals.load(SeqCst) != served;
+                    let image = match self.delegate_image(&head, is_urgent).await? {
+                        Some(image) => image,
+                        None => self.upload_image(Some(&head), head.sequence + 1, false).await?,
+                    };
                     let (list, after) =
-                        (image.list, heads.borrow().as_ref().map_or(0, |head| head.sequence + 1));
+                        (image.image.list, heads.borrow().as_ref().map_or(0, |head| head.sequence + 1));
                     *chain.new_image.lock() = Some(image);
                     self.hurry.notify_one();
                     // The list may be the same as the last, and one segment may be on its way without it.
@@ -442,50 +428,64 @@ impl Uploader {
         voters.filter_map(|voter| voter.status).any(|status| status.fill.is_some())
     }
 
-    async fn has_outgrown_image(&self, head: &Header) -> io::Result<bool> {
+    async fn machine_bytes(&self) -> io::Result<u64> {
         let machine = self.storage.applier().machine();
-        let machine_bytes = self.workers.run(move || Ok(machine.disk_bytes())).await?;
-        Ok(head.log_bytes >= (machine_bytes / 2).clamp(self.most_log_bytes / 32, self.most_log_bytes)
-            || head.sequence - head.image.first_segment >= MOST_SEGMENTS)
+        self.workers.run(move || Ok(machine.disk_bytes())).await
+    }
+
+    async fn has_outgrown_image(&self, head: &Header) -> io::Result<bool> {
+        let most_bytes = (self.machine_bytes().await? / 2).clamp(self.most_log_bytes / 32, self.most_log_bytes);
+        Ok(head.log_bytes >= most_bytes || head.sequence - head.image.first_segment >= MOST_SEGMENTS)
+    }
+
+    /// From the voter that made the last, if that is another. One that is away gets as long as a whole upload would take.
+    async fn delegate_image(&self, head: &Header, is_urgent: impl Fn() -> bool) -> Result<Option<PendingImage>> {
+        let Some(name) = head.imager.as_ref().filter(|name| self.identity.name().as_ref() != Some(name)) else {
+            return Ok(None);
+        };
+        let patience = upload_time(self.machine_bytes().await?).min(LONGEST_WAIT_FOR_IMAGER);
+        let (began, log) = (Instant::now(), self.storage.log());
+        let is_wanted = || !is_urgent() && named(&log.membership()).has_voter(name);
+        while is_wanted() {
+            let is_lost = async {
+                while is_wanted() && self.surveyor.ask(name).await.is_ok() {
+                    sleep(RETRY).await;
+                }
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = self.peers.call(name, TrafficClass::Ask, Request::Image(head.clone().into())) => reply,
+                () = is_lost => Err(crate::Error::unavailable("it does not answer")),
+            };
+            match reply {
+                Ok(Reply::Image(image)) => {
+                    return Ok(Some(PendingImage { image, imager: Some(name.clone()), log_bytes: head.log_bytes }));
+                }
+                Err(crate::Error::Unavailable(_)) if began.elapsed() < patience => sleep(RETRY).await,
+                reply => {
+                    let why = reply.err().unwrap_or_else(unexpected_reply);
+                    tracing::info!("this node makes the archive's images from now on, and not {name}: {why}");
+                    break;
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// With `is_first`, no segment can be written until it is done.
-    async fn upload_image(&self, head: Option<&Header>, generation: u64, is_first: bool) -> Result<NewImage> {
-        let (log, applier) = (self.storage.log(), self.storage.applier());
-        let gate = applier.proceed().await;
-        if is_first {
-            self.pin(applier.machine_end().saturating_sub(1).max(log.range().start));
-        }
-        let (machine, copies) = (applier.machine(), self.storage.copies());
-        let ((index, export), gate) = self.workers.run(move || Ok((machine.export(true)?, gate))).await?;
-        let (next, machine_end) = (end_of(index), applier.machine_end());
-        let base = log.position(next).ok_or_else(|| io::Error::other("the log has moved on"))?;
-        drop(gate);
-
-        let total_bytes: u64 = export.listing().iter().map(|file| file.bytes).sum();
-        let on_progress = |bytes: u64| {
+    async fn upload_image(&self, head: Option<&Header>, generation: u64, is_first: bool) -> Result<PendingImage> {
+        let on_progress = |Progress { next, bytes, total_bytes }| {
             if is_first {
                 self.pin(next);
                 let progress =
                     format!("{} of {} MB of the data have been uploaded", bytes >> 20, total_bytes >> 20);
-                self.update(|standing| standing.note_progress(Some(progress)));
+                if bytes > 0 {
+                    self.update(|standing| standing.note_progress(Some(progress)));
+                }
             }
         };
-        let known = Some(std::mem::take(&mut *self.known.lock()))
-            .filter(|(of, _)| *of == copies)
-            .unwrap_or_default()
-            .1;
-        let upload = self.archive.upload(
-            &self.workers,
-            ((&base).into(), export),
-            (head, &known),
-            generation,
-            on_progress,
-        );
-        let Uploaded { list, files } = upload.await?;
-        *self.known.lock() = (copies, files);
-        let log_bytes = head.map_or(0, |head| head.log_bytes);
-        Ok(NewImage { list, last: base.last_log_id.map(plain), machine_end, log_bytes })
+        let image = self.imager.upload(head, generation, on_progress).await?;
+        Ok(PendingImage { image, imager: self.identity.name(), log_bytes: head.map_or(0, |head| head.log_bytes) })
     }
 }
 

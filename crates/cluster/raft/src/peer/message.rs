@@ -9,8 +9,9 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use bucketsync_archive::{Chunk, Header};
 use bucketsync_log::format::{EntryRecord, Position};
-use bucketsync_recovery::{Admission, Lineage, Report};
+use bucketsync_recovery::{Admission, Lineage, LogId, Report};
 use bucketsync_transfer::{Identity, Listed, Piece, Sealed, Wanted};
 use bucketsync_transport::codec;
 use bytes::Bytes;
@@ -120,6 +121,8 @@ pub enum Request {
         caller: String,
         loads: Vec<Rumour>,
     },
+    /// From the leader that wrote this head: asks a voter to upload the archive's next image.
+    Image(Box<Header>),
 }
 
 impl Request {
@@ -136,7 +139,7 @@ impl Request {
             | Self::Read { caller, .. }
             | Self::EndCopy { caller, .. }
             | Self::Gossip { caller, .. } => Some(caller),
-            Self::Ask { .. } | Self::Change(_) | Self::Replicas { .. } => None,
+            Self::Ask { .. } | Self::Change(_) | Self::Replicas { .. } | Self::Image(_) => None,
         }
     }
 }
@@ -169,6 +172,17 @@ pub enum Reply {
     Done,
     Gossip(Vec<Rumour>),
     Replicas(Vec<String>),
+    Image(NewImage),
+}
+
+/// An image that is in the archive, and that no segment names yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NewImage {
+    pub list: Chunk,
+    /// Every part of the machine had reached this entry.
+    pub last: Option<LogId>,
+    /// No part had gone past this.
+    pub machine_end: u64,
 }
 
 /// One node's load, on its way round the cluster: its name, the process and the count of the value there, the value's

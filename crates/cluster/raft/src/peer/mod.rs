@@ -16,7 +16,7 @@ pub use consensus::{
     Append, Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transfer, Transferred,
 };
 pub use message::{
-    Call, CatchUp, Details, Display, LogTail, MembershipChange, Offer, Pull, Pulled, ReadPoint, Refusal,
+    Call, CatchUp, Details, Display, LogTail, MembershipChange, NewImage, Offer, Pull, Pulled, ReadPoint, Refusal,
     Reply, Request, Rumour,
 };
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bucketsync_archive::Header;
 use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Opening, Owner, Report, View};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 use crate::archiving::restore::Restorer;
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::membership::survey::Answers;
+use crate::recovery::discovery::Discovery;
 use crate::storage::Storage;
 use crate::tasks::Tasks;
 use crate::types::{LogEntry, Payload, log_id, named, numbered, plain};
@@ -24,6 +26,7 @@ pub struct Coordinator {
     lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     witness: Arc<WitnessClient>,
+    discovery: Arc<Discovery>,
     pub restorer: Option<Restorer>,
     tasks: Tasks,
     /// The last reader of another history that was seen, and when.
@@ -35,10 +38,11 @@ impl Coordinator {
         lifecycle: Arc<Lifecycle>,
         storage: Arc<Storage>,
         witness: Arc<WitnessClient>,
+        discovery: Arc<Discovery>,
         restorer: Option<Restorer>,
         tasks: Tasks,
     ) -> Self {
-        Self { lifecycle, storage, witness, restorer, tasks, other_reader: Mutex::default() }
+        Self { lifecycle, storage, witness, discovery, restorer, tasks, other_reader: Mutex::default() }
     }
 
     /// The record cannot tell apart two deployments whose voters have the same names. Each would take the source
@@ -63,19 +67,36 @@ impl Coordinator {
         self.restorer.as_ref().map_or(0, |restorer| restorer.attempts.load(Ordering::SeqCst))
     }
 
+    /// The archive's head, if the node should restore from it.
+    async fn consult(&self, own: &Report, record: Option<&Owner>) -> Result<Option<Header>, Obstacle> {
+        let Some(restorer) = &self.restorer else { return Ok(None) };
+        restorer.consult(own, record).await
+    }
+
     /// Returns whether it has taken the archive's log.
-    async fn restore(
-        &self,
-        own: &Report,
-        record: Option<&Owner>,
-        is_forced: bool,
-    ) -> io::Result<Result<bool, Obstacle>> {
-        let Some(restorer) = &self.restorer else { return Ok(Ok(false)) };
-        Ok(match restorer.consult(own, record).await {
-            // Part of the log would bind a founder to the archive's voters, which the operator has given up.
-            Ok(Some(head)) => restorer.restore(head, is_forced && own.is_blank()).await?.map(|()| true),
-            other => other.map(|_| false),
+    async fn restore(&self, head: Result<Option<Header>, Obstacle>) -> io::Result<Result<bool, Obstacle>> {
+        Ok(match (head, &self.restorer) {
+            (Ok(Some(head)), Some(restorer)) => restorer.restore(&head).await?.map(|()| true),
+            (other, _) => other.map(|_| false),
         })
+    }
+
+    /// Gives the archive's cluster to the voters of a forced start, before any of its log is taken. That log names the old voters, so
+    /// only the record can keep the operator's word through a failure or a restart. What follows is an ordinary restore.
+    async fn take_over(&self, start: &ColdStart, own: Report, head: Header) -> Obstacle {
+        let start = start.above(&head.lineage);
+        let archived = Report { lineage: head.lineage, last: head.last, ..own };
+        let record = start.opening(self.tasks.random(), &archived).record;
+        match self.witness.compare_and_set(start.record, record).await {
+            Ok(is_written) => {
+                if is_written {
+                    tracing::warn!("these voters have taken over from those of the archive");
+                    self.discovery.close_order();
+                }
+                Obstacle::Election
+            }
+            Err(why) => Obstacle::Witness(why),
+        }
     }
 
     /// For when no voter has a usable log. One whose own is spoilt, as by a restore that was cut short, turns to the archive.
@@ -88,7 +109,7 @@ impl Coordinator {
         if view.own.can_lead() || view.own.is_whole && view.own.is_blank() {
             return Ok(Ok(false));
         }
-        self.restore(view.own, record, false).await
+        self.restore(self.consult(view.own, record).await).await
     }
 
     /// If there is an obstacle, only a restore from the archive can have changed the log.
@@ -102,7 +123,13 @@ impl Coordinator {
             return Ok(Err(obstacle));
         }
         let mut own = answers.own.clone();
-        let is_restored = match self.restore(&own, start.record.as_ref(), is_forced).await? {
+        let head = match self.consult(&own, start.record.as_ref()).await {
+            Ok(Some(head)) if is_forced && own.is_blank() => {
+                return Ok(Err(self.take_over(start, own, head).await));
+            }
+            head => head,
+        };
+        let is_restored = match self.restore(head).await? {
             // A founder goes on with the voters that it has found, since the archive's may be gone for good.
             Ok(true) if !own.is_blank() => return Ok(Err(Obstacle::Election)),
             Ok(is_restored) => is_restored,

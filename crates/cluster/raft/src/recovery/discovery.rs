@@ -133,7 +133,7 @@ impl Discovery {
     }
 
     /// Makes a cold start on an operator's word that the voters which do not answer are gone for good. Returns when
-    /// the node has been admitted to some incarnation. Dropping the future withdraws the order.
+    /// the node has been admitted to some incarnation, or the record holds that word. Dropping the future withdraws the order.
     pub async fn force_start(&self) -> Result<(), Error> {
         struct Withdrawal<'a>(&'a watch::Sender<bool>);
         impl Drop for Withdrawal<'_> {
@@ -160,7 +160,7 @@ impl Discovery {
         until(&mut self.is_forced.subscribe(), |is_forced| is_forced.then_some(())).await;
     }
 
-    /// The node has found its place, by the order or without it.
+    /// The order has been carried out, or the node has found its place without it.
     pub fn close_order(&self) {
         self.is_forced.send_replace(false);
     }

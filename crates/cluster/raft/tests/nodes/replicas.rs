@@ -115,11 +115,11 @@ async fn a_replica_whose_disk_hangs_does_not_count_as_cut_off() {
         nodes.write(20).await;
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
-    eventually("it to blame itself", || nodes.at(1).cut_off_for().is_none().then_some(())).await;
+    eventually("it to blame itself", || nodes.at(1).stale_time_left(std::time::Duration::MAX).is_none().then_some(())).await;
 
     nodes.nodes[1].disk_hangs.store(false, Ordering::SeqCst);
     nodes.agree().await;
     eventually("it to be in sync again", || nodes.at(1).status().in_sync.then_some(())).await;
     nodes.kill(0).await;
-    eventually("it to be cut off", || nodes.at(1).cut_off_for()).await;
+    eventually("it to be cut off", || nodes.at(1).stale_time_left(std::time::Duration::MAX)).await;
 }

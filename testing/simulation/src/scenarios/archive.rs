@@ -1,0 +1,97 @@
+//! Restores under new names, and who uploads the images.
+
+use super::*;
+
+fn archived(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
+    let has_size = move |world: &World| {
+        world.around.has_archive && world.excuses.voters.len() == voters && world.nodes.len() == voters + replicas
+    };
+    (0..).map(World::with_disasters).filter(has_size).take(SEEDS).map(|mut world| {
+        time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());
+        world
+    })
+}
+
+#[test]
+fn voters_under_new_names_restore_although_their_power_fails_at_any_moment() {
+    for delay in (0..1200).step_by(60) {
+        for mut world in archived(1, 2).take(3) {
+            world.cut_power(0);
+            (world.nodes[0].idle_until, world.nodes[0].is_declared_lost) = (FOR_EVER, true);
+            world.around.peers = Some([1, 2].map(|at| address(at).to_string()).into());
+            [1, 2].into_iter().for_each(|at| world.replace_disks(at, Disks::empty()));
+            world.excuses.note_request(Request::Found);
+            let asks = |world: &World| {
+                let reason = world.nodes[2].process.as_ref().and_then(|it| it.status().waiting_for);
+                reason.is_some_and(|it| it.contains("voters recover"))
+            };
+            time_until(&mut world, asks);
+            world.nodes[2].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
+            time_until(&mut world, |world| world.excuses.voters.len() == 2);
+
+            let cut_at = world.now + delay;
+            time_until(&mut world, |world| world.now >= cut_at);
+            [1, 2].into_iter().for_each(|at| world.cut_power(at));
+            world.tick();
+            time_until(&mut world, |world| are_ready(world, &[1, 2]));
+            assert!(world.audit.has_cluster_of(world.around.witness.record.record().as_ref()));
+        }
+    }
+}
+
+#[test]
+fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
+    let next_imager = |world: &mut World| {
+        let image = world.audit.head().unwrap().image;
+        time_until(world, |world| world.audit.head().unwrap().image != image);
+        node_named(world.audit.head().unwrap().imager.as_ref().unwrap())
+    };
+    for mut world in archived(3, 0).filter(|world| world.around.tuning.retain_bytes < 1 << 20) {
+        let first = world.leader().unwrap();
+        world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
+        time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
+        assert_eq!([(); 3].map(|()| next_imager(&mut world)), [first; 3]);
+
+        world.cut_power(first);
+        world.nodes[first].idle_until = FOR_EVER;
+        next_imager(&mut world);
+        assert_eq!(Some(next_imager(&mut world)), world.leader());
+    }
+}
+
+/// The record then names a cluster that never had a disk, or a leader.
+#[test]
+fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
+    for mut world in (0..).map(World::with_disasters).filter(|it| it.around.has_archive).take(SEEDS) {
+        time_until(&mut world, |world| world.around.witness.record.record().is_some());
+        if world.counted("leaderships") == 0 {
+            (0..world.nodes.len()).for_each(|at| world.replace_disks(at, Disks::empty()));
+        }
+        time_until(&mut world, World::is_serving);
+    }
+}
+
+#[test]
+fn disks_from_a_dead_branch_give_way_to_the_archive() {
+    for mut world in archived(3, 0) {
+        let back_up = |world: &World| Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
+        let restart = |world: &mut World, disks: &[Disks]| {
+            (0..3).for_each(|at| world.replace_disks(at, disks[at].copy()));
+            world.await_recovery();
+        };
+        let trunk = back_up(&world);
+        world.around.archive.trouble.lock().is_full = true;
+        restart(&mut world, &trunk);
+        let branch = back_up(&world);
+        restart(&mut world, &trunk);
+        world.around.archive.trouble.lock().is_full = false;
+        let incarnation = world.around.witness.record.record().map(|it| it.incarnation);
+        time_until(&mut world, |world| world.audit.head().unwrap().lineage.incarnation() == incarnation);
+        let (later, held) = (world.now + 2000, world.counted("cold starts held to the archive"));
+        time_until(&mut world, |world| world.now > later);
+
+        restart(&mut world, &branch);
+        assert_eq!(world.around.judge.lock().breach, None);
+        assert_eq!(world.counted("cold starts held to the archive"), held + 1);
+    }
+}
