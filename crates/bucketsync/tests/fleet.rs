@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bucketsync_client::{Encoding, Format, Transport};
 use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
-use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, Node, Postgres, S3, wait_for};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -145,4 +145,42 @@ async fn losing_every_disk_beside_an_archive_costs_the_fleet_far_less_than_a_fir
         }
         assert!((resets > 0) == loses_disks && resets < 10 * tablets, "a tablet has about 40 buckets");
     }
+}
+
+/// Prints the figures of docs/performance.md. The writes are the same at any size, and go on throughout.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a benchmark, for a database of ARCHIVE_TABLETS tablets"]
+async fn time_to_serve_after_every_disk_is_lost() {
+    const OUTAGE: Duration = Duration::from_secs(5);
+    let tablets = std::env::var("ARCHIVE_TABLETS").map_or(TABLETS, |count| count.parse().unwrap());
+    let (postgres, s3) = (Postgres::start().unwrap(), S3::start().await.unwrap());
+    let database = Database::load(&postgres.url(), Layout::fieldline(tablets)).await.unwrap();
+    let rules = database.layout().rules(Rules::Buckets);
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_bucketsync"), &postgres, rules).configure(|config| {
+        config["archive"] = serde_json::json!({ "url": s3.url("archive"), "on_demand_from_mb": 0 });
+    });
+    let builder = s3.variables().iter().fold(builder, |builder, (name, value)| builder.env(name, value));
+    let cluster = builder.start().await.unwrap();
+    cluster.node(0).admin(&["archive", "reset", "--yes"]).await.unwrap();
+    let service = Service::new(&cluster.urls(), cluster.signer().clone()).unwrap();
+    let writer = Writer::start(&database, Pace::steady(1000.0), 8).await.unwrap();
+    sleep(STAGE).await;
+
+    s3.link.share_link(10_000_000, Duration::from_millis(20));
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+    sleep(OUTAGE).await;
+    let (began, before) = (std::time::Instant::now(), s3.link.downloaded());
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    while cluster.wait_ready().await.is_err() && began.elapsed() < 3 * PATIENCE {}
+    let ready = began.elapsed();
+    let devices = (0..10).map(|it| Device::sampled(database.layout(), it, 1.0)).collect();
+    let fleet = Fleet::start(devices, &service, Habits::default(), Arrival::now(Duration::ZERO));
+    fleet.wait_arrived(PATIENCE).await.unwrap();
+    let image = cluster.node(0).status().await.unwrap()["cluster"]["fill"]["total_bytes"].clone();
+    let (served, fetched) = (began.elapsed(), s3.link.downloaded() - before);
+    println!("{}", cluster.nodes().iter().map(Node::log).collect::<Vec<_>>().join("\n=====\n")); //DEBUG
+    println!("image of {image} bytes: ready after {ready:.1?}, served after {served:.1?} and {fetched} bytes");
+    writer.stop().await.unwrap();
+    fleet.judge(&database, PATIENCE).await.unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
 
 #[derive(Clone, Copy, Debug)]
 struct Conditions {
@@ -20,6 +21,8 @@ struct Conditions {
     refusing: bool,
     stalled: bool,
     bytes_per_second: Option<u64>,
+    /// Bytes a second for all downloads together, and the delay of each request.
+    shared_link: Option<(u64, Duration)>,
     cut_after: Option<u64>,
 }
 
@@ -42,11 +45,12 @@ impl Proxy {
             refusing: false,
             stalled: false,
             bytes_per_second: None,
+            shared_link: None,
             cut_after: None,
         });
         let downloaded = Arc::default();
         let acceptor =
-            tokio::spawn(accept(listener, Link { conditions: watched, downloaded: Arc::clone(&downloaded) }));
+            tokio::spawn(accept(listener, Link { conditions: watched, downloaded: Arc::clone(&downloaded), free_at: Arc::new(Instant::now().into()) }));
         Ok(Self { address, conditions, downloaded, acceptor })
     }
 
@@ -88,6 +92,11 @@ impl Proxy {
         self.conditions.send_modify(|now| now.bytes_per_second = bytes_per_second);
     }
 
+    /// Makes all downloads queue for one link, and delays what clients send.
+    pub fn share_link(&self, bytes_per_second: u64, delay: Duration) {
+        self.conditions.send_modify(|now| now.shared_link = Some((bytes_per_second, delay)));
+    }
+
     /// Sends new connections elsewhere, as a load balancer would.
     pub fn retarget(&self, target: SocketAddr) {
         self.conditions.send_modify(|now| now.target = target);
@@ -113,9 +122,18 @@ async fn accept(listener: TcpListener, link: Link) {
 struct Link {
     conditions: watch::Receiver<Conditions>,
     downloaded: Arc<AtomicU64>,
+    /// When the shared link will have passed all that is queued.
+    free_at: Arc<Mutex<Instant>>,
 }
 
 impl Link {
+    fn queue(&self, time: Duration) -> Instant {
+        let mut free_at = self.free_at.lock().expect("no holder panics");
+        // Timers are late, which must not cost the link its time.
+        *free_at = (*free_at).max(Instant::now() - Duration::from_millis(2)) + time;
+        *free_at
+    }
+
     async fn carry(self, mut client: TcpStream) -> io::Result<()> {
         let start = *self.conditions.borrow();
         let forward = async {
@@ -157,6 +175,13 @@ impl Link {
             }
             if let Some(rate) = now.bytes_per_second {
                 tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate.max(1) as f64)).await;
+            }
+            match (now.shared_link, counter) {
+                (Some((rate, _)), Some(_)) => {
+                    sleep_until(self.queue(Duration::from_secs_f64(length as f64 / rate as f64))).await;
+                }
+                (Some((_, delay)), None) if length < buffer.len() => tokio::time::sleep(delay).await,
+                _ => {}
             }
             if let Some(counter) = counter {
                 counter.fetch_add(length as u64, Ordering::Relaxed);

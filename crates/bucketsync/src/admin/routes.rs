@@ -164,7 +164,9 @@ pub enum VotersChange {
         /// Its peer address, as `status` shows it
         node: String,
     },
-    /// Remove a voter; if it is running, it becomes a read replica
+    /// Have a running read replica keep a voter's data, without a vote, so that it can recover the cluster
+    AddLearner { node: String },
+    /// Remove a voter or a learner; if it is running, it becomes a read replica
     Remove { node: String },
     /// Swap a voter for a running read replica, in one step
     Replace { old: String, new: String },
@@ -178,6 +180,7 @@ async fn change_voters(State(node): Shared, Json(change): Json<VotersChange>) ->
     let cluster = &node.cluster;
     let outcome = match &change {
         VotersChange::Add { node } => cluster.add_voter(node).await,
+        VotersChange::AddLearner { node } => cluster.add_learner(node).await,
         VotersChange::Remove { node } => cluster.remove_voter(node).await,
         VotersChange::Replace { old, new } => cluster.replace_voter(old, new).await,
         VotersChange::Recover => cluster.recover().await,

@@ -28,6 +28,7 @@ mod source_settings;
 mod stored_config;
 mod stored_mistakes;
 mod strays;
+mod standby_region;
 mod support;
 mod time;
 mod trees_and_denials;

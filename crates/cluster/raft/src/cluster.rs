@@ -354,7 +354,12 @@ impl Cluster {
         self.change(Some(name), None).await
     }
 
-    /// Removes a voter. If it is running, it becomes a read replica.
+    /// Gives the read replica at `name` a voter's data, and no vote. It can then [recover](Cluster::recover) the cluster.
+    pub async fn add_learner(&self, name: &str) -> Result<(), Error> {
+        self.request_change(MembershipChange { add: None, remove: None, learner: Some(name.to_owned()) }).await
+    }
+
+    /// Removes a voter or a learner. If it is running, it becomes a read replica.
     pub async fn remove_voter(&self, name: &str) -> Result<(), Error> {
         self.change(None, Some(name)).await
     }
@@ -365,9 +370,13 @@ impl Cluster {
     }
 
     async fn change(&self, add: Option<&str>, remove: Option<&str>) -> Result<(), Error> {
+        let (add, remove) = (add.map(str::to_owned), remove.map(str::to_owned));
+        self.request_change(MembershipChange { add, remove, learner: None }).await
+    }
+
+    async fn request_change(&self, change: MembershipChange) -> Result<(), Error> {
         self.require_peers()?;
-        add.into_iter().chain(remove).try_for_each(check_name)?;
-        let change = MembershipChange { add: add.map(str::to_owned), remove: remove.map(str::to_owned) };
+        [&change.add, &change.remove, &change.learner].into_iter().flatten().try_for_each(|it| check_name(it))?;
         // Waits out an election, because the voter to be replaced may be a leader that has only just died.
         let _ = self.barrier().await;
         self.call_leader(|| Request::Change(change.clone())).await.map(drop)

@@ -11,6 +11,8 @@ pub enum Role {
     /// A voter that may not vote until it has caught up.
     CatchingUp,
     Follower,
+    /// It keeps a voter's data, and does not vote.
+    Learner,
     Leader,
     Replica,
 }

@@ -6,11 +6,12 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Faults, Strike, power_cut, replace_disks};
 use crate::archive::Trouble;
+use crate::network::address;
 use crate::node::Disks;
 use crate::rival::Rival;
 use crate::world::World;
 
-const KINDS: [(&str, Strike); 11] = [
+const KINDS: [(&str, Strike); 12] = [
     ("disaster: every disk lost", |faults, world, _| {
         let spares_replicas: bool = faults.rng.random();
         for node in 0..world.nodes.len() {
@@ -31,6 +32,10 @@ const KINDS: [(&str, Strike); 11] = [
     ("disaster: long partition", |faults, world, node| {
         faults.block(world, |from, to, _| from == node || to == node);
         faults.heal_at = world.now + faults.rng.random_range(5000..9000);
+    }),
+    ("operator: add a learner", |_, world, node| {
+        let (name, leader) = (address(node).to_string(), world.leader().and_then(|it| world.nodes[it].process.as_ref()));
+        leader.map(|process| process.spawn(|it| async move { it.cluster.add_learner(&name).await }));
     }),
     ("disaster: archive away", |faults, world, _| {
         faults.trouble_archive(world, |it| it.cut_off.extend(0..crate::rival::RIVAL))

@@ -75,14 +75,17 @@ impl Reconfigurer {
         }
 
         let outcome = async {
-            if let Some(new) = &change.add {
+            if let Some(new) = change.add.as_ref().or(change.learner.as_ref()) {
                 self.fill(leader, new).await?;
             }
             self.switch_to(leader, voters).await
         };
         let outcome = outcome.await;
-        // What is left of this change, if it failed, or of an earlier one.
-        let Membership { configs, learners } = self.membership();
+        // The node that was to go, and one that was not a learner before and has not become what it was meant to.
+        let Membership { configs, mut learners } = self.membership();
+        let newcomer = change.add.as_ref().or(change.learner.as_ref().filter(|_| outcome.is_err()));
+        let newcomer = newcomer.filter(|name| !membership.has_member(name));
+        learners.retain(|name| [newcomer, change.remove.as_ref()].contains(&Some(name)));
         if configs.len() == 1 && !learners.is_empty() {
             let learners = learners.iter().map(|name| id_of(name)).collect();
             let _ = leader.raft().change_membership(ChangeMembers::RemoveNodes(learners), false).await;
@@ -270,12 +273,10 @@ fn voters_after(membership: &Membership, change: &MembershipChange) -> Result<BT
         }
         voters.remove(old);
     }
-    if let Some(new) = &change.add {
-        if membership.has_voter(new) {
-            return Err(Error::refused(format!("{new} is a voter already")));
-        }
-        voters.insert(new.clone());
+    if let Some(new) = change.add.iter().chain(&change.learner).find(|it| membership.has_voter(it)) {
+        return Err(Error::refused(format!("{new} is a voter already")));
     }
+    voters.extend(change.add.clone());
     if !(1..=MAX_VOTERS).contains(&voters.len()) {
         return Err(Error::refused(format!("a cluster has from 1 to {MAX_VOTERS} voters")));
     }

@@ -111,10 +111,13 @@ impl Reporter {
 
     pub fn status(&self) -> NodeStatus {
         let (phase, log) = (self.lifecycle.phase(), self.storage.log());
+        let membership = named(&log.membership());
         let (role, upstream) = match &phase {
             Phase::Recovering { .. } | Phase::Preparing(None) => (Role::Starting, None),
             Phase::Voting(voter) if voter.is_leader() => (Role::Leader, None),
-            Phase::Voting(voter) if voter.has_caught_up() => (Role::Follower, None),
+            Phase::Voting(voter) if voter.has_caught_up() => {
+                (if membership.learners.contains(voter.name()) { Role::Learner } else { Role::Follower }, None)
+            }
             Phase::Voting(_) | Phase::Preparing(Some(_)) => (Role::CatchingUp, None),
             Phase::Following { path, .. } => (Role::Replica, path.first().cloned()),
         };
@@ -128,7 +131,7 @@ impl Reporter {
             role,
             term,
             leader: self.lifecycle.leader_name(),
-            voters: named(&log.membership()).voters().into_iter().collect(),
+            voters: membership.voters().into_iter().collect(),
             history: log.manifest().lineage.history().map(|history| format!("{history:016x}")),
             in_sync: self.sync_state.is_in_sync(),
             applied: self.storage.applier().end().saturating_sub(1),

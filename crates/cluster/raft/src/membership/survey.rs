@@ -229,10 +229,11 @@ impl Surveyor {
             details.insert(self.identity.label(), self.reporter.details());
         }
         details.retain(|name, _| survey.reports.contains_key(name));
-        let voters = match survey.leader().or_else(|| survey.most_advanced()) {
-            Some((_, report)) => report.membership.voters(),
-            None => self.identity.seeds().clone(),
+        let (voters, learners) = match survey.leader().or_else(|| survey.most_advanced()) {
+            Some((_, report)) => (report.membership.voters(), report.membership.learners.clone()),
+            None => (self.identity.seeds().clone(), BTreeSet::new()),
         };
+        let listed = || voters.iter().chain(&learners);
         let front = details.values().filter_map(|it| Some(it.status.read()?.applied)).max().unwrap_or(0);
         let member = |name: &String| {
             let status = details.get(name).and_then(|it| it.status.read());
@@ -241,9 +242,9 @@ impl Surveyor {
         };
         // A node may have been reached under several names.
         let mut seen: BTreeSet<u64> =
-            voters.iter().filter_map(|name| Some(survey.reports.get(name)?.process)).collect();
+            listed().filter_map(|name| Some(survey.reports.get(name)?.process)).collect();
         let others = survey.reports.iter().filter(|(_, report)| seen.insert(report.process));
-        voters.iter().chain(others.map(|(name, _)| name)).map(member).collect()
+        listed().chain(others.map(|(name, _)| name)).map(member).collect()
     }
 
     /// Those of `names` under which no node of this cluster answers.

@@ -296,4 +296,7 @@ pub struct Offer {
 pub struct MembershipChange {
     pub add: Option<String>,
     pub remove: Option<String>,
+    /// A node that is to keep a voter's data, and not vote. An older leader ignores it, and changes nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub learner: Option<String>,
 }

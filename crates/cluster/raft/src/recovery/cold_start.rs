@@ -100,13 +100,15 @@ impl Coordinator {
     }
 
     /// For when no voter has a usable log. One whose own is spoilt, as by a restore that was cut short, turns to the archive.
-    pub async fn salvage(&self, view: &View<'_>) -> io::Result<Result<bool, Obstacle>> {
+    /// An empty one leaves that to the `holder` of such a log, if that is still a voter.
+    pub async fn salvage(&self, view: &View<'_>, holder: Option<&String>) -> io::Result<Result<bool, Obstacle>> {
         let record = view
             .record
             .ok()
             .flatten()
             .filter(|record| view.name.is_some_and(|it| record.voters.contains(it)));
-        if view.own.can_lead() || view.own.is_whole && view.own.is_blank() {
+        let is_left_to_holder = holder.zip(record).is_none_or(|(it, record)| record.voters.contains(it));
+        if view.own.can_lead() || view.own.is_whole && view.own.is_blank() && is_left_to_holder {
             return Ok(Ok(false));
         }
         self.restore(self.consult(view.own, record).await).await
