@@ -14,5 +14,5 @@ mod rig;
 pub mod source;
 
 pub use judge::{Period, Promise, Verdict, Violation, judge, judge_file};
-pub use recorder::{Recorder, Target, Workload};
-pub use rig::{Damage, DiskTrouble, Fault, Part, Rig, Server, Setup, Victims};
+pub use recorder::{Permit, Recorder, Target, Workload};
+pub use rig::{ArchiveFault, Damage, DiskTrouble, Fault, Part, Rig, Server, Setup, Victims};

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use bucketsync_checker::record::Allowance;
 use bucketsync_checker::source::{self, ItemId};
 use bucketsync_checker::{Recorder, Target, Workload, judge_file};
 use bucketsync_testkit::TokenSigner;
@@ -94,10 +95,11 @@ impl Record {
         };
         let recorder = Recorder::start(target, workload, &self.record).await?;
         // Nothing says which faults will be inflicted.
-        recorder.allow_holds();
+        recorder.allow_from_now_on(Allowance::Hold);
         let fold_later = async {
             sleep(Duration::from_secs(self.fold_after?)).await;
             recorder.note("folding");
+            recorder.allow_from_now_on(Allowance::Loss { from: 0 });
             recorder.start_folding();
             None::<()>
         };

@@ -17,9 +17,25 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::{Id, Position};
 use crate::source::{Change, State, Tick, User};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 pub type TabletId = usize;
+pub type AllowanceId = u64;
+
+/// What a command or a fault may do, that would otherwise break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Allowance {
+    /// History may be folded, so a tablet that is behind may have to download a bucket again.
+    Fold,
+    /// The nodes may lose the checkpoints from this tick on. A tablet that had one may have to download buckets again, and
+    /// definitions may be held.
+    Loss { from: Tick },
+    /// The slot may be lost, which holds definitions for a copy.
+    Hold,
+    /// A node may serve its own last checkpoint, without a majority.
+    Stale,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -79,10 +95,14 @@ pub enum Event {
         tablet: TabletId,
         number: Id,
     },
-    /// History may be folded from now on, so a tablet may be told to download a bucket again.
-    ResetsAllowed,
-    /// From now on a fault may cost the slot, and so hold definitions for a copy.
-    HoldsAllowed,
+    /// The judge allows this until it has [lapsed](Event::Lapsed).
+    Allowed {
+        id: AllowanceId,
+        allowance: Allowance,
+    },
+    Lapsed {
+        id: AllowanceId,
+    },
     /// Before the next transaction, a definition is held until an operator acts.
     HoldAwaitsOperator,
     /// Opens a period, for which the verdict has figures of its own.

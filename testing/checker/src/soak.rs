@@ -21,6 +21,9 @@ pub struct Soak {
     /// Two or three faults in each round, among them restores, failovers, changed addresses and stale DNS
     #[arg(long)]
     together: bool,
+    /// Two faults in each round, one of them a disaster, with an archive and `serve_stale_seconds`
+    #[arg(long, conflicts_with = "together")]
+    disasters: bool,
     /// Also run migrations and deploys, with Sync Streams and a table with no key
     #[arg(long)]
     migrations: bool,
@@ -47,6 +50,8 @@ impl Soak {
             voters: self.voters.into(),
             replicas: self.replicas.into(),
             workload: Workload { seed, migrates: self.migrations, ..Workload::default() },
+            has_archive: self.disasters,
+            serves_stale: self.disasters,
             customise: ClusterBuilder::host_names,
             ..Setup::new(self.server.unwrap_or(program.with_file_name("bucketsync")))
         };
@@ -62,18 +67,16 @@ impl Soak {
         let mut rig = setup.start().await?;
         let mut random = StdRng::seed_from_u64(seed);
         for count in 0..self.faults {
-            // Until then, the judge holds that no tablet downloads anything twice.
-            let is_folding = count >= self.faults / 3;
-            if is_folding {
+            // Until then, only a loss lets a tablet download anything twice.
+            if count == self.faults / 2 {
                 rig.recorder.start_folding();
             }
             let nodes = rig.cluster.nodes().len();
-            let mut rounds = std::iter::repeat_with(|| match self.together {
-                true => Fault::random_round(&mut random, nodes),
-                false => vec![Fault::random(&mut random, nodes)],
-            });
-            let round = rounds.find(|round| is_folding || !Fault::may_reset_tablets(round));
-            let round = round.expect("the rounds never end");
+            let round = match (self.disasters, self.together) {
+                (true, _) => Fault::random_disasters(&mut random, nodes),
+                (_, true) => Fault::random_round(&mut random, nodes),
+                _ => vec![Fault::random(&mut random, nodes)],
+            };
             println!("{:4} {round:?}", count + 1);
             rig.inflict_together(&round).await?;
         }

@@ -42,7 +42,12 @@ pub struct Audit {
 impl Audit {
     pub fn new() -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-        Self { runtime: runtime.expect("a runtime can be built"), heads: Vec::new(), troubled_at: 0, record: None }
+        Self {
+            runtime: runtime.expect("a runtime can be built"),
+            heads: Vec::new(),
+            troubled_at: 0,
+            record: None,
+        }
     }
 
     pub fn head(&self) -> Option<&Header> {

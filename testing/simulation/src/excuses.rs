@@ -66,7 +66,16 @@ pub struct Excuses {
 impl Excuses {
     pub fn new(voters: Voters) -> Self {
         let (former_voters, requests, seeds, incarnations, histories) = Default::default();
-        Self { voters, has_archive: false, former_voters, requests, seeds, incarnations, histories, cold_start: None }
+        Self {
+            voters,
+            has_archive: false,
+            former_voters,
+            requests,
+            seeds,
+            incarnations,
+            histories,
+            cold_start: None,
+        }
     }
 
     pub fn note_request(&mut self, request: Request) {

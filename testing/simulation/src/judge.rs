@@ -145,7 +145,9 @@ impl Judge {
         let Some(epoch) = self.incarnations.iter().position(|&each| each == incarnation) else { return };
         if let Some(&archived) = self.demands.get(&incarnation) {
             if !self.descends(link.id, archived) {
-                self.condemn(format!("node {node} showed {link:?}, which lacks the archive's entry {archived}"));
+                self.condemn(format!(
+                    "node {node} showed {link:?}, which lacks the archive's entry {archived}"
+                ));
             }
             self.demands.remove(&incarnation);
             self.count("cold starts held to the archive");

@@ -21,10 +21,10 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::archive::SimArchive;
-use crate::rival::RIVAL;
 use crate::judge::Judge;
 use crate::machine::SimMachine;
 use crate::network::{SimNetwork, address};
+use crate::rival::RIVAL;
 use crate::witness::SimWitness;
 use crate::workload::{Database, Workload};
 

@@ -24,7 +24,8 @@ impl Rival {
         let witness = SimWitness::new(rng.random());
         witness.restart(record);
         let around = Surroundings { witness, judge: Arc::default(), ..around.clone() };
-        let process = Process::start(RIVAL, &Disks::empty(), None, &around, rng).expect("an empty node starts");
+        let process =
+            Process::start(RIVAL, &Disks::empty(), None, &around, rng).expect("an empty node starts");
         process.spawn(|workload| async move {
             while workload.cluster.recover().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(300)).await;

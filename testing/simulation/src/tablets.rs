@@ -31,7 +31,14 @@ pub struct Tablet {
 
 impl Tablet {
     pub fn new(user: u32) -> Self {
-        Self { reader: Reader::new(user, Mode::Full), visit: None, offline_until: 0, completed: OpId::ZERO, has_skipped_barrier: false, verified_at: 0 }
+        Self {
+            reader: Reader::new(user, Mode::Full),
+            visit: None,
+            offline_until: 0,
+            completed: OpId::ZERO,
+            has_skipped_barrier: false,
+            verified_at: 0,
+        }
     }
 
     fn leave(&mut self) {
@@ -81,7 +88,8 @@ impl Tablet {
         };
         let Some(process) = processes[visit.node] else { return Ok(()) };
         let serves_stale = process.serves_stale();
-        let skips_barrier = serves_stale && visit.barrier.is_some() && self.reader.is_covered_by(&process.hub);
+        let skips_barrier =
+            serves_stale && visit.barrier.is_some() && self.reader.is_covered_by(&process.hub);
         let has_passed = match visit.barrier.as_mut().map(FutureExt::now_or_never) {
             _ if skips_barrier => true,
             Some(None) => return Ok(()),

@@ -35,7 +35,15 @@ impl SimWitness {
         let (record, cut_off, rng) =
             (Default::default(), Mutex::default(), SmallRng::seed_from_u64(seed).into());
         let (date, has_been_read) = Default::default();
-        Arc::new(Self { record, cut_off, delay: Self::USUAL_DELAY.into(), date, instance: seed.into(), has_been_read, rng })
+        Arc::new(Self {
+            record,
+            cut_off,
+            delay: Self::USUAL_DELAY.into(),
+            date,
+            instance: seed.into(),
+            has_been_read,
+            rng,
+        })
     }
 
     /// It comes up with this record.

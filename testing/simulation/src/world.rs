@@ -15,11 +15,11 @@ use rand::{Rng, SeedableRng};
 use crate::Outcome;
 use crate::archive::SimArchive;
 use crate::audit::Audit;
-use crate::rival::Rival;
 use crate::excuses::{Condition, Excuses};
 use crate::faults::Faults;
 use crate::network::{SimNetwork, address, node_named};
 use crate::node::{Disks, Process, Surroundings};
+use crate::rival::Rival;
 use crate::tablets::Tablet;
 use crate::witness::SimWitness;
 use crate::workload::{Database, USERS};
@@ -148,7 +148,8 @@ impl World {
         let mut world = Self { has_disasters: true, ..Self::new(seed) };
         world.around.has_archive = world.rng.random_bool(0.8);
         world.excuses.has_archive = world.around.has_archive;
-        world.around.serve_stale = Duration::from_secs(*[0, 0, 6, 300].choose(&mut world.rng).expect("there are choices"));
+        world.around.serve_stale =
+            Duration::from_secs(*[0, 0, 6, 300].choose(&mut world.rng).expect("there are choices"));
         // Tablets then get a bookmark.
         world.around.database.lock().source.fork(Branch(1));
         world
@@ -388,9 +389,14 @@ impl World {
         let is_archived = self.audit.has_cluster_of(self.around.witness.record.record().as_ref());
         // The archive then has what is missing, and the node must fetch that by itself.
         let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
-        let wants_teardown = |reason: &str| reason.contains("it is empty") || reason.contains("it has no log");
+        let wants_teardown =
+            |reason: &str| reason.contains("it is empty") || reason.contains("it has no log");
         let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
-        let asks = |reason: &str| reason.starts_with("an operator") && !is_needless(reason) || wants_teardown(reason) && !is_archived || is_disputed(reason);
+        let asks = |reason: &str| {
+            reason.starts_with("an operator") && !is_needless(reason)
+                || wants_teardown(reason) && !is_archived
+                || is_disputed(reason)
+        };
         let asking: Vec<_> = reasons.filter(|(_, reason)| asks(reason)).collect();
         for (at, reason) in asking {
             if !self.around.judge.lock().has_seen_disaster() {

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -49,8 +49,14 @@ impl Proxy {
             cut_after: None,
         });
         let downloaded = Arc::default();
-        let acceptor =
-            tokio::spawn(accept(listener, Link { conditions: watched, downloaded: Arc::clone(&downloaded), free_at: Arc::new(Instant::now().into()) }));
+        let acceptor = tokio::spawn(accept(
+            listener,
+            Link {
+                conditions: watched,
+                downloaded: Arc::clone(&downloaded),
+                free_at: Arc::new(Instant::now().into()),
+            },
+        ));
         Ok(Self { address, conditions, downloaded, acceptor })
     }
 

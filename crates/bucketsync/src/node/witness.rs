@@ -127,7 +127,10 @@ impl bucketsync_cluster::Witness for Witness {
 
     fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
         // Ingest reserves op ids in the record before it uses any.
-        self.call(move |source| async move { Ok(source.record(&self.slot_prefix).await?.has_field_besides(OWNER_FIELD)) }).boxed()
+        self.call(move |source| async move {
+            Ok(source.record(&self.slot_prefix).await?.has_field_besides(OWNER_FIELD))
+        })
+        .boxed()
     }
 
     fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {

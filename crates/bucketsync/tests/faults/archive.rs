@@ -1,54 +1,37 @@
-//! Every disk is lost or restored beside an archive that lags.
+//! Every disk is lost or restored, beside an archive that lags, is away or is wanted by another cluster.
 
-use std::fs;
-use std::path::PathBuf;
-
-use bucketsync_checker::Victims;
+use bucketsync_checker::ArchiveFault::{Away, Hung, SecondCluster};
+use bucketsync_checker::Fault::{Archive, EmptyDisk, Kill, OldDisk, RestoreSource};
+use bucketsync_checker::Victims::{All, Leader};
 use bucketsync_testkit::ClusterBuilder;
-use tempfile::TempDir;
 
 use super::*;
 
-thread_local! {
-    static FOLDER: TempDir = tempfile::tempdir().unwrap();
+fn archived() -> Setup {
+    Setup { replicas: 1, has_archive: true, ..setup() }
 }
 
-fn path(name: &str) -> PathBuf {
-    FOLDER.with(|folder| folder.path().join(name))
-}
-
-/// Nodes reach the archive through a link, which leads to a folder or to a plain file.
-fn set_away(is_away: bool) {
-    fs::create_dir_all(path("folder")).and(fs::write(path("file"), "")).unwrap();
-    std::os::unix::fs::symlink(path(if is_away { "file" } else { "folder" }), path("next")).unwrap();
-    fs::rename(path("next"), path("link")).unwrap();
-}
-
-fn with_archive(builder: ClusterBuilder) -> ClusterBuilder {
-    set_away(false);
-    builder.configure(|config| config["archive"]["url"] = format!("file://{}", path("link").display()).into())
-}
-
-fn with_archive_on_demand(builder: ClusterBuilder) -> ClusterBuilder {
-    with_archive(builder).configure(|config| config["archive"]["on_demand_from_mb"] = 0.into())
+fn on_demand(builder: ClusterBuilder) -> ClusterBuilder {
+    builder.configure(|config| config["archive"]["on_demand_from_mb"] = 0.into())
 }
 
 async fn lose_disks_under_load(setup: Setup) {
     let mut rig = setup.start().await.unwrap();
-    // The buckets of the last writes have to be reset.
     rig.recorder.start_folding();
     for is_empty in [true, false, true] {
         rig.cluster.nodes().iter().for_each(|node| rig.back_up(node).unwrap());
         run_for(&rig, 50).await;
+        let from = rig.recorder.seen();
         rig.cluster.leader().await.unwrap().admin(&["archive", "reset", "--yes"]).await.unwrap();
-        rig.inflict(Fault::Kill(Victims::Leader)).await.unwrap();
-        set_away(true);
+        rig.inflict(Kill(Leader)).await.unwrap();
+        // The buckets of the last writes have to be reset.
+        let _loss = rig.recorder.allow(Allowance::Loss { from });
+        rig.strike_archive(Away).await.unwrap();
         run_for(&rig, 50).await;
         rig.recorder.strand_tablets().await.unwrap();
         rig.cluster.nodes().iter().for_each(Node::kill);
         let spoil = |node: &Node| if is_empty { node.wipe() } else { rig.restore(node) };
         rig.cluster.nodes().iter().try_for_each(spoil).unwrap();
-        set_away(false);
         rig.heal().await.unwrap();
         rig.recorder.release_tablets();
     }
@@ -60,16 +43,27 @@ async fn lose_disks_under_load(setup: Setup) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_disk_is_lost_or_restored_while_the_archive_lags() {
-    lose_disks_under_load(Setup { items: MANY_ITEMS, replicas: 1, customise: with_archive, ..setup() }).await;
+    lose_disks_under_load(Setup { items: MANY_ITEMS, ..archived() }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_it_is_when_the_archive_is_fetched_on_demand() {
-    lose_disks_under_load(Setup {
-        items: MANY_ITEMS,
-        replicas: 1,
-        customise: with_archive_on_demand,
-        ..setup()
-    })
-    .await;
+    lose_disks_under_load(Setup { items: MANY_ITEMS, customise: on_demand, ..archived() }).await;
+}
+
+/// Nothing is folded, so the judge lets no tablet be reset whose checkpoint the archive had.
+#[tokio::test(flavor = "multi_thread")]
+async fn disasters_in_pairs_reset_only_tablets_that_were_ahead_of_the_archive() {
+    let mut rig = archived().start().await.unwrap();
+    rig.recorder.send_tablet_away().await.unwrap();
+    for round in [
+        [Archive(Hung), Kill(Leader)],
+        [Archive(Away), EmptyDisk(All)],
+        [Archive(SecondCluster), EmptyDisk(All)],
+        [Archive(Hung), OldDisk(All)],
+        [RestoreSource, OldDisk(All)],
+    ] {
+        rig.inflict_together(&round).await.unwrap();
+    }
+    finish(rig).await;
 }

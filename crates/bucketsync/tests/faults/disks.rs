@@ -17,7 +17,7 @@ async fn any_node_may_come_back_with_an_empty_or_an_old_disk() {
 async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_going_back() {
     let rig = setup().start().await.unwrap();
     // Tablets that are ahead of both disks have to be reset.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     for is_empty in [false, true] {
         let (leader, forgetful) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
         let lagging = rig.cluster.node(3 - leader.index() - forgetful.index());
@@ -76,7 +76,7 @@ async fn a_node_that_forgot_commits_and_one_that_has_them_all_reset_no_tablet() 
 async fn restore_every_disk(voters: usize) {
     let rig = Setup { voters, ..setup() }.start().await.unwrap();
     // Tablets that are ahead of the restored disks have to be reset.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     for _ in 0..2 {
         rig.cluster.nodes().iter().for_each(|node| rig.back_up(node).unwrap());
         run_for(&rig, 150).await;
@@ -102,7 +102,7 @@ async fn a_whole_cluster_restored_from_old_disks_never_goes_back() {
 async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_superseded() {
     let mut rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
     // Those downloads have to start over.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     rig.inflict(Fault::OldDisk(Victims::All)).await.unwrap();
 
     let (leader, forgetful) =

@@ -111,6 +111,7 @@ async fn an_erasure_covers_a_replica_that_is_filling() {
     rig.source.sql("DELETE FROM cold WHERE id <= 64").unwrap();
 
     // An erasure resets the tablets that are behind.
+    rig.recorder.allow_from_now_on(Allowance::Fold);
     rig.recorder.start_folding();
     let speed_up = async {
         wait_until("the erasure to wait", async || replica.log().contains("waits for a fill")).await;

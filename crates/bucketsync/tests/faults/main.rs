@@ -9,6 +9,7 @@ mod disks;
 mod fills;
 mod holds;
 mod migrations;
+mod no_majority;
 mod overload;
 mod planted;
 mod postgres;
@@ -19,6 +20,7 @@ mod wide_rows;
 
 use std::time::Duration;
 
+use bucketsync_checker::record::Allowance;
 use bucketsync_checker::{Fault, Period, Rig, Server, Setup, Verdict};
 use bucketsync_testkit::{Node, wait_for};
 use tokio::time::{Instant, sleep};
@@ -53,6 +55,12 @@ async fn finish(rig: Rig<impl Server>) -> Verdict {
     assert!(!verdict.fresh_commits_under_faults.contains(&0), "{verdict:?}");
     assert!(verdict.period(TAIL).unwrap().fresh_commits >= TAIL_COMMITS, "{verdict}");
     verdict
+}
+
+/// For a test that spoils disks by itself. Folding goes on too.
+fn allow_losses(rig: &Rig) {
+    rig.recorder.allow_from_now_on(Allowance::Loss { from: 0 });
+    rig.recorder.start_folding();
 }
 
 async fn inflict(rig: &mut Rig<impl Server>, faults: impl IntoIterator<Item = Fault>) {

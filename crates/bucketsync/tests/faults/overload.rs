@@ -69,6 +69,7 @@ async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
     fill_up().await;
 
     // Everything that they wait for is superseded and compacted, several times.
+    rig.recorder.allow_from_now_on(Allowance::Fold);
     rig.recorder.start_folding();
     for _ in 0..3 {
         rig.recorder.wait_until_seen(rig.recorder.sweep(usize::MAX).await).await.unwrap();

@@ -79,9 +79,9 @@ const BUGS: &[(&str, Promise, Plant)] = &[
     ("a revoked bucket stays", Promise::Access, |record| {
         edit_checkpoints(record, |checkpoint| checkpoint["removed_buckets"] = json!([]))
     }),
-    ("a new connection lacks the write checkpoint, and the source is slow", Promise::WriteCheckpoints, |record| {
-        let tablet = 999;
-        let events = [Event::WriteAsked { tablet, tick: 0 }, Event::WriteGranted { tablet, number: Id(1) }];
+    ("a new connection lacks the write checkpoint, and the source is slow while history is folded", Promise::WriteCheckpoints, |record| {
+        let (tablet, fold) = (999, Event::Allowed { id: 1000, allowance: Allowance::Fold });
+        let events = [fold, Event::WriteAsked { tablet, tick: 0 }, Event::WriteGranted { tablet, number: Id(1) }];
         record.splice(1..1, events.map(|event| Entry { seconds: 0.0, event }));
         shadow_first_tablet(record, tablet);
         record.iter_mut().zip(0..).for_each(|(entry, nth)| entry.seconds = 20.0 * f64::from(nth));
@@ -96,6 +96,13 @@ const BUGS: &[(&str, Promise, Plant)] = &[
         })
     }),
     ("a download starts over for no reason", Promise::NoRepeats, |record| {
+        edit_ops(record, |op| if op["op"] == "REMOVE" { op["op"] = "CLEAR".into() })
+    }),
+    ("a tablet that is up to date starts over, long after a fold and a loss", Promise::NoRepeats, |record| {
+        let allowances = [Allowance::Fold, Allowance::Loss { from: 0 }].into_iter().zip(1000..);
+        let events = allowances.flat_map(|(allowance, id)| [Event::Allowed { id, allowance }, Event::Lapsed { id }]);
+        record.splice(1..1, events.map(|event| Entry { seconds: 0.0, event }));
+        record.retain(|it| !matches!(it.event, Event::Received { tablet: 1.., .. }));
         edit_ops(record, |op| if op["op"] == "REMOVE" { op["op"] = "CLEAR".into() })
     }),
     ("an older client is sent terse lines", Promise::Protocol, |record| {

@@ -40,6 +40,7 @@ async fn kills_and_pauses_under_the_fieldline_load_and_folding() {
     let (bucket, left_at) = rig.recorder.send_tablet_away().await.unwrap();
     rig.recorder.start_folding();
     inflict(&mut rig, kills_and_pauses()).await;
+    rig.recorder.allow_from_now_on(Allowance::Fold);
     // The recorder folds at random, and the tablet may come back to any node.
     for node in rig.cluster.nodes() {
         let has_folded = async || {
@@ -207,6 +208,7 @@ async fn the_first_copy_outlives_its_leader_and_then_every_node() {
 async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
     let rig = Setup { voters: 1, items: MANY_ITEMS / 3, ..setup() }.start().await.unwrap();
     let node = rig.cluster.node(0);
+    rig.recorder.allow_from_now_on(Allowance::Fold);
     rig.recorder.start_folding();
     let mut interrupted = 0;
     for round in 0..=12 {

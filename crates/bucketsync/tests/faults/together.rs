@@ -9,7 +9,6 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn restores_of_either_side_and_failovers_never_take_tablets_back() {
     let mut rig = setup().start().await.unwrap();
-    // Tablets that are ahead of the restored disks have to be reset.
     rig.recorder.start_folding();
     for round in [
         &[RestoreSource][..],
@@ -51,7 +50,7 @@ async fn nodes_keep_their_names_when_addresses_change_and_dns_is_late() {
 async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_own_once_dns_is_right() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     let [empty, other, _] = rig.cluster.nodes() else { unreachable!() };
     let name_of = async |node: &Node| node.status().await.unwrap_or_default()["cluster"]["name"].to_string();
     let (first, second) = (empty.peer_address(), other.peer_address());
@@ -76,7 +75,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
 async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     let nodes = rig.cluster.nodes();
     let addresses = Vec::from_iter(nodes.iter().map(Node::peer_address));
     nodes.iter().for_each(Node::kill);
@@ -94,7 +93,7 @@ async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down
 async fn an_empty_node_that_two_names_led_to_keeps_only_its_own_although_the_cluster_is_down() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    rig.recorder.start_folding();
+    allow_losses(&rig);
     let [empty, other, third] = rig.cluster.nodes() else { unreachable!() };
     let address = other.peer_address();
     rig.cluster.nodes().iter().for_each(Node::kill);

@@ -19,7 +19,10 @@ async fn lose_the_region(loses_commits: bool) {
     cluster.nodes().iter().try_for_each(Node::restart).unwrap();
     cluster.wait_ready().await.unwrap();
     let status = learner.status().await.unwrap();
-    assert_eq!((&status["cluster"]["role"], status["cluster"]["voters"].as_array().unwrap().len()), (&json!("learner"), 3));
+    assert_eq!(
+        (&status["cluster"]["role"], status["cluster"]["voters"].as_array().unwrap().len()),
+        (&json!("learner"), 3)
+    );
 
     let mut standby = primary.standby().unwrap();
     let (mut far_tablet, mut near_tablet) = (Device::new(&cluster), Device::new(&cluster));
@@ -34,7 +37,10 @@ async fn lose_the_region(loses_commits: bool) {
         far.iter().for_each(Node::kill);
         primary.sql("UPDATE jobs SET title = 'lost' WHERE id = 4").unwrap();
     } else {
-        let has_it = format!("SELECT pg_last_wal_replay_lsn() >= '{}'", primary.sql("SELECT pg_current_wal_lsn()").unwrap());
+        let has_it = format!(
+            "SELECT pg_last_wal_replay_lsn() >= '{}'",
+            primary.sql("SELECT pg_current_wal_lsn()").unwrap()
+        );
         wait_for("the standby", async || standby.sql(&has_it).ok().filter(|it| it == "t")).await.unwrap();
     }
     let near_before = rows_sent(&mut near_tablet, &near[0], &primary).await;
@@ -52,7 +58,7 @@ async fn lose_the_region(loses_commits: bool) {
         replica.wait_ready().await.unwrap();
         learner.admin(&["voters", "add", &name(replica)]).await.unwrap();
     }
-    let (changed, again) = if loses_commits { (2, everything) } else { (0, 0) };
+    let (changed, again) = if loses_commits { (1, everything) } else { (0, 0) };
     assert_eq!(rows_sent(&mut far_tablet, &far[2], &standby).await - far_before, changed);
     assert_eq!(rows_sent(&mut near_tablet, &far[1], &standby).await - near_before, again);
 

@@ -84,7 +84,11 @@ pub fn choose(head: &Header, own: &Report, record: Option<&Owner>, address: &str
     let is_ours = head.source.address == address
         || [own.lineage.incarnation(), record.map(|it| it.incarnation)].contains(&head.lineage.incarnation());
     let archived = Report { lineage: head.lineage.clone(), last: head.last, ..own.clone() };
-    if is_recorded == Some(false) || own.lineage.history() != history || !is_ours || archived.rank() <= own.rank() {
+    if is_recorded == Some(false)
+        || own.lineage.history() != history
+        || !is_ours
+        || archived.rank() <= own.rank()
+    {
         return Choice::Disk;
     }
     let names_own = |record: &&Owner| {

@@ -48,8 +48,18 @@ async fn upload(
 fn segment(sequence: u64, image: ImageLink) -> Segment {
     let (lineage, last) = (Lineage::default().extended(7, 1, None), Some(LogId { term: 1, index: sequence }));
     let source = Source { address: "db".into(), instance: "first".into() };
-    let header =
-        Header { sequence, lineage, term: 1, source, time_ms: 0, start: sequence, last, image, imager: None, log_bytes: 0 };
+    let header = Header {
+        sequence,
+        lineage,
+        term: 1,
+        source,
+        time_ms: 0,
+        start: sequence,
+        last,
+        image,
+        imager: None,
+        log_bytes: 0,
+    };
     Segment {
         header,
         entries: vec![LogEntry { log_id: types::log_id(1, sequence), payload: Payload::Blank }],

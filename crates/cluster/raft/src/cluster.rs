@@ -356,7 +356,8 @@ impl Cluster {
 
     /// Gives the read replica at `name` a voter's data, and no vote. It can then [recover](Cluster::recover) the cluster.
     pub async fn add_learner(&self, name: &str) -> Result<(), Error> {
-        self.request_change(MembershipChange { add: None, remove: None, learner: Some(name.to_owned()) }).await
+        self.request_change(MembershipChange { add: None, remove: None, learner: Some(name.to_owned()) })
+            .await
     }
 
     /// Removes a voter or a learner. If it is running, it becomes a read replica.
@@ -376,7 +377,10 @@ impl Cluster {
 
     async fn request_change(&self, change: MembershipChange) -> Result<(), Error> {
         self.require_peers()?;
-        [&change.add, &change.remove, &change.learner].into_iter().flatten().try_for_each(|it| check_name(it))?;
+        [&change.add, &change.remove, &change.learner]
+            .into_iter()
+            .flatten()
+            .try_for_each(|it| check_name(it))?;
         // Waits out an election, because the voter to be replaced may be a leader that has only just died.
         let _ = self.barrier().await;
         self.call_leader(|| Request::Change(change.clone())).await.map(drop)

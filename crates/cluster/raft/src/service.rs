@@ -151,8 +151,17 @@ impl Connection {
                 Ok(Reply::Done)
             }
             Request::Image(head) => {
-                let imager = self.service.imager.clone().ok_or_else(|| Error::refused("it has no `archive` setting"))?;
-                self.service.tasks.bulk().run(async move { imager.answer(&head).await }).await.map(Reply::Image)
+                let imager = self
+                    .service
+                    .imager
+                    .clone()
+                    .ok_or_else(|| Error::refused("it has no `archive` setting"))?;
+                self.service
+                    .tasks
+                    .bulk()
+                    .run(async move { imager.answer(&head).await })
+                    .await
+                    .map(Reply::Image)
             }
             Request::Ask { .. } | Request::Change(_) | Request::Replicas { .. } => {
                 self.service.answer_anyone(request).await

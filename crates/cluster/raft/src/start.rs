@@ -220,7 +220,12 @@ pub fn start(
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
     let uploader = options.archiving.clone().map(|Archiving { archive, source_address, .. }| {
         Arc::new(Uploader {
-            imager: Arc::new(Imager::new(archive.clone(), lifecycle.clone(), storage.clone(), workers.clone())),
+            imager: Arc::new(Imager::new(
+                archive.clone(),
+                lifecycle.clone(),
+                storage.clone(),
+                workers.clone(),
+            )),
             archive,
             source_address,
             identity: identity.clone(),

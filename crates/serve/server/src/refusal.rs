@@ -138,3 +138,21 @@ impl IntoResponse for Refusal {
 pub fn excerpt(text: &str) -> &str {
     &text[..text.floor_char_boundary(200)]
 }
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_store::{Error, Failure};
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_waited_for_a_lost_peer_is_refused_as_not_ready_and_any_other_as_a_failure() {
+        let read = |source| Error::Io { path: "run-1".into(), source };
+        let status = |error| Refusal::from(bucketsync_stream::Error::Store(error)).into_response().status();
+        let abandoned = std::io::Error::other(bucketsync_disk::Unfilled);
+        for unfilled in [read(abandoned), Error::Stopped(Failure::Unfilled)] {
+            assert_eq!(status(unfilled), StatusCode::SERVICE_UNAVAILABLE);
+        }
+        assert_eq!(status(read(std::io::Error::other("no such device"))), StatusCode::INTERNAL_SERVER_ERROR);
+    }
+}

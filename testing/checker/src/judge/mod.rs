@@ -3,6 +3,7 @@
 //! It replays each tablet's lines into a [`Device`]. At every completed checkpoint the device's clock row names a
 //! commit, and the device must hold what the source held after that commit, no matter what the checksums say.
 
+mod allowances;
 mod holds;
 mod oracle;
 mod pace;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
+use self::allowances::Allowances;
 use self::holds::{Holds, listed_teams};
 use self::oracle::Oracle;
 use self::pace::Pace;
@@ -38,7 +40,6 @@ type Breaches = Vec<(Promise, String)>;
 /// Reads the record twice. An error means that the record proves nothing, not that a promise was broken.
 pub fn judge<I: Iterator<Item = Result<Entry>>>(read: impl Fn() -> Result<I>) -> Result<Verdict> {
     let mut judge = Judge { oracle: Oracle::build(read()?)?, ..Judge::default() };
-    judge.holds.are_possible = judge.oracle.migrates;
     let mut tablets = BTreeMap::new();
     for entry in read()? {
         judge.hear(entry?, &mut tablets);
@@ -59,7 +60,9 @@ struct Judge {
     holds: Holds,
     verdict: Verdict,
     seconds: f64,
-    allows_resets: bool,
+    allowances: Allowances,
+    /// The newest tick that each node has served.
+    served: HashMap<String, Tick>,
     /// In the order in which they were first listed: each bookmark, its history, and the last tick begun by then.
     bookmarks: Vec<(Arc<str>, Arc<str>, Tick)>,
     /// What the names of the teams' buckets have begun with.
@@ -75,6 +78,8 @@ struct Tablet {
     tick: Option<Tick>,
     teams: BTreeSet<Team>,
     completed: Option<Id>,
+    /// A connection has ended in the middle of a checkpoint since then.
+    was_cut_off: bool,
     /// The last checkpoint of each history.
     announced: HashMap<Arc<str>, Id>,
     connection: Connection,
@@ -87,7 +92,13 @@ struct Connection {
     floor: Tick,
     /// The same, of the tablets that read every definition.
     unheld_floor: Tick,
+    /// The same, of the tablets of this node.
+    node_floor: Tick,
+    opened: f64,
     has_lines: bool,
+    /// A checkpoint has been announced, and not completed.
+    is_aiming: bool,
+    has_aimed: bool,
     is_downloading: bool,
 }
 
@@ -97,8 +108,10 @@ impl Judge {
         match event {
             Event::Began { unix_seconds, .. } => self.verdict.began_unix_seconds = unix_seconds,
             Event::Transaction { tick, changes } => {
-                self.verdict.migrations +=
-                    changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
+                for _ in changes.iter().filter(|it| matches!(it, Change::Migrate(_))) {
+                    self.verdict.migrations += 1;
+                    self.allowances.note_migration(tick, seconds);
+                }
                 self.begun(tick);
             }
             Event::Rewound { tick, .. } => self.begun(tick),
@@ -114,10 +127,13 @@ impl Judge {
             Event::Connecting { tablet, user, url, sends_streams, .. } => {
                 let tablet = tablets.entry(tablet).or_default();
                 tablet.user = user;
+                tablet.was_cut_off |= tablet.connection.is_aiming;
                 tablet.connection = Connection {
+                    node_floor: self.served.get(&url).copied().unwrap_or(0),
+                    opened: seconds,
                     url,
                     floor: self.pace.newest(),
-                    unheld_floor: self.holds.newest_unheld,
+                    unheld_floor: self.holds.newest_unheld(),
                     ..Connection::default()
                 };
                 tablet.device.connect(sends_streams);
@@ -141,9 +157,8 @@ impl Judge {
                 let breach = tablet.writes.grant(number).err().map(|what| (Promise::WriteCheckpoints, what));
                 self.blame(id, tablet, breach);
             }
-            Event::HoldsAllowed => self.holds.are_possible = true,
-            // So are restores, which can cost the slot.
-            Event::ResetsAllowed => (self.allows_resets, self.holds.are_possible) = (true, true),
+            Event::Allowed { id, allowance } => self.allowances.grant(id, allowance, seconds),
+            Event::Lapsed { id } => self.allowances.lapse(id, seconds, self.holds.last_begun()),
             Event::Note(note) => self.verdict.periods.push(self.pace.turn(note, seconds)),
             Event::Ended { source } => {
                 self.verdict.periods.push(self.pace.turn(String::new(), seconds));
@@ -171,12 +186,13 @@ impl Judge {
         tablet.connection.has_lines = true;
         tablet.connection.is_downloading |= effect.row_ops > 0;
         self.pace.downloaded(id, effect.row_ops, effect.reset.is_some());
-        if let Some(bucket) = effect.reset.filter(|_| !self.allows_resets && self.seconds < UNFOLDED_SECONDS)
+        let tick = tablet.tick.unwrap_or(0);
+        if let Some(bucket) = effect.reset.filter(|_| self.seconds < UNFOLDED_SECONDS)
+            && !self.allowances.may_reset(tick, tablet.was_cut_off)
         {
-            breaches.push((
-                Promise::NoRepeats,
-                format!("must download {bucket} again, though nothing was folded"),
-            ));
+            let what =
+                format!("must download {bucket} again, though its tick {tick} was neither folded nor lost");
+            breaches.push((Promise::NoRepeats, what));
         }
         if let Some(target) = tablet.device.target().filter(|_| effect.announced) {
             let history = self.history_of(target);
@@ -185,6 +201,11 @@ impl Judge {
             }
             // A tablet keeps nothing of a checkpoint that was only announced, so another history cannot know of it.
             let announced = history.and_then(|history| tablet.announced.insert(history, target.id));
+            // Nor can a node without a majority, at the start of a connection.
+            let is_first = !std::mem::replace(&mut tablet.connection.has_aimed, true);
+            let announced =
+                announced.filter(|_| !(is_first && self.allowances.may_be_stale(tablet.connection.opened)));
+            tablet.connection.is_aiming = true;
             if let Some(earlier) = announced.max(tablet.completed).filter(|earlier| *earlier > target.id) {
                 breaches
                     .push((Promise::Forward, format!("got checkpoint {} after {}", target.id.0, earlier.0)));
@@ -192,7 +213,8 @@ impl Judge {
         }
         if let Some(touched) = effect.completed {
             self.verdict.checkpoints += 1;
-            tablet.connection.is_downloading = false;
+            (tablet.connection.is_downloading, tablet.connection.is_aiming, tablet.was_cut_off) =
+                (false, false, false);
             self.complete(tablet, touched, &mut breaches);
         }
         breaches
@@ -208,7 +230,8 @@ impl Judge {
             return Some(history.clone());
         }
         let now = self.holds.last_begun();
-        let may_be_lost = |since| self.allows_resets && self.oracle.may_have_rewound(since, now);
+        let may_be_lost =
+            |since| self.allowances.may_have_lost(since) && self.oracle.may_have_rewound(since, now);
         let last = self.bookmarks.last().filter(|(.., since)| !may_be_lost(*since));
         let history = last.map_or(&bookmark, |(_, history, _)| history).clone();
         self.bookmarks.push((bookmark, history.clone(), now));
@@ -233,16 +256,26 @@ impl Judge {
             breaches.push((Promise::Forward, format!("went from tick {previous} back to {tick}")));
         }
         let mut teams = self.oracle.teams(*user, tick);
-        let is_overdue = self.holds.may_be_overdue(tick, self.seconds);
-        // A migration or a deploy can hold the teams' buckets alone, and a user with no team then goes on.
-        let may_be_passed = self.oracle.migrates && (is_overdue || !teams.is_empty());
-        let least = if may_be_passed { connection.unheld_floor } else { connection.floor };
+        let hold_caused_at = self.allowances.hold_caused_at(tick);
+        let is_overdue = self.holds.may_be_overdue(tick, hold_caused_at, self.seconds);
+        // A migration can hold the teams' buckets alone, and a user with no team then goes on.
+        let may_be_passed =
+            self.oracle.migrates && hold_caused_at.is_some() && (is_overdue || !teams.is_empty());
+        let mut least = if may_be_passed { connection.unheld_floor } else { connection.floor };
+        let may_be_stale = self.allowances.may_be_stale(connection.opened);
+        if may_be_stale {
+            self.verdict.stale_checkpoints += u64::from(tick < least);
+            least = least.min(connection.node_floor);
+        }
+        let served = self.served.entry(connection.url.clone()).or_default();
+        *served = tick.max(*served);
         if tick < least {
             let what = format!("got tick {tick}, though {least} had been published before it connected");
             breaches.push((Promise::Saved, what));
         }
         breaches.extend(self.published.complete(&history, checkpoint.id, tick));
-        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick, is_overdue).err();
+        let early_or_lost =
+            writes.complete(checkpoint.write_checkpoint, tick, is_overdue || may_be_stale).err();
         breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
         if let Some(prefix) = config_of(checkpoint)
             && !self.team_prefixes.contains(prefix)
@@ -262,7 +295,8 @@ impl Judge {
         self.verdict.rows_compared +=
             comparison.run(previous.filter(|_| teams == tablet.teams), touched, breaches);
         if !teams.is_empty() {
-            self.holds.newest_unheld = self.holds.newest_unheld.max(tick);
+            let passed = self.holds.pass(tick, self.seconds, config_of(checkpoint).unwrap_or_default());
+            breaches.extend(passed.err().map(|what| (Promise::Access, what)));
         }
         tablet.teams = teams;
         self.pace.seen(tick, self.seconds, &mut self.verdict);

@@ -30,7 +30,7 @@ pub enum Promise {
     WriteCheckpoints,
     /// A user gets a bucket only while the source grants it.
     Access,
-    /// No line that a tablet stored is sent again, unless history was folded.
+    /// No line that a tablet stored is sent again, unless history was folded or lost.
     NoRepeats,
     /// Every line is one that a stock client accepts.
     Protocol,
@@ -77,6 +77,8 @@ pub struct Verdict {
     pub checkpoints: u64,
     /// Those of them from before an overdue hold, which lacked a team that was lost since.
     pub early_revocations: u64,
+    /// Those from a node without a majority, which lacked what others had published.
+    pub stale_checkpoints: u64,
     pub rows_compared: u64,
     /// Connections that brought at least one line.
     pub connections: u64,

@@ -15,7 +15,7 @@ pub struct Writes {
     carried: BTreeMap<Id, Tick>,
     /// What checkpoints must carry from now on.
     owed: Option<Id>,
-    /// What they must carry too, unless they are from before an overdue hold.
+    /// What they must carry too, unless they are from before an overdue hold, or from a node without a majority.
     granted_before_connecting: Option<Id>,
 }
 
@@ -39,8 +39,8 @@ impl Writes {
         self.granted_before_connecting = self.last_granted();
     }
 
-    pub fn complete(&mut self, number: Option<Id>, tick: Tick, is_overdue: bool) -> Result<(), String> {
-        let owed = self.owed.max(self.granted_before_connecting.filter(|_| !is_overdue));
+    pub fn complete(&mut self, number: Option<Id>, tick: Tick, may_be_old: bool) -> Result<(), String> {
+        let owed = self.owed.max(self.granted_before_connecting.filter(|_| !may_be_old));
         if let Some(owed) = owed.filter(|owed| number < Some(*owed)) {
             return Err(format!("got write checkpoint {:?} after {}", number.map(|number| number.0), owed.0));
         }

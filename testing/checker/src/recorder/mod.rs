@@ -8,6 +8,7 @@ mod writer;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +24,7 @@ use self::transactions::UNTOUCHED_ITEMS;
 use self::writer::Writer;
 use crate::migration::{self, Migration};
 use crate::protocol::Id;
-use crate::record::{self, Event, TabletId};
+use crate::record::{self, Allowance, AllowanceId, Event, TabletId};
 use crate::source::{self, Change, Tick};
 
 /// Only a hang should reach this, however busy the machine.
@@ -86,6 +87,8 @@ struct Run {
     record: record::Writer,
     progress: watch::Sender<Progress>,
     writer: Mutex<Writer>,
+    /// How many have been entered.
+    allowances: AtomicU64,
     /// The tick of each tablet's last checkpoint.
     ticks: parking_lot::Mutex<HashMap<TabletId, Tick>>,
     /// The sync configs that tablets have completed a checkpoint of.
@@ -94,7 +97,26 @@ struct Run {
     away: parking_lot::Mutex<Option<(Arc<str>, Id)>>,
 }
 
+#[must_use]
+pub struct Permit(Arc<Run>, AllowanceId);
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.0.record.enter(Event::Lapsed { id: self.1 });
+    }
+}
+
 impl Run {
+    fn enter_allowance(&self, allowance: Allowance) -> AllowanceId {
+        let id = self.allowances.fetch_add(1, Ordering::Relaxed);
+        self.record.enter(Event::Allowed { id, allowance });
+        id
+    }
+
+    fn allow(self: &Arc<Self>, allowance: Allowance) -> Permit {
+        Permit(self.clone(), self.enter_allowance(allowance))
+    }
+
     fn progress(&self) -> Progress {
         *self.progress.borrow()
     }
@@ -130,6 +152,7 @@ impl Recorder {
                 ..Progress::default()
             }),
             writer: Mutex::new(Writer::new(state, StdRng::from_rng(&mut seeds), workload.migrates)),
+            allowances: Default::default(),
             ticks: Default::default(),
             configs: Default::default(),
             away: Default::default(),
@@ -156,15 +179,19 @@ impl Recorder {
         self.run.record.enter(Event::Note(text.into()));
     }
 
-    /// From now on some compactions fold all history, and the judge lets tablets be reset.
+    /// From now on some compactions fold all history, and the judge lets the tablets that are behind each be reset.
     pub fn start_folding(&self) {
-        self.run.record.enter(Event::ResetsAllowed);
         self.run.progress.send_modify(|progress| progress.is_folding = true);
     }
 
-    /// From now on the judge grants what a hold allows.
-    pub fn allow_holds(&self) {
-        self.run.record.enter(Event::HoldsAllowed);
+    /// The judge allows this until the permit is dropped.
+    pub fn allow(&self, allowance: Allowance) -> Permit {
+        self.run.allow(allowance)
+    }
+
+    /// The same, for the rest of the run.
+    pub fn allow_from_now_on(&self, allowance: Allowance) {
+        self.run.enter_allowance(allowance);
     }
 
     /// Stops or resumes the random transactions. Returns once none is in flight.
@@ -190,6 +217,12 @@ impl Recorder {
         (1..=STRANDED_TABLETS).for_each(|data_lines| self.add_tablet(Habit::Stranded { data_lines }));
         let cut_off = timeout(PATIENCE, self.run.until(|progress| progress.stranded == all)).await;
         cut_off.context("fresh tablets got no rows")
+    }
+
+    /// Has a fresh tablet sync from that node, and stay with it.
+    pub async fn add_resident(&mut self, node: usize) -> Result<()> {
+        self.add_tablet(Habit::Resident { node });
+        self.wait_until_these_have(self.next_tablet - 1..self.next_tablet, 0).await
     }
 
     pub fn release_tablets(&self) {
@@ -307,7 +340,9 @@ async fn keep_compacting(run: Arc<Run>, url: String, mut random: StdRng) {
     let Some(token) = &run.target.admin_token else { return };
     loop {
         sleep(Duration::from_millis(random.random_range(100..1500))).await;
-        let body = json!({ "fold_all": run.progress().is_folding && random.random_ratio(1, 4) });
+        let fold =
+            (run.progress().is_folding && random.random_ratio(1, 4)).then(|| run.allow(Allowance::Fold));
+        let body = json!({ "fold_all": fold.is_some() });
         let _ = timeout(PATIENCE, http::call(&format!("{url}/admin/compact"), token, Some(body))).await;
     }
 }

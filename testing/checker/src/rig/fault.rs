@@ -4,7 +4,7 @@ use std::mem::discriminant;
 
 use rand::prelude::*;
 
-use super::{Damage, DiskTrouble, Part};
+use super::{ArchiveFault, Damage, DiskTrouble, Part};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victims {
@@ -40,6 +40,8 @@ pub enum Fault {
         outgoing: bool,
         incoming: bool,
     },
+    /// Cut off until it has served a fresh tablet without a majority. It needs [`serves_stale`](super::Setup::serves_stale).
+    Strand(Victims),
     EmptyDisk(Victims),
     /// Back with its disk of a moment ago, or beside other faults perhaps of an earlier round.
     OldDisk(Victims),
@@ -51,6 +53,8 @@ pub enum Fault {
     NewAddress(Victims),
     /// The same, but each takes the address of the next. A single victim swaps with the next node.
     SwapAddresses(Victims),
+    /// It needs [an archive](super::Setup::has_archive).
+    Archive(ArchiveFault),
     RestartSource,
     CrashSource,
     FreezeSource,
@@ -112,15 +116,50 @@ impl Fault {
         round
     }
 
+    /// A disaster, and one more fault of any other kind. They need an archive, and nodes that serve without a majority.
+    pub fn random_disasters(random: &mut impl Rng, nodes: usize) -> Vec<Self> {
+        let mut round: Vec<Self> = Vec::new();
+        while round.len() < 2 {
+            let fault = match random.random_range(0..if round.is_empty() { 8 } else { 16 }) {
+                0 | 1 => Self::EmptyDisk(Victims::All),
+                2 => Self::OldDisk(Victims::All),
+                3 | 4 => Self::Strand(Victims::random(random, nodes).1),
+                5 => Self::Archive(ArchiveFault::Away),
+                6 => Self::Archive(ArchiveFault::Hung),
+                7 => Self::Archive(ArchiveFault::SecondCluster),
+                8 => Self::RestoreSource,
+                _ => Self::random(random, nodes),
+            };
+            if !round.iter().any(|other| discriminant(other) == discriminant(&fault)) {
+                round.push(fault);
+            }
+        }
+        round
+    }
+
+    pub(super) fn is_of_source(self) -> bool {
+        self.victims().is_none() && !matches!(self, Self::Archive(_))
+    }
+
+    /// Whether some node may find itself without a majority.
+    pub(super) fn may_strand(round: &[Self]) -> bool {
+        let of_nodes = || round.iter().filter(|fault| fault.victims().is_some());
+        of_nodes().count() > 1
+            || of_nodes()
+                .any(|fault| fault.hits_majority() || matches!(fault, Self::CutOff { .. } | Self::Strand(_)))
+    }
+
+    fn hits_majority(&self) -> bool {
+        matches!(self.victims(), Some(Victims::LeaderAndFollower | Victims::All))
+    }
+
     /// Whether tablets may have to download a bucket again after these faults, because history was folded by a wrong
     /// clock, or because a majority started without entries that only a lost disk and a stopped node held, or
     /// without the slot that would show that it had not.
     pub fn may_reset_tablets(round: &[Self]) -> bool {
-        let hits_majority =
-            |fault: &Self| matches!(fault.victims(), Some(Victims::LeaderAndFollower | Victims::All));
-        let may_start_cold = round.len() > 2 || round.iter().any(hits_majority);
+        let may_start_cold = round.len() > 2 || round.iter().any(Self::hits_majority);
         round.iter().any(|fault| match fault {
-            Self::ClockJump { .. } | Self::OldDisk(Victims::All) => true,
+            Self::ClockJump { .. } | Self::OldDisk(Victims::All) | Self::EmptyDisk(Victims::All) => true,
             Self::EmptyDisk(_) | Self::OldDisk(_) | Self::Damage(..) | Self::LosePosition => round.len() > 1,
             Self::FailOverSource | Self::RestoreSource => may_start_cold,
             _ => false,
@@ -129,10 +168,18 @@ impl Fault {
 
     /// Whether it leaves its victims' processes in place.
     pub(super) fn spares_process(self) -> bool {
-        matches!(self, Self::Pause(_) | Self::ClockJump { .. } | Self::CutOff { .. } | Self::Disk(..))
+        matches!(
+            self,
+            Self::Pause(_)
+                | Self::ClockJump { .. }
+                | Self::CutOff { .. }
+                | Self::Disk(..)
+                | Self::Strand(_)
+                | Self::Archive(_)
+        )
     }
 
-    /// `None` for a fault of the source.
+    /// `None` for a fault of the source or the archive.
     pub(super) fn victims(self) -> Option<Victims> {
         match self {
             Self::Kill(victims)
@@ -141,6 +188,7 @@ impl Fault {
             | Self::ClockJump { victims, .. }
             | Self::Drain(victims)
             | Self::CutOff { victims, .. }
+            | Self::Strand(victims)
             | Self::EmptyDisk(victims)
             | Self::OldDisk(victims)
             | Self::NewAddress(victims)

@@ -1,5 +1,6 @@
 //! A private source, a cluster of real processes and a recorder, on one machine.
 
+mod archive;
 mod disk;
 mod fault;
 mod round;
@@ -13,11 +14,14 @@ use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, wait_for};
 use rand::prelude::*;
 use tempfile::TempDir;
 
+pub use self::archive::ArchiveFault;
+use self::archive::Folder;
 pub use self::disk::{Damage, Part};
 pub use self::fault::{Fault, Victims};
 pub use self::server::Server;
 pub use self::shim::DiskTrouble;
 use self::shim::Shim;
+use crate::record::Allowance;
 use crate::source::{self, ItemId};
 use crate::{Recorder, Target, Verdict, Workload, judge_file, migration};
 
@@ -32,13 +36,26 @@ pub struct Setup<S = Postgres> {
     pub workload: Workload,
     /// A database that already holds another load, and that load's bucket definitions.
     pub beside: Option<(S, String)>,
+    pub has_archive: bool,
+    /// Whether nodes serve without a majority, for longer than any fault lasts.
+    pub serves_stale: bool,
     pub customise: fn(ClusterBuilder) -> ClusterBuilder,
 }
 
 impl<S: Server> Setup<S> {
     pub fn new(server: impl Into<PathBuf>) -> Self {
         let (server, workload) = (server.into(), Workload::default());
-        Self { server, voters: 3, replicas: 0, items: 4000, workload, beside: None, customise: |it| it }
+        Self {
+            server,
+            voters: 3,
+            replicas: 0,
+            items: 4000,
+            workload,
+            beside: None,
+            has_archive: false,
+            serves_stale: false,
+            customise: |it| it,
+        }
     }
 
     /// Starts everything, without waiting for the nodes to be ready.
@@ -54,8 +71,15 @@ impl<S: Server> Setup<S> {
             true => migration::sync_config(&rules, 0),
             false => format!("{rules}{}", source::DEFINITIONS),
         };
-        let builder = Cluster::builder(self.server, &database, &config);
-        let builder = shim.preload(builder).voters(self.voters).replicas(self.replicas);
+        let builder = Cluster::builder(&self.server, &database, &config);
+        let mut builder = shim.preload(builder).voters(self.voters).replicas(self.replicas);
+        let archive = self.has_archive.then(|| Folder::create(dir.path())).transpose()?;
+        if let Some(archive) = &archive {
+            builder = archive.configure(builder);
+        }
+        if self.serves_stale {
+            builder = builder.configure(|config| config["serve_stale_seconds"] = 3600.into());
+        }
         let cluster = (self.customise)(builder).build()?;
         let target = Target {
             source: database.url(),
@@ -68,7 +92,18 @@ impl<S: Server> Setup<S> {
         cluster.nodes().iter().try_for_each(|node| shim.publish_address(node))?;
         cluster.nodes().iter().try_for_each(Node::start)?;
         let random = StdRng::seed_from_u64(self.workload.seed);
-        Ok(Rig { recorder, cluster, source: database, shim, dir, random, voters: self.voters })
+        Ok(Rig {
+            recorder,
+            cluster,
+            source: database,
+            shim,
+            dir,
+            random,
+            voters: self.voters,
+            server: self.server,
+            archive,
+            serves_stale: self.serves_stale,
+        })
     }
 
     /// Returns once every node is ready and tablets are getting commits.
@@ -88,6 +123,9 @@ pub struct Rig<S = Postgres> {
     shim: Shim,
     dir: TempDir,
     voters: usize,
+    server: PathBuf,
+    archive: Option<Folder>,
+    serves_stale: bool,
 }
 
 impl Rig {
@@ -95,7 +133,7 @@ impl Rig {
     pub const RUNNING: &str = "running";
 
     pub async fn drop_slot(&self) -> Result<()> {
-        self.recorder.allow_holds();
+        self.recorder.allow_from_now_on(Allowance::Hold);
         server::drop_slot(&self.source).await
     }
 
@@ -148,9 +186,10 @@ impl<S: Server> Rig<S> {
         self.shim.slow_copies()
     }
 
-    /// Ends partitions, stale DNS, clock jumps and disk trouble, but starts no node.
+    /// Ends partitions, stale DNS, clock jumps, and trouble with disks and the archive, but starts no node.
     pub fn reconnect(&self) -> Result<()> {
         self.cluster.nodes().iter().try_for_each(|node| self.shim.publish_address(node))?;
+        self.archive.iter().try_for_each(Folder::bring_back)?;
         self.shim.clear()
     }
 
@@ -168,7 +207,7 @@ impl<S: Server> Rig<S> {
                 return Some(Err(error));
             }
             for node in self.cluster.nodes() {
-                node.is_ready().await.then_some(())?;
+                (node.is_ready().await && !(self.serves_stale && is_stale(node).await)).then_some(())?;
             }
             Some(Ok(()))
         };
@@ -195,6 +234,10 @@ impl<S: Server> Rig<S> {
     pub async fn finish_with_record(self) -> Result<(Verdict, PathBuf, TempDir)> {
         self.recorder.set_writing(true).await;
         self.heal().await?;
+        if self.archive.is_some() {
+            self.await_archive().await.with_context(|| self.evidence())?;
+            self.verify_archive().await?;
+        }
         let Self { recorder, cluster, source: _source, dir, .. } = self;
         recorder.finish().await?;
         let record = dir.path().join(RECORD);
@@ -221,6 +264,10 @@ impl<S: Server> Rig<S> {
     fn backup_of(&self, node: &Node) -> PathBuf {
         self.dir.path().join(format!("backup{}", node.index()))
     }
+}
+
+async fn is_stale(node: &Node) -> bool {
+    node.metric("bucketsync_serve_stale_left_seconds").await.is_ok()
 }
 
 /// Starts a node again if it stopped itself, as a service manager would. Only a failed disk is a reason to.

@@ -9,7 +9,9 @@ use bucketsync_testkit::{Node, wait_for};
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use super::{DiskTrouble, Fault, Part, Rig, Server, Victims, disk};
+use super::{ArchiveFault, DiskTrouble, Fault, Part, Rig, Server, Victims, disk, is_stale};
+use crate::Permit;
+use crate::record::Allowance;
 
 /// What a restored disk lacks at least.
 const COMMITS_AFTER_BACKUP: u64 = 50;
@@ -42,9 +44,8 @@ impl<S: Server> Rig<S> {
     pub async fn inflict_together(&mut self, faults: &[Fault]) -> Result<()> {
         let name = faults.iter().map(|fault| format!("{fault:?}")).collect::<Vec<_>>().join(" + ");
         self.recorder.note(&name);
-        if faults.iter().any(|fault| fault.victims().is_none()) || Fault::may_reset_tablets(faults) {
-            self.recorder.allow_holds();
-        }
+        let _permits =
+            self.allow_for(faults).await.with_context(|| format!("before {name}{}", self.evidence()))?;
         let outcome = self.run_round(faults).await;
         outcome.with_context(|| format!("during {name}{}", self.evidence()))?;
         self.recorder.release_tablets();
@@ -58,6 +59,34 @@ impl<S: Server> Rig<S> {
         wait_for("an unsynced write", async || disk::has_unsynced(&log).ok()?.then_some(())).await
     }
 
+    /// What the judge allows until the cluster has got over these faults.
+    async fn allow_for(&self, faults: &[Fault]) -> Result<Vec<Permit>> {
+        let has = |test: fn(&Fault) -> bool| faults.iter().any(test);
+        let archived = if self.archive.is_some() { self.await_archive().await? } else { 0 };
+        // Voters that have disks do not wait for an archive that is away.
+        let skips_archive = has(|it| *it == Fault::Archive(ArchiveFault::Away))
+            && !has(|it| *it == Fault::EmptyDisk(Victims::All));
+        let from =
+            if skips_archive || has(|it| matches!(it, Fault::ClockJump { .. })) { 0 } else { archived };
+        let allowances = [
+            has(|it| it.is_of_source()).then_some(Allowance::Hold),
+            Fault::may_reset_tablets(faults).then_some(Allowance::Loss { from }),
+            (self.serves_stale && Fault::may_strand(faults)).then_some(Allowance::Stale),
+        ];
+        Ok(allowances.into_iter().flatten().map(|it| self.recorder.allow(it)).collect())
+    }
+
+    /// Roaming tablets then meet it beside the nodes that go on.
+    async fn strand(&mut self, victims: &[usize]) -> Result<()> {
+        victims.iter().try_for_each(|&index| self.cut_off(self.cluster.node(index), true, true))?;
+        for &index in victims {
+            let node = self.cluster.node(index);
+            wait_for("a node to lose the majority", async || is_stale(node).await.then_some(())).await?;
+            self.recorder.add_resident(index).await?;
+        }
+        Ok(())
+    }
+
     async fn run_round(&mut self, faults: &[Fault]) -> Result<()> {
         let length = Duration::from_millis(self.random.random_range(0..1500));
         let (mut random, is_combined) = (StdRng::from_rng(&mut self.random), faults.len() > 1);
@@ -66,11 +95,14 @@ impl<S: Server> Rig<S> {
             let keeps_old_backups = is_combined && random.random();
             round.push(self.prepare(fault, keeps_old_backups).await?);
         }
-        round.sort_by_key(|prepared| !prepared.fault.spares_process());
+        round.sort_by_key(|it| (!it.fault.spares_process(), !matches!(it.fault, Fault::Strand(_))));
+        let mut second_clusters = Vec::new();
         for prepared in &mut round {
-            match prepared.fault.victims() {
-                Some(_) => self.strike_nodes(prepared, &mut random).await?,
-                None => self.source.strike(prepared.fault, prepared.past.take()).await?,
+            match prepared.fault {
+                Fault::Archive(fault) => second_clusters.extend(self.strike_archive(fault).await?),
+                Fault::Strand(_) => self.strand(&prepared.victims).await?,
+                fault if fault.is_of_source() => self.source.strike(fault, prepared.past.take()).await?,
+                _ => self.strike_nodes(prepared, &mut random).await?,
             }
             if is_combined {
                 sleep(Duration::from_millis(random.random_range(0..400))).await;
@@ -78,7 +110,7 @@ impl<S: Server> Rig<S> {
         }
         sleep(if faults == [Fault::FreezeSource] { 2 * length } else { length }).await;
         let victims: BTreeSet<_> = round.iter().flat_map(|prepared| &prepared.victims).collect();
-        if victims.len() == 1 && self.voters >= 3 && faults.iter().all(|fault| fault.victims().is_some()) {
+        if victims.len() <= 1 && self.voters >= 3 && !faults.iter().any(|fault| fault.is_of_source()) {
             self.recorder.advance_under_fault().await?;
         }
 

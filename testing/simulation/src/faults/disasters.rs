@@ -34,7 +34,8 @@ const KINDS: [(&str, Strike); 12] = [
         faults.heal_at = world.now + faults.rng.random_range(5000..9000);
     }),
     ("operator: add a learner", |_, world, node| {
-        let (name, leader) = (address(node).to_string(), world.leader().and_then(|it| world.nodes[it].process.as_ref()));
+        let (name, leader) =
+            (address(node).to_string(), world.leader().and_then(|it| world.nodes[it].process.as_ref()));
         leader.map(|process| process.spawn(|it| async move { it.cluster.add_learner(&name).await }));
     }),
     ("disaster: archive away", |faults, world, _| {
@@ -80,9 +81,13 @@ impl Faults {
         if is_first {
             return;
         }
-        let backup = (self.command.is_none() && (self.disasters.backup.is_none() || self.rng.random())).then(|| {
-            (world.nodes.iter().map(|node| node.disks.copy()).collect(), world.around.witness.record.record())
-        });
+        let backup =
+            (self.command.is_none() && (self.disasters.backup.is_none() || self.rng.random())).then(|| {
+                (
+                    world.nodes.iter().map(|node| node.disks.copy()).collect(),
+                    world.around.witness.record.record(),
+                )
+            });
         let count = self.rng.random_range(1..=2);
         for &(name, strike) in KINDS.choose_multiple(&mut self.rng, count) {
             let node = self.rng.random_range(0..world.nodes.len());

@@ -4,7 +4,9 @@ use super::*;
 
 fn archived(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
     let has_size = move |world: &World| {
-        world.around.has_archive && world.excuses.voters.len() == voters && world.nodes.len() == voters + replicas
+        world.around.has_archive
+            && world.excuses.voters.len() == voters
+            && world.nodes.len() == voters + replicas
     };
     (0..).map(World::with_disasters).filter(has_size).take(SEEDS).map(|mut world| {
         time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());

@@ -70,7 +70,8 @@ impl Imager {
             self.archive.whole_image(head).await.map_err(Error::unavailable)?;
             self.upload(Some(head), head.sequence + 1, drop).await.map_err(Error::unavailable)
         };
-        let (copies, moved_on) = (self.storage.copies(), || Error::unavailable("it does not follow that leader"));
+        let (copies, moved_on) =
+            (self.storage.copies(), || Error::unavailable("it does not follow that leader"));
         let is_over = async {
             while follows_it() {
                 sleep(TERM_CHECK).await;
@@ -109,8 +110,13 @@ impl Imager {
         let total_bytes = export.listing().iter().map(|file| file.bytes).sum();
         let known = Some(self.known.lock().clone()).filter(|(of, _)| *of == copies).unwrap_or_default().1;
         let on_progress = |bytes| on_progress(Progress { next, bytes, total_bytes });
-        let upload =
-            self.archive.upload(&self.workers, ((&base).into(), export), (head, &known), generation, on_progress);
+        let upload = self.archive.upload(
+            &self.workers,
+            ((&base).into(), export),
+            (head, &known),
+            generation,
+            on_progress,
+        );
         let Uploaded { list, files } = upload.await?;
         *self.known.lock() = (copies, files.into());
         Ok(NewImage { list, last: base.last_log_id.map(plain), machine_end })

@@ -26,7 +26,11 @@ pub async fn rehearse_restore(archive: &Archive, machine: Arc<dyn Machine>) -> R
 }
 
 /// The same, with other workers than the runtime's threads.
-pub async fn rehearse_restore_on(workers: Arc<dyn Workers>, archive: &Archive, machine: Arc<dyn Machine>) -> Result<Rehearsal> {
+pub async fn rehearse_restore_on(
+    workers: Arc<dyn Workers>,
+    archive: &Archive,
+    machine: Arc<dyn Machine>,
+) -> Result<Rehearsal> {
     let mut tried = None;
     loop {
         let head = match archive.restorable().await {

@@ -10,9 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_archive::ownership::{Claimant, Right, continues};
-use bucketsync_archive::{
-    Archive, Error, Head, Header, ImageLink, Result, Segment, Source, upload_time,
-};
+use bucketsync_archive::{Archive, Error, Head, Header, ImageLink, Result, Segment, Source, upload_time};
 use bucketsync_recovery::end_after;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -21,11 +19,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ArchiveStatus;
 use super::imager::{Imager, Progress};
 use super::status::Standing;
-use crate::identity::NodeIdentity;
-use crate::peer::{NewImage, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::host::{WallClock, Workers};
+use crate::identity::NodeIdentity;
 use crate::leases::Pins;
 use crate::membership::survey::Surveyor;
+use crate::peer::{NewImage, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::storage::Storage;
 use crate::tasks::until;
 use crate::types::{LogEntry, Payload, named, plain};
@@ -318,8 +316,18 @@ impl Uploader {
                 let time_ms =
                     (self.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
                 let (lineage, term, source) = (log.manifest().lineage, leader.term(), source.clone());
-                let header =
-                    Header { sequence, lineage, term, source, time_ms, start, last, image, imager, log_bytes };
+                let header = Header {
+                    sequence,
+                    lineage,
+                    term,
+                    source,
+                    time_ms,
+                    start,
+                    last,
+                    image,
+                    imager,
+                    log_bytes,
+                };
                 self.append(leader, &Segment { header: header.clone(), entries }).await?;
                 if new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= LONG_PAUSE) {
                     self.archive.check_head(sequence).await?;
@@ -434,13 +442,19 @@ impl Uploader {
     }
 
     async fn has_outgrown_image(&self, head: &Header) -> io::Result<bool> {
-        let most_bytes = (self.machine_bytes().await? / 2).clamp(self.most_log_bytes / 32, self.most_log_bytes);
+        let most_bytes =
+            (self.machine_bytes().await? / 2).clamp(self.most_log_bytes / 32, self.most_log_bytes);
         Ok(head.log_bytes >= most_bytes || head.sequence - head.image.first_segment >= MOST_SEGMENTS)
     }
 
     /// From the voter that made the last, if that is another. One that is away gets as long as a whole upload would take.
-    async fn delegate_image(&self, head: &Header, is_urgent: impl Fn() -> bool) -> Result<Option<PendingImage>> {
-        let Some(name) = head.imager.as_ref().filter(|name| self.identity.name().as_ref() != Some(name)) else {
+    async fn delegate_image(
+        &self,
+        head: &Header,
+        is_urgent: impl Fn() -> bool,
+    ) -> Result<Option<PendingImage>> {
+        let Some(name) = head.imager.as_ref().filter(|name| self.identity.name().as_ref() != Some(name))
+        else {
             return Ok(None);
         };
         let patience = upload_time(self.machine_bytes().await?).min(LONGEST_WAIT_FOR_IMAGER);
@@ -459,7 +473,11 @@ impl Uploader {
             };
             match reply {
                 Ok(Reply::Image(image)) => {
-                    return Ok(Some(PendingImage { image, imager: Some(name.clone()), log_bytes: head.log_bytes }));
+                    return Ok(Some(PendingImage {
+                        image,
+                        imager: Some(name.clone()),
+                        log_bytes: head.log_bytes,
+                    }));
                 }
                 Err(crate::Error::Unavailable(_)) if began.elapsed() < patience => sleep(RETRY).await,
                 reply => {
@@ -473,7 +491,12 @@ impl Uploader {
     }
 
     /// With `is_first`, no segment can be written until it is done.
-    async fn upload_image(&self, head: Option<&Header>, generation: u64, is_first: bool) -> Result<PendingImage> {
+    async fn upload_image(
+        &self,
+        head: Option<&Header>,
+        generation: u64,
+        is_first: bool,
+    ) -> Result<PendingImage> {
         let on_progress = |Progress { next, bytes, total_bytes }| {
             if is_first {
                 self.pin(next);
@@ -485,7 +508,11 @@ impl Uploader {
             }
         };
         let image = self.imager.upload(head, generation, on_progress).await?;
-        Ok(PendingImage { image, imager: self.identity.name(), log_bytes: head.map_or(0, |head| head.log_bytes) })
+        Ok(PendingImage {
+            image,
+            imager: self.identity.name(),
+            log_bytes: head.map_or(0, |head| head.log_bytes),
+        })
     }
 }
 

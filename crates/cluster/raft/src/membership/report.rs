@@ -115,9 +115,10 @@ impl Reporter {
         let (role, upstream) = match &phase {
             Phase::Recovering { .. } | Phase::Preparing(None) => (Role::Starting, None),
             Phase::Voting(voter) if voter.is_leader() => (Role::Leader, None),
-            Phase::Voting(voter) if voter.has_caught_up() => {
-                (if membership.learners.contains(voter.name()) { Role::Learner } else { Role::Follower }, None)
-            }
+            Phase::Voting(voter) if voter.has_caught_up() => (
+                if membership.learners.contains(voter.name()) { Role::Learner } else { Role::Follower },
+                None,
+            ),
             Phase::Voting(_) | Phase::Preparing(Some(_)) => (Role::CatchingUp, None),
             Phase::Following { path, .. } => (Role::Replica, path.first().cloned()),
         };

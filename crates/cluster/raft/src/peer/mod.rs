@@ -16,8 +16,8 @@ pub use consensus::{
     Append, Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transfer, Transferred,
 };
 pub use message::{
-    Call, CatchUp, Details, Display, LogTail, MembershipChange, NewImage, Offer, Pull, Pulled, ReadPoint, Refusal,
-    Reply, Request, Rumour,
+    Call, CatchUp, Details, Display, LogTail, MembershipChange, NewImage, Offer, Pull, Pulled, ReadPoint,
+    Refusal, Reply, Request, Rumour,
 };
 
 use self::revision::Unpacker;

@@ -101,7 +101,11 @@ impl Coordinator {
 
     /// For when no voter has a usable log. One whose own is spoilt, as by a restore that was cut short, turns to the archive.
     /// An empty one leaves that to the `holder` of such a log, if that is still a voter.
-    pub async fn salvage(&self, view: &View<'_>, holder: Option<&String>) -> io::Result<Result<bool, Obstacle>> {
+    pub async fn salvage(
+        &self,
+        view: &View<'_>,
+        holder: Option<&String>,
+    ) -> io::Result<Result<bool, Obstacle>> {
         let record = view
             .record
             .ok()

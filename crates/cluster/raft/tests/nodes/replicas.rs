@@ -115,7 +115,10 @@ async fn a_replica_whose_disk_hangs_does_not_count_as_cut_off() {
         nodes.write(20).await;
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
-    eventually("it to blame itself", || nodes.at(1).stale_time_left(std::time::Duration::MAX).is_none().then_some(())).await;
+    eventually("it to blame itself", || {
+        nodes.at(1).stale_time_left(std::time::Duration::MAX).is_none().then_some(())
+    })
+    .await;
 
     nodes.nodes[1].disk_hangs.store(false, Ordering::SeqCst);
     nodes.agree().await;
