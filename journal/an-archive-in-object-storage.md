@@ -76,6 +76,6 @@ That is a debug build on a busy machine. An update of 1% of those rows uploaded 
 
 - Nothing larger was run. At a billion rows and 25,000 changes a second, catching up with Postgres needs most of the row index: 66 GB, or nine minutes of a
   default cloud volume, by arithmetic. Serving the archive's checkpoint meanwhile would serve access that may have been revoked.
-- The first image after an election uploads everything, and the log to replay grows meanwhile.
 - One repair in the lost stretch spoils the sum for every later checkpoint. A sum for each definition would confine that.
-- The simulation has no archive. The model, a test of rival writers and the checker cover it.
+
+Later entries: [who uploads the image](who-uploads-the-image.md), [the time to serve](time-to-serve-after-a-restore.md) and [the simulation](simulating-disasters.md).
