@@ -162,8 +162,6 @@ async fn time_to_serve_after_every_disk_is_lost() {
     let builder = s3.variables().iter().fold(builder, |builder, (name, value)| builder.env(name, value));
     let cluster = builder.start().await.unwrap();
     cluster.node(0).admin(&["archive", "reset", "--yes"]).await.unwrap();
-    let image =
-        cluster.leader().await.unwrap().metric("bucketsync_archive_uploaded_bytes_total").await.unwrap();
     let service = Service::new(&cluster.urls(), cluster.signer().clone()).unwrap();
     let writer = Writer::start(&database, Pace::steady(1000.0), 8).await.unwrap();
     sleep(STAGE).await;
@@ -180,10 +178,7 @@ async fn time_to_serve_after_every_disk_is_lost() {
     let fleet = Fleet::start(devices, &service, Habits::default(), Arrival::now(Duration::ZERO));
     fleet.wait_arrived(PATIENCE).await.unwrap();
     let (served, fetched) = (began.elapsed(), s3.link.downloaded() - before);
-    println!("{}", cluster.nodes().iter().map(Node::log).collect::<Vec<_>>().join("\n=====\n")); //DEBUG
-    println!(
-        "image of {image} bytes: ready after {ready:.1?}, served after {served:.1?} and {fetched} bytes"
-    );
+    println!("{tablets} tablets: ready after {ready:.1?}, served after {served:.1?} and {fetched} bytes");
     writer.stop().await.unwrap();
     fleet.judge(&database, PATIENCE).await.unwrap();
 }

@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow};
 use bucketsync_cluster::{Entry, Export};
 use bucketsync_disk::{Dir, FileSet, Fill};
 use bucketsync_ingest::{DefinitionTotal, RowIndex};
-use bucketsync_model::{Batch, OpId, fenced_incarnation};
+use bucketsync_model::{Batch, OpId};
 use bucketsync_store::{Failure, Store};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -90,13 +90,6 @@ impl Machine {
     }
 }
 
-/// Whether ingest has passed all that this incarnation's cold start might have lost.
-pub fn is_confirmed(store: &Store, incarnation: u64) -> bool {
-    store
-        .confirmed_incarnation()
-        .is_some_and(|it| [incarnation, fenced_incarnation(incarnation)].contains(&it))
-}
-
 impl bucketsync_cluster::Machine for Machine {
     fn apply(&self, index: u64, entry: &Entry) -> io::Result<()> {
         // The store is first because tablets are waiting for it.
@@ -149,10 +142,6 @@ impl bucketsync_cluster::Machine for Machine {
             INDEX => self.index.begin_fill(files, chunk_bytes),
             _ => Ok(Fill::begin(&self.staging(part)?, "", files, chunk_bytes)?),
         }
-    }
-
-    fn is_confirmed(&self, incarnation: u64) -> bool {
-        is_confirmed(&self.store, incarnation)
     }
 
     fn forget_voter_part(&self) -> io::Result<()> {

@@ -56,11 +56,6 @@ pub trait Machine: Send + Sync + 'static {
         Ok(Fill::begin(&self.staging(part)?, "", files, chunk_bytes)?)
     }
 
-    /// Whether it has all that it needs to serve in this incarnation. It does not block.
-    fn is_confirmed(&self, _incarnation: u64) -> bool {
-        true
-    }
-
     /// Drops, durably, what only a voter keeps. Later entries will not keep it up. Never runs beside `apply`.
     fn forget_voter_part(&self) -> io::Result<()> {
         Ok(())

@@ -25,12 +25,9 @@ use super::restore::Restorer;
 use crate::FillStatus;
 use crate::consensus::phase::Lifecycle;
 use crate::log::Contents;
-use crate::storage::Storage;
 
 const PACE: Pace = Pace { piece_bytes: 2 << 20, depth: 32 };
 const TICK: Duration = Duration::from_millis(250);
-/// A start may also wait for an operator, or for the source.
-const LONGEST_HOLD: Duration = Duration::from_secs(60);
 const STALLED: Duration = Duration::from_secs(5);
 
 /// What the parts' sources have met.
@@ -86,14 +83,13 @@ impl Restorer {
         let fills: Vec<_> = self.workers.run(move || parts.into_iter().map(begin).collect()).await?;
 
         let traffic = Arc::<Traffic>::default();
-        let hold = hold(self.lifecycle.clone(), self.storage.clone()).shared();
         let fillers = try_join_all(fills.iter().map(|(fill, part)| {
             let source = Source {
                 part: ImagePart::new(&archive, image, part),
                 direct_part: self.direct_archive.as_ref().map(|it| ImagePart::new(it, image, part)),
                 traffic: traffic.clone(),
             };
-            Filler::new(fill.clone(), source, self.workers.clone(), PACE).run_after(hold.clone())
+            Filler::new(fill.clone(), source, self.workers.clone(), PACE).run()
         }));
         let fills: Vec<_> = fills.into_iter().map(|(fill, _)| fill).collect();
         let (lifecycle, tasks, began) = (self.lifecycle.clone(), self.tasks.clone(), Instant::now());
@@ -103,7 +99,7 @@ impl Restorer {
             let outcome = tokio::select! {
                 biased;
                 () = stop.cancelled() => return lifecycle.set_fill(None),
-                never = show(&lifecycle, &archive, &fills, &traffic, || hold.peek().is_none()) => match never {},
+                never = show(&lifecycle, &archive, &fills, &traffic) => match never {},
                 outcome = fillers => outcome,
             };
             match outcome {
@@ -112,7 +108,10 @@ impl Restorer {
                     lifecycle.set_fill(None);
                 }
                 // The machine has been given up since, or replaced.
-                Err(_) if storage.copies() > imported || storage.copies() == imported && storage.log().contents() == Contents::Void => {
+                Err(_)
+                    if storage.copies() > imported
+                        || storage.copies() == imported && storage.log().contents() == Contents::Void =>
+                {
                     lifecycle.set_fill(None);
                 }
                 Err(Interruption::Sender(why)) => {
@@ -130,29 +129,17 @@ impl Restorer {
     }
 }
 
-/// Keeps the link for the blocks that a start waits for, many of them one after another.
-async fn hold(lifecycle: Arc<Lifecycle>, storage: Arc<Storage>) {
-    let (began, machine) = (Instant::now(), storage.applier().machine());
-    let can_serve =
-        || lifecycle.voter().is_some_and(|it| machine.is_confirmed(it.admission_point().incarnation));
-    while !can_serve() && began.elapsed() < LONGEST_HOLD {
-        sleep(TICK).await;
-    }
-}
-
 async fn show(
     lifecycle: &Lifecycle,
     archive: &Archive,
     fills: &[Arc<Fill>],
     traffic: &Traffic,
-    is_held: impl Fn() -> bool,
 ) -> Infallible {
     let (mut reached, mut idle) = (0, Duration::ZERO);
     loop {
         let each = fills.iter().map(|fill| fill.progress());
         let (filled_bytes, total_bytes) = each.fold((0, 0), |sum, part| (sum.0 + part.0, sum.1 + part.1));
-        let wants_nothing = is_held() && traffic.unanswered.load(SeqCst) == 0;
-        idle = if std::mem::replace(&mut reached, filled_bytes) < filled_bytes || wants_nothing {
+        idle = if std::mem::replace(&mut reached, filled_bytes) < filled_bytes {
             Duration::ZERO
         } else {
             idle + TICK
