@@ -1,14 +1,21 @@
 //! Restores under new names, and who uploads the images.
 
+use bucketsync_cluster::Tuning;
+
 use super::*;
 
 fn archived(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
+    archived_with(voters, replicas, |_| {})
+}
+
+fn archived_with(voters: usize, replicas: usize, tune: fn(&mut Tuning)) -> impl Iterator<Item = World> {
     let has_size = move |world: &World| {
         world.around.has_archive
             && world.excuses.voters.len() == voters
             && world.nodes.len() == voters + replicas
     };
-    (0..).map(World::with_disasters).filter(has_size).take(SEEDS).map(|mut world| {
+    (0..).map(World::with_disasters).filter(has_size).take(SEEDS).map(move |mut world| {
+        tune(&mut world.around.tuning);
         time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());
         world
     })
@@ -48,7 +55,8 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
         time_until(world, |world| world.audit.head().unwrap().image != image);
         node_named(world.audit.head().unwrap().imager.as_ref().unwrap())
     };
-    for mut world in archived(3, 0).filter(|world| world.around.tuning.retain_bytes < 1 << 20) {
+    // Images are then due often, and a new leader's log still reaches back to the archive's end.
+    for mut world in archived_with(3, 0, |tuning| tuning.retain_bytes = 64 << 10) {
         let first = world.leader().unwrap();
         world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
         time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
