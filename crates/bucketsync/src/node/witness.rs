@@ -128,7 +128,7 @@ impl bucketsync_cluster::Witness for Witness {
     fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
         // Ingest reserves op ids in the record before it uses any.
         self.call(move |source| async move {
-            Ok(source.record(&self.slot_prefix).await?.has_field_besides(OWNER_FIELD))
+            Ok(source.control().record().await?.fields.keys().any(|field| field != OWNER_FIELD))
         })
         .boxed()
     }

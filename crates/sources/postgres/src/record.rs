@@ -51,10 +51,6 @@ impl Record {
         self.contents.revision != 0
     }
 
-    pub fn has_field_besides(&self, field: &str) -> bool {
-        self.contents.fields.keys().any(|it| it != field)
-    }
-
     pub fn get<T: DeserializeOwned>(&self, field: &str) -> Result<Option<T>> {
         Ok(self.contents.get(field)?)
     }
