@@ -200,3 +200,13 @@ fn a_damaged_entry_causes_no_panic() {
     }
     assert!(refused > 75, "{refused}");
 }
+
+/// Logs and archives keep entries, so these bytes must always read the same.
+#[test]
+fn a_stored_entry_keeps_its_meaning() {
+    let (node, mut source) = (Node::new(), Source::new());
+    node.apply(&Bytes::from_static(include_bytes!("packed-entry.bin")));
+    source.write([(0, "pajocrs bplfqxg gsaarix".into())]);
+    assert_eq!(node.rows(), source.rows());
+    assert_eq!(node.restart().rows(), source.rows());
+}
