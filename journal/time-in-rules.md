@@ -64,7 +64,8 @@ release build:
 | The same insert there | 2.7, 2.6, 3.5 |
 
 So an edge costs about what a commit to that table does, and a window doubles both. A row in a window has three keys in the row index, and is placed on the ordered
-stage. A row that can only leave needs no copy of its data, which would save one key and most of the bytes. That has not been tried.
+stage. A row that can only leave needs no copy of its data, which saves one key and most of the bytes.
+[That came later](rows-that-can-only-leave.md).
 
 Two faults showed only under load, in a debug build:
 

@@ -75,11 +75,11 @@ async fn source(rows: u64) -> Result<Postgres> {
 }
 
 /// The node runs on the first `cores` cores.
-fn launch(postgres: &Postgres, cores: u32, directory: &Path) -> Result<Cluster> {
+fn launch(postgres: &Postgres, config: &str, cores: u32, directory: &Path) -> Result<Cluster> {
     let (binary, script) = (std::env::var("BUCKETSYNC_BIN").unwrap_or(BINARY.into()), directory.join("node"));
     std::fs::write(&script, format!("#!/bin/sh\nexec taskset -c 0-{} '{binary}' \"$@\"\n", cores - 1))?;
     std::fs::set_permissions(&script, PermissionsExt::from_mode(0o755))?;
-    let cluster = Cluster::builder(script, postgres, CONFIG).voters(1).build()?;
+    let cluster = Cluster::builder(script, postgres, config).voters(1).build()?;
     cluster.node(0).start()?;
     Ok(cluster)
 }
@@ -114,13 +114,13 @@ async fn time_commit(postgres: &Postgres, node: &Node, seen: &Seen, what: &str, 
 async fn midnight(rows: u64, cores: u32) -> Result<()> {
     let (postgres, directory, mut tasks) = (source(0).await?, tempfile::tempdir()?, JoinSet::new());
     postgres.sql("ALTER TABLE jobs ADD at timestamptz DEFAULT now()")?;
-    let cluster = launch(&postgres, cores, directory.path())?;
+    let config = CONFIG.replace("WHERE", "WHERE at > now() - interval '1 day' AND");
+    let cluster = launch(&postgres, &config, cores, directory.path())?;
     cluster.wait_ready().await?;
     let node = cluster.node(0);
-    node.deploy(&CONFIG.replace("WHERE", "WHERE at > now() - interval '1 day' AND")).await?;
     let (seen, began) = (bystander(&postgres, &cluster, &mut tasks).await?, Instant::now());
     time_commit(&postgres, node, &seen, "insert", &insert(1, rows, rows)).await?;
-    let lead = began.elapsed().as_secs() * 3 / 2 + 3;
+    let lead = began.elapsed().as_secs() * 3 + 3;
     time_commit(&postgres, node, &seen, "delete", "DELETE FROM jobs").await?;
 
     postgres.sql(&format!(
@@ -129,15 +129,17 @@ async fn midnight(rows: u64, cores: u32) -> Result<()> {
     let edge = Instant::now() + Duration::from_secs(lead);
     time_commit(&postgres, node, &seen, "insert", &insert(1, rows, rows)).await?;
     ensure!(Instant::now() < edge, "the insert took too long");
+    let ops = async || node.status().await?["source"]["counters"]["ops"].as_u64().context("no ops");
+    let before = ops().await?;
     tokio::time::sleep_until(edge.into()).await;
     time_commit(&postgres, node, &seen, "midnight", "SELECT pg_sleep(1); UPDATE clock SET id = id").await?;
-    ensure!(node.metric("bucketsync_live_bytes").await? < rows as f64, "the rows have not left");
+    ensure!(ops().await? >= before + rows, "the rows have not left");
     tasks.try_join_next().map_or(Ok(()), |ended| ended?)
 }
 
 async fn commit(rows: u64, cores: u32) -> Result<()> {
     let (postgres, directory, mut tasks) = (source(0).await?, tempfile::tempdir()?, JoinSet::new());
-    let cluster = launch(&postgres, cores, directory.path())?;
+    let cluster = launch(&postgres, CONFIG, cores, directory.path())?;
     cluster.wait_ready().await?;
     let (node, seen) = (cluster.node(0), bystander(&postgres, &cluster, &mut tasks).await?);
     for (what, sql) in [("insert", &*insert(1, rows, rows)), ("update", "UPDATE jobs SET n = n + 1")] {
@@ -149,7 +151,7 @@ async fn commit(rows: u64, cores: u32) -> Result<()> {
 
 async fn copies(rows: u64, cores: u32) -> Result<()> {
     let (postgres, directory, mut tasks) = (source(rows).await?, tempfile::tempdir()?, JoinSet::new());
-    let (began, cluster) = (Instant::now(), launch(&postgres, cores, directory.path())?);
+    let (began, cluster) = (Instant::now(), launch(&postgres, CONFIG, cores, directory.path())?);
     let (node, mut written) = (cluster.node(0), HashMap::new());
     while !node.is_ready().await {
         ensure!(node.is_up(), "the node has stopped: {}", cluster.log_tails());
