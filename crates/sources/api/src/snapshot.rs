@@ -45,7 +45,8 @@ impl Contents for Below {
     }
 }
 
-/// It need not protect against DDL, so long as the stream or the next description shows that.
+/// A read must fail if the table no longer has the revision that it is asked for. Any other DDL is for the stream or the next
+/// description to show.
 #[async_trait]
 pub trait Snapshot: Send + Sync {
     fn contents(&self) -> Arc<dyn Contents>;

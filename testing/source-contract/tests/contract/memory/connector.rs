@@ -9,8 +9,8 @@ use bucketsync_model::Value;
 use bucketsync_source_api::{
     Below, Catalog, ChangeStream, Column, ColumnType, CommitId, Connection, Connector, Contents,
     ControlRecord, ControlStore, Cursor, Database, Error, Event, Finding, Identity, Plan, Position, Result,
-    Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple, ValueOptions,
-    Wanted, WhenAwaited,
+    Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple, Unusable,
+    ValueOptions, Wanted, WhenAwaited,
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -147,10 +147,21 @@ impl Database for MemoryConnector {
                 Arc::new(Decoder { key }),
             )
         };
-        let tables =
-            self.server.lock().tables.iter().map(describe).filter(|it| wanted.contains(&it.name)).collect();
+        let mut catalog = Catalog::default();
+        for (table, stored) in
+            self.server.lock().tables.iter().filter(|(table, _)| wanted.contains(&name(table)))
+        {
+            match stored.is_unusable {
+                true => catalog.unusable.push(Unusable {
+                    name: name(table),
+                    problem: "has no key".into(),
+                    fix: "add one".into(),
+                }),
+                false => catalog.tables.push(describe((table, stored))),
+            }
+        }
         pause().await;
-        Ok(Catalog { tables, unusable: Vec::new() })
+        Ok(catalog)
     }
 
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>> {

@@ -1,6 +1,7 @@
 //! A database in memory, at both ends of what a connector may be.
 
 mod connector;
+mod verdicts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ struct Stored {
     id: u32,
     /// Whether it has a first column besides the usual ones.
     is_wide: bool,
+    is_unusable: bool,
     rows: Arc<BTreeMap<u32, Row>>,
 }
 
@@ -129,7 +131,7 @@ impl Subject for Memory {
         };
         let events = match migration {
             Migration::Create(table) => {
-                tables.insert(table, Stored { id, is_wide: false, rows: Arc::default() });
+                tables.insert(table, Stored { id, is_wide: false, is_unusable: false, rows: Arc::default() });
                 vec![Event::SchemaChanged]
             }
             Migration::Drop(table) => {
