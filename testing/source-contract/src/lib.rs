@@ -25,6 +25,7 @@ macro_rules! contract {
             a_new_leader_goes_on_from_any_entry
             a_deploy_adds_a_table_that_is_being_written
             migrations_never_show_a_state_that_the_source_did_not_have
+            a_table_that_came_and_went_while_no_leader_read_is_not_overlooked
             lost_changes_are_repaired_by_their_differences
             a_restored_source_is_followed_back
             a_cold_start_from_old_disks_uses_no_id_twice

@@ -152,10 +152,10 @@ pub async fn a_first_copy_under_writes_is_exact_and_transactions_are_whole<S: Su
 
 pub async fn a_new_leader_goes_on_from_any_entry<S: Subject>(start: impl AsyncFn() -> S) {
     let mut run = Run::synced(start().await).await;
-    // It takes several entries, and each leader is cut off after one of them.
-    for entries in [1, 2] {
-        run.leader.depose_when(move |model| model.unpublished_ops() > 0);
-        if entries == 1 {
+    // The transaction takes several entries, and each leader is cut off after one of them.
+    for is_first in [true, false] {
+        run.leader.depose_when(|model| model.unpublished_ops() > 0);
+        if is_first {
             run.fill("items", 3000, 1024).await;
         }
         run.leader.deposed().await;
@@ -208,6 +208,23 @@ pub async fn migrations_never_show_a_state_that_the_source_did_not_have<S: Subje
         }
     }
     run.lead();
+    run.finish().await;
+}
+
+pub async fn a_table_that_came_and_went_while_no_leader_read_is_not_overlooked<S: Subject>(
+    start: impl AsyncFn() -> S,
+) {
+    let mut run = Run::synced(start().await).await;
+    run.migrate(Migration::Drop("tags")).await;
+    run.settle().await;
+    run.leader.stop().await;
+    run.migrate(Migration::Create("tags")).await;
+    run.write(100).await;
+    run.migrate(Migration::Drop("tags")).await;
+    run.write(5).await;
+    run.lead();
+    run.settle().await;
+    run.migrate(Migration::Create("tags")).await;
     run.finish().await;
 }
 

@@ -20,7 +20,7 @@ pub struct Tables {
     /// Stored one by one, since there may be thousands. The first release stored them here.
     #[serde(rename = "tables", default, skip_serializing)]
     followed: BTreeMap<TableId, SyncedTable>,
-    /// Tables that have left the publication, and whose rows are kept while all their readers are held.
+    /// Tables that have gone out of reach, and whose rows are kept while all their readers are held.
     #[serde(default)]
     parked: BTreeMap<TableId, SyncedTable>,
     last_table: TableId,
@@ -121,7 +121,7 @@ impl Tables {
         let mut table = SyncedTable::new(name, description);
         table.readers = Some(rules.readers(table.names()).map(|reader| reader.id).collect());
         match rules.urgency_of_fault(&table) {
-            CopyReason::Repair => table.require(CopyReason::Repair, "it is new to the publication"),
+            CopyReason::Repair => table.require(CopyReason::Repair, "it has just come within reach"),
             _ => table.require(CopyReason::Extend, "a new sync config reads it"),
         }
         self.last_table = id;
@@ -157,9 +157,8 @@ impl Tables {
     /// Follows the `chosen` ones of the parked tables again, and returns their ids. Each has missed changes, and is repaired.
     pub fn unpark(&mut self, chosen: impl Fn(&SyncedTable) -> bool) -> Vec<TableId> {
         let ids = move_tables(&mut self.parked, &mut self.followed, chosen);
-        ids.iter().for_each(|&id| {
-            self.edit(id).require(CopyReason::Repair, "it was out of the publication for a while")
-        });
+        ids.iter()
+            .for_each(|&id| self.edit(id).require(CopyReason::Repair, "it was out of reach for a while"));
         ids
     }
 

@@ -19,6 +19,9 @@ use parking_lot::Mutex;
 
 use super::{Server, Stored, name};
 
+/// How far a grudging stream stays behind its snapshots.
+const LAG: Duration = Duration::from_millis(30);
+
 #[derive(Clone)]
 pub struct MemoryConnector {
     server: Arc<Mutex<Server>>,
@@ -206,7 +209,10 @@ struct MemoryStream {
 impl MemoryStream {
     fn read(&mut self) {
         let (server, mut markers) = (self.connector.server.lock(), self.connector.markers.lock());
-        for logged in &server.log[self.next..] {
+        let lag = if server.is_generous { Duration::ZERO } else { LAG };
+        for logged in
+            server.log[self.next..].iter().take(4).take_while(|it| it.time + lag <= SystemTime::now())
+        {
             self.ready.push_back(Event::Begin(CommitId {
                 position: Position(self.next as u64),
                 id: logged.id,
