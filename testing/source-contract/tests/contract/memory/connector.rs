@@ -150,6 +150,7 @@ impl Database for MemoryConnector {
                 Arc::new(Decoder { key }),
             )
         };
+        self.server.lock().descriptions += 1;
         let mut catalog = Catalog::default();
         for (table, stored) in
             self.server.lock().tables.iter().filter(|(table, _)| wanted.contains(&name(table)))
@@ -210,8 +211,10 @@ impl MemoryStream {
     fn read(&mut self) {
         let (server, mut markers) = (self.connector.server.lock(), self.connector.markers.lock());
         let lag = if server.is_generous { Duration::ZERO } else { LAG };
-        for logged in
-            server.log[self.next..].iter().take(4).take_while(|it| it.time + lag <= SystemTime::now())
+        for logged in server.log[self.next..server.withheld_from.unwrap_or(server.log.len())]
+            .iter()
+            .take(4)
+            .take_while(|it| it.time + lag <= SystemTime::now())
         {
             self.ready.push_back(Event::Begin(CommitId {
                 position: Position(self.next as u64),

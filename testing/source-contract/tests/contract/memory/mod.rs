@@ -40,6 +40,9 @@ struct Server {
     log: Vec<Arc<Logged>>,
     /// The transactions before this one cannot be streamed.
     oldest: usize,
+    /// This transaction and those after it are kept from the stream for now.
+    withheld_from: Option<usize>,
+    descriptions: u32,
     record: ControlRecord,
 }
 

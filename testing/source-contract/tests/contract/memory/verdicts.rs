@@ -19,8 +19,8 @@ fn put(id: u32, body: &str) -> Write {
     Write { table: "items", id, row: Some(Row { list: "list".into(), body: body.into() }) }
 }
 
-async fn synced(table: &str) -> (Memory, Leader) {
-    let (memory, mut leader) = (Memory::new(true), Leader::new(Disks::holding(&[]), 1));
+async fn synced(table: &str, is_generous: bool) -> (Memory, Leader) {
+    let (memory, mut leader) = (Memory::new(is_generous), Leader::new(Disks::holding(&[]), 1));
     memory.migrate(Migration::Create("items")).await;
     memory.migrate(Migration::Create("tags")).await;
     memory.commit(&Vec::from_iter((0..100).map(|id| put(id, "first")))).await;
@@ -43,7 +43,7 @@ fn bodies(leader: &Leader) -> Vec<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_are_named_by_key_are_fetched_alone_and_removed_if_they_have_gone() {
-    let (memory, leader) = synced("items").await;
+    let (memory, leader) = synced("items", true).await;
     let (ops, copied) = (leader.ops(), leader.handle().status().counters.rows_copied);
     {
         let server = &mut *memory.server.lock();
@@ -64,7 +64,7 @@ async fn rows_that_are_named_by_key_are_fetched_alone_and_removed_if_they_have_g
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_table_that_becomes_unusable_holds_only_its_readers_and_comes_back_by_its_differences() {
-    let (memory, leader) = synced("app.items").await;
+    let (memory, leader) = synced("app.items", true).await;
     let set_unusable = |is_so| {
         let server = &mut *memory.server.lock();
         server.tables.get_mut("items").unwrap().is_unusable = is_so;
@@ -96,4 +96,30 @@ async fn a_name_without_a_schema_is_reported_in_the_sources_own() {
     memory.migrate(Migration::Create("items")).await;
     memory.server.lock().tables.get_mut("items").unwrap().is_unusable = true;
     assert_eq!(problems().await, ["app.items has no key, so its rows cannot be synced"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_with_no_known_end_is_read_only_once_the_stream_has_passed_it() {
+    let (memory, leader) = synced("items", false).await;
+    leader.at_every_checkpoint(|it| assert_eq!(it.served("all").count() - 100, it.served("other").count()));
+    let recopy = memory.server.lock().log.len();
+    memory.server.lock().withheld_from = Some(recopy);
+    memory
+        .server
+        .lock()
+        .append(vec![Event::Recopy { tables: Some(vec![name("items")]), reason: "a test says so".into() }]);
+    let writes = (100..110).flat_map(|id| [put(id, "later"), Write { table: "tags", ..put(id, "later") }]);
+    memory.commit(&Vec::from_iter(writes)).await;
+    memory.server.lock().withheld_from = Some(recopy + 1);
+
+    // A copy would have been over long before the catalog has been read ten more times.
+    leader.status_until("the copy", |status| status.copy.is_some()).await;
+    let enough = memory.server.lock().descriptions + 10;
+    leader
+        .until("more descriptions", async || (memory.server.lock().descriptions >= enough).then_some(()))
+        .await;
+    assert!(leader.disks.model.lock().published.is_held("all"));
+    memory.server.lock().withheld_from = None;
+    leader.catch_up().await;
+    assert_eq!(bodies(&leader).len(), 110);
 }
