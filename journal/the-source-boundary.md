@@ -51,15 +51,21 @@ renames, the new traits and the move to a crate each reproduced all 24. That hel
 `select!`, which draws on the seeded randomness.
 
 Three differences are meant, and the simulation meets none. A domain over a fixed-size type no longer has its values kept when every
-value is. `teardown` drops release 0.1's era marks before the slot, and not after. Two reasons for a copy say "the source".
-
-SPEED
+value is. `teardown` drops release 0.1's era marks before the slot, and not after. A few reasons for a copy no longer name Postgres.
 
 ## The contract
 
-Nine promises run on each source, and on a database in memory at both ends of the API: one that is exact and keeps a record, and one
+Ten promises run on each source, and on a database in memory at both ends of the API: one that is exact and keeps a record, and one
 that may only read, has vague snapshots and hides some changes. The judge keeps a sum of each state that the source has had.
 
-MUTANTS
+Seven faults were then planted in the core, one at a time:
+
+| Fault | Caught |
+| --- | --- |
+| `Recopy`, `Refetch` or `SchemaChanged` is ignored | At once |
+| A row that is named again after a fetch's snapshot is taken from that snapshot | At once |
+| Another database is not refused | Its test never ended |
+| A table that came and went is not tracked | No. The tenth promise was added for it. |
+| A snapshot with no known end is read at once | No, not even with the stream 30 ms behind. A test now withholds the stream. |
 
 The first run on Postgres failed a restore. The test had swapped the two servers the wrong way round, so nothing had been restored.
