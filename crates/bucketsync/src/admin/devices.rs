@@ -10,6 +10,7 @@ use bucketsync_devices::{Device, Page, Query, SentCheckpoint};
 use bucketsync_ingest::{Reply, Request, RevokeRequest};
 use bucketsync_model::{Revocation, Revocations};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
@@ -19,6 +20,7 @@ use crate::node::{Node, Question};
 pub const MAX_PAGE: usize = 2_000;
 const DEFAULT_PAGE: usize = 100;
 const LIST_LIMIT: Duration = Duration::from_secs(10);
+const RECORD_LIMIT: Duration = Duration::from_secs(10);
 const ENFORCE_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub struct Revoked {
     pub still_in_force: Vec<Revocation>,
     /// The nodes that did not say in time that they have applied it.
     pub unconfirmed: Vec<String>,
+    /// Why the source's record does not have it yet, if it does not.
+    pub unrecorded_because: Option<String>,
 }
 
 pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answer<Listing> {
@@ -118,7 +122,14 @@ pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> 
     let (user, client) = (&order.user_id, order.client_id.as_deref());
     info!(user, client, is_undone = !order.is_in_force, "an operator changed a revocation");
     let names = node.member_names().await;
-    let answers = node.ask_each::<()>(&names, Question::EnforceRevocations, ENFORCE_LIMIT).await;
+    let (answers, recorded) = tokio::join!(
+        node.ask_each::<()>(&names, Question::EnforceRevocations, ENFORCE_LIMIT),
+        timeout(RECORD_LIMIT, node.ingest.request(Request::RecordRevocations))
+    );
+    let unrecorded_because = match recorded {
+        Ok(outcome) => outcome.err().map(|why| why.to_string()),
+        Err(_) => Some("the source did not answer in time".into()),
+    };
     let unconfirmed =
         names.into_iter().zip(answers).filter_map(|(name, it)| it.is_err().then_some(name)).collect();
 
@@ -128,5 +139,5 @@ pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> 
         first.ok().map(|page| page.devices.iter().any(|it| client.is_none_or(|id| id == it.client_id)));
     let is_left = |other: &&Revocation| other.is_in_force && !order.is_in_force;
     let still_in_force = revocations(&node).of_user(user).iter().filter(is_left).cloned().collect();
-    Ok(Json(Revoked { order, is_listed, still_in_force, unconfirmed }))
+    Ok(Json(Revoked { order, is_listed, still_in_force, unconfirmed, unrecorded_because }))
 }

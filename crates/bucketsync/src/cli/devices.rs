@@ -134,7 +134,8 @@ fn describe_in_force(orders: &[Revocation]) -> String {
     table(["User", "Client", "Revoked", "Tokens refused until"], orders.iter().map(row))
 }
 
-fn describe_order(Revoked { order, is_listed, still_in_force, unconfirmed }: &Revoked) -> String {
+fn describe_order(revoked: &Revoked) -> String {
+    let Revoked { order, is_listed, still_in_force, unconfirmed, unrecorded_because } = revoked;
     let subject = match &order.client_id {
         Some(client) => format!("Device {client:?} of user {:?}", order.user_id),
         None => format!("User {:?}", order.user_id),
@@ -153,6 +154,11 @@ fn describe_order(Revoked { order, is_listed, still_in_force, unconfirmed }: &Re
     if !unconfirmed.is_empty() {
         let names = unconfirmed.join(", ");
         lines.push(format!("Not confirmed by {names}. A node applies it as soon as it reaches a majority."));
+    }
+    if let Some(why) = unrecorded_because {
+        lines.push(format!(
+            "Only the nodes and any archive have this order for now, and not the source: {why}"
+        ));
     }
     if !still_in_force.is_empty() {
         lines.push(format!("Still in force for this user:\n{}", describe_in_force(still_in_force)));

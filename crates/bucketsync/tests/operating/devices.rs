@@ -145,10 +145,37 @@ async fn a_user_can_be_revoked_while_the_source_is_away() {
     let mut device = Device::new(&cluster);
     let open = device.sync(cluster.node(2), &postgres).await;
     postgres.stop().unwrap();
-    cluster.node(0).admin(&["devices", "revoke", "--user", "ada"]).await.unwrap();
+    assert_has(
+        &cluster.node(0).admin(&["devices", "revoke", "--user", "ada"]).await.unwrap(),
+        "not the source",
+    );
     assert_ends_without_a_checkpoint(&mut device, open).await;
     assert_eq!(jobs_after_contact(&mut device, cluster.node(1)).await.0, 0);
     assert_eq!(jobs_after_contact(&mut tablet(cluster.token("bo"), "b"), cluster.node(1)).await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn orders_outlive_a_restore_of_the_source_and_then_the_loss_of_every_disk() {
+    let (cluster, mut lost) = start(1).await;
+    let (node, mut ada, mut bo) = (cluster.node(0), Device::new(&cluster), tablet(cluster.token("bo"), "b"));
+    ada.sync(node, &lost).await;
+    node.admin(&["devices", "revoke", "--user", "bo"]).await.unwrap();
+    let mut postgres = lost.snapshot().unwrap();
+    node.admin(&["devices", "revoke", "--user", "bo", "--undo"]).await.unwrap();
+    assert!(json(node, &["devices", "revoke", "--user", "ada"]).await["unrecorded_because"].is_null());
+
+    postgres.take_address_of(lost).unwrap();
+    let line = "encode(lo_get(oid), 'escape')";
+    let records = format!("SELECT count(*) FROM pg_largeobject_metadata WHERE {line} LIKE '%\"ada\"%'");
+    wait_for("the record", async || postgres.sql(&records).ok().filter(|count| count != "0")).await.unwrap();
+    node.kill();
+    node.wipe().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    assert_eq!(
+        [jobs_after_contact(&mut ada, node).await.0, jobs_after_contact(&mut bo, node).await.0],
+        [0, 200]
+    );
 }
 
 #[tokio::test]

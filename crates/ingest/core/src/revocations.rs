@@ -1,4 +1,6 @@
 //! Logs an operator's orders to cut off a user or device. They need neither the source nor a checkpoint.
+//!
+//! The source's record is given a copy afterwards, for nodes that lose their disks or are restored.
 
 use bucketsync_model::{Revocation, Revocations};
 
@@ -9,15 +11,60 @@ use crate::{Refusal, Reply};
 
 const MAX_ID_BYTES: usize = 1024;
 
-pub fn order(writer: &mut Writer, request: RevokeRequest, responder: Responder) -> Result {
-    match next_order(&writer.revocations()?, request, writer.now.unix_ms()) {
-        Ok(order) => {
-            writer.revoke(vec![order.clone()].into())?;
-            writer.when_committed(move |_| _ = responder.send(Ok(Reply::Revocation(order))));
+#[derive(Default)]
+pub struct Revoker {
+    /// Whether the log has orders that the record may lack, and that are not being written.
+    is_due: bool,
+    is_writing: bool,
+    /// They are answered once the record has every order.
+    waiting: Vec<Responder>,
+}
+
+impl Revoker {
+    pub fn order(&mut self, writer: &mut Writer, request: RevokeRequest, responder: Responder) -> Result {
+        match next_order(&writer.revocations()?, request, writer.now.unix_ms()) {
+            Ok(order) => {
+                writer.revoke(vec![order.clone()].into())?;
+                writer.when_committed(move |_| _ = responder.send(Ok(Reply::Revocation(order))));
+                self.is_due = true;
+            }
+            Err(why) => _ = responder.send(Err(Refusal::Invalid(why))),
         }
-        Err(why) => _ = responder.send(Err(Refusal::Invalid(why))),
+        Ok(())
     }
-    Ok(())
+
+    /// At each connect, and so before a cold start serves: logs the orders that only the record has.
+    pub fn take_up(&mut self, writer: &mut Writer, recorded: Revocations) -> Result {
+        let logged = writer.revocations()?;
+        let both = logged.merged(&recorded);
+        (self.is_due, self.is_writing) = (both != recorded || !self.waiting.is_empty(), false);
+        if both == logged { Ok(()) } else { writer.revoke(recorded) }
+    }
+
+    pub fn await_record(&mut self, responder: Responder) {
+        self.waiting.retain(|earlier| !earlier.is_closed());
+        self.waiting.push(responder);
+        self.is_due |= !self.is_writing;
+    }
+
+    /// What to merge into the record, if anything.
+    pub fn take_write(&mut self, writer: &Writer) -> Result<Option<Revocations>> {
+        if self.is_writing || !self.is_due {
+            return Ok(None);
+        }
+        (self.is_due, self.is_writing) = (false, true);
+        writer.revocations().map(Some)
+    }
+
+    pub fn note_written(&mut self, keeps_record: bool) {
+        self.is_writing = false;
+        if !self.is_due {
+            let none = || Refusal::Unavailable("the source keeps no record for us".into());
+            for responder in self.waiting.drain(..) {
+                _ = responder.send(keeps_record.then_some(Reply::Noted).ok_or_else(none));
+            }
+        }
+    }
 }
 
 fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result<Revocation, String> {

@@ -65,7 +65,7 @@ pub fn differences(
     let (mut found, mut unlisted, mut checks) = (Vec::new(), shown.clone(), usize::from(sees_only.is_some()));
 
     for (table, listed) in sees.iter().chain(sees_only.iter().flatten()) {
-        for (id, columns) in entries(listed, || Known::of(table, file, case, fixture))? {
+        for (id, columns) in entries(listed, || Known::of(table, file, case, fixture).ids)? {
             checks += 1;
             let key = (table.as_str(), id);
             unlisted.remove(&key);
@@ -80,7 +80,7 @@ pub fn differences(
     }
     for (table, listed) in never_sees {
         let known = Known::of(table, file, case, fixture);
-        let forbidden = entries(listed, || Known::of(table, file, case, fixture))?;
+        let forbidden = entries(listed, || known.ids.clone())?;
         ensure!(
             !forbidden.is_empty(),
             "{}: this names no row of `{table}`, so it cannot fail; add one",
@@ -146,7 +146,10 @@ fn asker(plan: &Plan, case: &Case) -> Result<Asker> {
 }
 
 /// Each listed row's id, and its other columns.
-fn entries(listed: &Spanned<Value>, known: impl FnOnce() -> Known) -> Result<Vec<(String, JsonObject)>> {
+fn entries(
+    listed: &Spanned<Value>,
+    all_ids: impl FnOnce() -> BTreeSet<String>,
+) -> Result<Vec<(String, JsonObject)>> {
     let entry = |value: &Value| match value.as_object().cloned() {
         Some(mut row) => {
             let id = row
@@ -159,7 +162,7 @@ fn entries(listed: &Spanned<Value>, known: impl FnOnce() -> Known) -> Result<Vec
     match &listed.value {
         Value::Array(values) => values.iter().map(entry).collect(),
         Value::String(word) if word == "all" => {
-            let ids = known().ids;
+            let ids = all_ids();
             ensure!(
                 !ids.is_empty(),
                 "{}: that table has no row with an id, so this cannot fail; add one",

@@ -75,6 +75,8 @@ pub enum Request {
     Rebuild { prefixes: BTreeSet<String> },
     /// Answered with [`Reply::Revocation`] once the order is committed.
     Revoke(RevokeRequest),
+    /// Answered with [`Reply::Noted`] once the source's record has every such order.
+    RecordRevocations,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ impl Driver {
             self.pipeline.note_write_ceiling(raised);
         }
         self.pipeline.take_up_schema(record::schema(record)?);
-        Ok(())
+        self.pipeline.take_up_revocations(record::revocations(record)?)
     }
 
     /// Returns the reservations as they were written.

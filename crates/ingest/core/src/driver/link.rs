@@ -200,6 +200,11 @@ impl SourceLink {
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
+            Action::WriteRevocations(orders) => self.call(async move {
+                let keeps_record = connection.control().keeps_record();
+                record::merge_revocations(connection.control(), incarnation, &orders).await?;
+                Ok(Event::RevocationsWritten { keeps_record })
+            }),
             Action::WriteSchema(schema) => self.call(async move {
                 record::write_schema(connection.control(), incarnation, &schema)
                     .await

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use bucketsync_model::Revocations;
 use bucketsync_source_api::{ControlRecord, ControlStore, Error};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ const RESERVATIONS_FIELD: &str = "watermarks";
 const SCHEMA_FIELD: &str = "schema";
 /// Only earlier releases write it.
 const MASKS_FIELD: &str = "masks";
+const REVOCATIONS_FIELD: &str = "revocations";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
 
 #[derive(Deserialize)]
@@ -58,6 +60,16 @@ pub async fn write_schema(control: &dyn ControlStore, incarnation: u64, schema: 
     update(control, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
 }
 
+pub fn revocations(record: &ControlRecord) -> Result<Revocations> {
+    Ok(record.get(REVOCATIONS_FIELD)?.unwrap_or_default())
+}
+
+pub async fn merge_revocations(control: &dyn ControlStore, incarnation: u64, orders: &Revocations) -> Result {
+    update(control, incarnation, REVOCATIONS_FIELD, |record| Ok(revocations(record)?.merged(orders)))
+        .await
+        .map(drop)
+}
+
 /// Fails if the reservations are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
 pub async fn check(control: &dyn ControlStore, incarnation: u64) -> Result {
     match reservations(&read(control).await?)? {
@@ -93,7 +105,7 @@ pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result
         let record = read(control).await?;
         let Some(found) = reservations(&record)? else { return Ok(control.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
-        schema(&record).and(write_ceiling(&record))?;
+        schema(&record).and(write_ceiling(&record)).and(revocations(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),

@@ -96,6 +96,10 @@ impl Pipeline {
         self.schema.take_up(&mut self.writer, recorded);
     }
 
+    pub fn take_up_revocations(&mut self, recorded: bucketsync_model::Revocations) -> Result {
+        self.revoker.take_up(&mut self.writer, recorded)
+    }
+
     /// Fails while the source's record names a deploy that the log has lost.
     pub fn ensure_config_is_current(&mut self) -> Result {
         ensure_config_is_current(&mut self.writer)

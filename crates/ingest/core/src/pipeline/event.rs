@@ -42,6 +42,9 @@ pub enum Event {
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
     SchemaWritten,
+    RevocationsWritten {
+        keeps_record: bool,
+    },
     /// Answers [`Action::FindChangedTables`].
     ChangedTables(Option<Vec<ObjectId>>),
 }
@@ -71,6 +74,8 @@ pub enum Action {
     RaiseWriteCeiling(u64),
     /// Replace the schema's past in the source's record.
     WriteSchema(SchemaRecord),
+    /// Merge these into the revocations in the source's record.
+    WriteRevocations(bucketsync_model::Revocations),
     StartReconciliation(Start),
     /// End any scan of the row index that is under way, and start this one.
     Scan(Option<Scan>),

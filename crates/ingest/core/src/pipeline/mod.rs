@@ -58,6 +58,7 @@ use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
 use crate::reconcile::Copies;
 use crate::recorder::{Recorder, SchemaRecorder};
+use crate::revocations::Revoker;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
@@ -76,6 +77,7 @@ pub struct Pipeline {
     actions: Vec<Action>,
     recorder: Recorder,
     schema: SchemaRecorder,
+    revoker: Revoker,
     write_checkpoints: WriteCheckpoints,
     markers: Markers,
     deploys: Deploys,
@@ -115,6 +117,7 @@ impl Pipeline {
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),
             deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
             schema: SchemaRecorder::default(),
+            revoker: Revoker::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
             copies: Copies::new(options.copy_connections),
             waits: Waits::open(&writer),
@@ -276,6 +279,7 @@ impl Pipeline {
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
             (Event::ReservationsWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
+            (Event::RevocationsWritten { keeps_record }, _) => self.revoker.note_written(keeps_record),
             (Event::SchemaWritten, _) => self.schema.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
                 return Err(session.stream.skip_transaction(writer, copies, tables));
@@ -291,6 +295,7 @@ impl Pipeline {
             if writer.is_reviewed {
                 actions.extend(self.schema.tend(writer, deploys.rules()).map(Action::WriteSchema));
             }
+            actions.extend(self.revoker.take_write(writer)?.map(Action::WriteRevocations));
             session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
             tend_eras(recorder, writer, actions)?;
             copies.tend(writer)?;

@@ -48,7 +48,7 @@ impl Pipeline {
                 self.deploys.has_earlier_nodes = are_there;
                 _ = responder.send(Ok(Reply::Noted));
             }
-            (Request::Revoke(request), _) => crate::revocations::order(writer, request, responder)?,
+            (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
@@ -63,6 +63,7 @@ impl Pipeline {
                 admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
             }
             (Request::Rebuild { prefixes }, _) => self.deploys.rebuild(writer, &prefixes, responder),
+            (Request::RecordRevocations, _) => self.revoker.await_record(responder),
             (Request::OpenEra, _) => self.recorder.request_era(responder),
             (Request::Verify { repair }, _) => {
                 self.copies.request_verification(repair, responder, writer.now.instant)
