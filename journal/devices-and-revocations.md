@@ -15,7 +15,8 @@ within 2 s, and must never be lost. So they are kept apart. Neither may slow the
 
 The hot path pays one clock read for each checkpoint, and a copy of `app_metadata` for each connection. The node's registry of
 streams already remembered ended ones for `explain`, so reporting is a cursor over that, on the control runtime. It
-takes 100 a second, and stops while the node is overloaded: a wave's 15,000 tablets are listed within three minutes.
+takes 100 a second. At first it stopped only while the node was overloaded. On a fleet of twenty, each voter then spent 0.03 cores on
+the list at the wave's peak, and voters are the nodes with the least to spare. So reports now wait for a wave to pass, for up to two minutes.
 
 My first rule for merging was "the later contact stands". It is wrong: a node may notice a dead socket a minute after the
 tablet has moved to another node, and its report then hid the live connection. "The later connection stands" is wrong too: a

@@ -26,6 +26,9 @@ const REFRESH: Duration = Duration::from_secs(600);
 pub const CONNECTED_FOR: Duration = Duration::from_secs(900);
 /// A node reports this many open streams in a tick, and as many ended ones. That spreads a wave over minutes.
 const NEWS_PER_TICK: usize = 100;
+/// While this many streams start in a tick, or the node is overloaded, it reports nothing, up to a limit.
+const WAVE_ARRIVALS: u64 = 50;
+const LONGEST_WAVE: Duration = Duration::from_secs(120);
 /// For a voter that does not answer. It fetches the others' lists when it starts again.
 const KEPT_SIGHTINGS: usize = 20_000;
 const PAGE: usize = 2_000;
@@ -98,11 +101,18 @@ pub fn now_ms() -> u64 {
 /// Never returns.
 pub async fn track(node: &Arc<Node>) {
     let reporting = async {
+        let (mut streams_started, mut calm_at) = (0, Instant::now());
         loop {
             sleep(TICK).await;
-            if node.server.stats().short_of.is_none() {
-                report(node, NEWS_PER_TICK).await;
+            let stats = node.server.stats();
+            let arrivals =
+                stats.streams_started - std::mem::replace(&mut streams_started, stats.streams_started);
+            if arrivals < WAVE_ARRIVALS && stats.short_of.is_none() {
+                calm_at = Instant::now();
+            } else if calm_at.elapsed() < LONGEST_WAVE {
+                continue;
             }
+            report(node, NEWS_PER_TICK).await;
         }
     };
     let keeping = async {
