@@ -10,3 +10,15 @@ next placed. If its query has lapsed, it stays as it was until its end, and then
 
 A wrong first version of that benchmark deployed the window over a plain config. The plain definition stayed on standby, so the `DELETE` removed each row twice, and
 the edge once. It made the edge look cheaper than the `DELETE` in both builds.
+
+These are release builds, with 300,000 rows. Three runs of each went on at once, at a load average of about 85. Other changes to ingest lie between the two builds.
+
+| | Before | After |
+| --- | --- | --- |
+| The insert, CPU s | 5.1, 5.3, 4.4 | 3.6, 3.7, 3.8 |
+| The `DELETE`, CPU s | 3.0, 3.2, 3.4 | 3.0, 2.7, 2.9 |
+| The edge, CPU s | 3.0, 2.6, 2.4 | 2.4, 2.7, 2.5 |
+| Others' wait for the `DELETE`, s | 2.9, 3.5, 4.5 | 5.5, 4.9, 5.1 |
+| Their wait at the edge, s | 1.8, 1.4, 3.0 | 2.1, 2.9, 2.8 |
+
+The gain is in writing such rows. The edge itself gained nothing that these runs can show, and was no slower than the `DELETE` in either build. The waits are mostly the machine's.
