@@ -8,7 +8,7 @@ The archive and `serve_stale_seconds` had a model and tests of single stories, b
 older seeds keep their stories. The judge restores each new head into an empty machine, and so knows from outside what the archive holds. A cold start may no longer lose
 that, whatever became of the disks, unless the archive was in trouble and the witness had not restarted.
 
-The first 200 seeds broke one promise, and the next 800 or so broke about ten:
+The first 200 seeds broke one promise, and the next thousand about ten. After these fixes, 500 others broke none.
 
 | What happened | Cause | Fix |
 | --- | --- | --- |

@@ -16,4 +16,7 @@ It first checks that it can see the leader's head, which proves that both have o
 If it is away, waiting costs log and taking over costs a whole upload. So the leader waits for as long as that upload would take, and at most five minutes. After an erasure the leader
 uploads its own files, which have all been rewritten anyway.
 
+A new leader still uploads everything if its log no longer reaches the archive's end, since only a leader keeps log for the archive. The test first failed that way, in a world that
+trims the log after 2 s. In use it takes an election while the archive is further behind than a follower's log reaches.
+
 Test: `one_voter_makes_the_images_whoever_leads_until_it_is_gone`.

@@ -56,7 +56,9 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
         node_named(world.audit.head().unwrap().imager.as_ref().unwrap())
     };
     // Images are then due often, and a new leader's log still reaches back to the archive's end.
-    for mut world in archived_with(3, 0, |tuning| tuning.retain_bytes = 64 << 10) {
+    for mut world in archived_with(3, 0, |it| {
+        (it.retain_bytes, it.retain_time) = (64 << 10, Tuning::default().retain_time)
+    }) {
         let first = world.leader().unwrap();
         world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
         time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
