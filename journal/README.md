@@ -31,6 +31,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Busy records in a large index](busy-records-in-a-large-index.md) | Current |
 | [Spooling open transactions](spooling-open-transactions.md) | Current |
 | [What limits a copy](what-limits-a-copy.md) | Current |
+| [The source boundary](the-source-boundary.md) | Current |
 
 ## Schema changes
 
@@ -68,6 +69,9 @@ day. [The manual](../docs/README.md) describes today's.
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 | [Time in the rules](time-in-rules.md) | Current |
 | [Joins to parents and shares are kept at ingest](joins-at-ingest.md) | Current |
+| [Nodes end the grants that ingest has filed](deadlines.md) | Current |
+| [More forms are joined](more-joins.md) | Current |
+| [A row that can only leave keeps no draft](rows-that-can-only-leave.md) | Current |
 
 ## The store and compaction
 
@@ -87,6 +91,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [What a change costs the store](what-a-change-costs-the-store.md) | Current |
 | [Indexes by the page](indexes-by-the-page.md) | Current |
 | [Merging in segments](merging-in-segments.md) | Current |
+| [Packing a row once, on the leader](packing-on-the-leader.md) | Current |
 
 ## The cluster
 
@@ -117,6 +122,9 @@ day. [The manual](../docs/README.md) describes today's.
 | [An archive in object storage](an-archive-in-object-storage.md) | Current |
 | [Serving before the copy arrives](serving-before-the-copy-arrives.md) | Current |
 | [Zones and regions](zones-and-regions.md) | Current |
+| [A standby region without an archive](a-standby-region-without-an-archive.md) | Current |
+| [The time to serve after a restore still grows with the data](time-to-serve-after-a-restore.md) | Current |
+| [Who uploads the image](who-uploads-the-image.md) | Current |
 
 ## Load and memory
 
@@ -139,6 +147,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The wave on two cores](the-wave-on-two-cores.md) | Current |
 | [Live updates in batches](live-updates-in-batches.md) | Current |
 | [Passages: lines that a crowd shares](passages.md) | Current |
+| [Profile-guided builds](profile-guided-builds.md) | Current |
 
 ## The wire and the device
 
@@ -189,6 +198,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Random migrations](random-migrations.md) | Current |
 | [Testing with the stock SDKs](testing-with-stock-sdks.md) | Current |
 | [Fills, the backlog and zones under an independent test](fills-under-an-independent-test.md) | Current |
+| [Disasters in the simulation and the checker](simulating-disasters.md) | Current |
 
 ## Words
 
@@ -210,6 +220,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [What the full fleet showed](the-fleet-at-full-size.md) | Figures of ad2855b |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |
 | [One node's share of the wave](one-nodes-share.md) | Current |
+| [The wave on the fleet, asked again](the-wave-asked-again.md) | Current |
 
 ## Bugs
 
@@ -345,3 +356,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Write checkpoints came early, or went back](bug-write-checkpoints-early-or-lost.md)
 - [Write checkpoints were taken back, and a missed deploy needed Postgres](bug-write-checkpoints-taken-back.md)
 - [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)
+- [A claim that was no number hid other grants](bug-a-claims-word-hid-other-grants.md)
+- [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
+- [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
