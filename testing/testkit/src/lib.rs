@@ -8,6 +8,7 @@ mod certificates;
 mod cluster;
 #[cfg(target_os = "linux")]
 mod mobile_link;
+mod mysql;
 mod port;
 mod postgres;
 mod process;
@@ -23,6 +24,7 @@ pub use certificates::Certificates;
 pub use cluster::{Cluster, ClusterBuilder, Node};
 #[cfg(target_os = "linux")]
 pub use mobile_link::{LinkQuality, MobileLink};
+pub use mysql::{MySql, MySqlBuilder};
 pub use port::Port;
 pub use postgres::{Postgres, PostgresBuilder};
 pub use process::Process;

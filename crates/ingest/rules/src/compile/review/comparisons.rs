@@ -192,7 +192,21 @@ impl Judge<'_, '_> {
                 if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays },
                 stake,
             ),
-            _ => {}
+            _ => sides.iter().for_each(|&(how, side, other)| self.check_folded(how, stake, side, other)),
+        }
+    }
+
+    /// Refusing these would refuse most configs, and an equality that gives out rows can only miss some.
+    fn check_folded(&mut self, how: Comparison, stake: Stake, side: Operand, other: Operand) {
+        let has_letters = other.constant.is_none_or(|text| text.chars().any(char::is_alphabetic));
+        let may_exceed = match how {
+            Comparison::Equality | Comparison::Pattern => matches!(stake, Stake::False | Stake::Either),
+            Comparison::Below | Comparison::Above => stake != Stake::Neither,
+        };
+        if side.is_bare && side.of.is(&ColumnType::FoldedText) && has_letters && may_exceed {
+            let what = "whose collation ignores case, but queries compare it case-sensitively";
+            let fix = "write `lower(COLUMN)`, and put the other side in lower case too";
+            self.blame(side.of, (Flaw::Misses, what, fix), Stake::True);
         }
     }
 

@@ -29,7 +29,7 @@ pub fn check(call: &Typed, span: &Span, report: &mut Report) {
         let (class, is_number) = (argument.of.class, argument.of.sort() == Some(NUMBER));
         let is_time = matches!(class, Some(C::Date | C::Timestamp | C::LocalTimestamp));
         let is_interval = matches!(class, Some(C::Other | C::Time));
-        let is_text = !is_number && matches!(class, None | Some(C::Text | C::CollatedText));
+        let is_text = !is_number && matches!(class, None | Some(C::Text | C::CollatedText | C::FoldedText));
         let takes_days = || !matches!(call.arguments[0].of.class, Some(C::Timestamp | C::LocalTimestamp));
         let (fits, wanted, fix) = match (function, nth) {
             (F::ToTimestamp, _) | (F::IntervalTimes, 1) => (

@@ -44,6 +44,8 @@ pub enum ColumnType {
     CaselessText,
     /// Text whose collation is not deterministic, and so may ignore more than case.
     LooseText,
+    /// Text whose collation ignores case, in a source where nearly all text does.
+    FoldedText,
     /// `char(n)`, with its length.
     PaddedText(usize),
     Numeric,

@@ -1,0 +1,339 @@
+//! What a statement in the binlog may have done to tables. It reads only enough SQL to name them, and takes whatever it
+//! does not recognise to have changed every table.
+
+use std::iter::Peekable;
+
+/// A database and a table, as they were spelled.
+pub type Name = (String, String);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Statement {
+    Begin,
+    Commit,
+    /// Ends a transaction whose rows were logged and then undone.
+    Rollback,
+    Savepoint,
+    RollbackToSavepoint,
+    /// Each has the XA transaction's id.
+    XaStart(String),
+    XaCommit(String),
+    XaRollback(String),
+    /// It changes no row, column, key or foreign key.
+    Harmless,
+    /// It only drops or renames these indexes.
+    DropsIndexes(Name, Vec<String>),
+    /// Each is emptied, and keeps its definition.
+    Truncate(Name),
+    /// Their rows or definitions may be anything now.
+    Changes(Vec<Name>),
+    DropDatabase(String),
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Token {
+    Word(String),
+    /// In backticks, or in double quotes, which enclose a name under `ANSI_QUOTES`.
+    Quoted(String),
+    Text,
+    Sign(char),
+}
+
+/// What follows `CREATE`, `ALTER` or `DROP` in statements that leave tables alone. A definer precedes only such kinds.
+const OTHER_OBJECTS: &str = "USER ROLE VIEW TRIGGER PROCEDURE FUNCTION EVENT DEFINER ALGORITHM OR SQL AGGREGATE SERVER \
+                             TABLESPACE UNDO LOGFILE INSTANCE RESOURCE LIBRARY TEMPORARY DATABASE SCHEMA";
+const HARMLESS_VERBS: &str = "GRANT REVOKE FLUSH ANALYZE OPTIMIZE INSTALL UNINSTALL";
+const HARMLESS_OPTIONS: &str = "ALGORITHM LOCK COMMENT AUTO_INCREMENT ROW_FORMAT KEY_BLOCK_SIZE STATS_PERSISTENT \
+                                STATS_AUTO_RECALC STATS_SAMPLE_PAGES";
+
+impl Statement {
+    /// `database` is the session's default one.
+    pub fn parse(sql: &str, database: &str, has_backslash_escapes: bool) -> Self {
+        let tokens = Tokens { rest: sql, has_backslash_escapes }.peekable();
+        Parser { tokens, database }.statement(sql).unwrap_or(Self::Unknown)
+    }
+}
+
+struct Parser<'a> {
+    tokens: Peekable<Tokens<'a>>,
+    database: &'a str,
+}
+
+fn is_any(token: &Token, keywords: &str) -> bool {
+    matches!(token, Token::Word(word) if keywords.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
+}
+
+impl Parser<'_> {
+    /// Takes the next token if it is one of these keywords.
+    fn eat(&mut self, keywords: &str) -> bool {
+        self.tokens.next_if(|token| is_any(token, keywords)).is_some()
+    }
+
+    fn skip(&mut self, keywords: &str) {
+        while self.eat(keywords) {}
+    }
+
+    fn eat_sign(&mut self, sign: char) -> bool {
+        self.tokens.next_if_eq(&Token::Sign(sign)).is_some()
+    }
+
+    fn identifier(&mut self) -> Option<String> {
+        match self.tokens.next()? {
+            Token::Word(name) | Token::Quoted(name) => Some(name),
+            _ => None,
+        }
+    }
+
+    fn name(&mut self) -> Option<Name> {
+        self.eat_sign('.');
+        let first = self.identifier()?;
+        Some(if self.eat_sign('.') { (first, self.identifier()?) } else { (self.database.into(), first) })
+    }
+
+    /// Separated by commas or by `TO`.
+    fn names(&mut self) -> Option<Statement> {
+        let mut names = vec![self.name()?];
+        while self.eat_sign(',') || self.eat("TO") {
+            names.push(self.name()?);
+        }
+        Some(Statement::Changes(names))
+    }
+
+    fn statement(&mut self, sql: &str) -> Option<Statement> {
+        let Token::Word(verb) = self.tokens.next()? else { return None };
+        match verb.to_ascii_uppercase().as_str() {
+            "BEGIN" => Some(Statement::Begin),
+            "COMMIT" => Some(Statement::Commit),
+            "SAVEPOINT" | "RELEASE" => Some(Statement::Savepoint),
+            "ROLLBACK" if self.eat("TO") => Some(Statement::RollbackToSavepoint),
+            "ROLLBACK" => Some(Statement::Rollback),
+            // The server writes these itself, as `XA COMMIT X'6964',X'',1`.
+            "XA" => match *sql.splitn(3, ' ').collect::<Vec<_>>() {
+                [_, "START", id] => Some(Statement::XaStart(id.into())),
+                [_, "COMMIT", id] => Some(Statement::XaCommit(id.into())),
+                [_, "ROLLBACK", id] => Some(Statement::XaRollback(id.into())),
+                [_, "END", _] => Some(Statement::Harmless),
+                _ => None,
+            },
+            "TRUNCATE" => {
+                self.eat("TABLE");
+                self.name().map(Statement::Truncate)
+            }
+            "RENAME" if self.eat("USER") => Some(Statement::Harmless),
+            "RENAME" | "REPAIR" if self.eat("TABLE TABLES") => self.names(),
+            "CREATE" => self.create(),
+            "ALTER" if self.eat("TABLE") => self.alter_table(),
+            "ALTER" => self.eat(OTHER_OBJECTS).then_some(Statement::Harmless),
+            "DROP" => self.drop(),
+            "SET" => self.eat("PASSWORD DEFAULT").then_some(Statement::Harmless),
+            // A write that is logged as a statement may reach any table, through a trigger, a function or a view. Managed
+            // services log their own heartbeats that way, in the system's database.
+            "INSERT" | "REPLACE" | "UPDATE" | "DELETE" => {
+                self.skip("LOW_PRIORITY IGNORE INTO FROM");
+                let is_system = self.name()?.0 == "mysql";
+                let is_alone =
+                    self.eat_sign('(') || self.eat("SET VALUES WHERE") || self.tokens.peek().is_none();
+                (is_system && is_alone).then_some(Statement::Harmless)
+            }
+            _ => is_any(&Token::Word(verb), HARMLESS_VERBS).then_some(Statement::Harmless),
+        }
+    }
+
+    fn create(&mut self) -> Option<Statement> {
+        if self.eat("TABLE") {
+            self.skip("IF NOT EXISTS");
+            return Some(Statement::Changes(vec![self.name()?]));
+        }
+        let is_harmless = self.eat(OTHER_OBJECTS) || self.eat("INDEX UNIQUE FULLTEXT SPATIAL");
+        is_harmless.then_some(Statement::Harmless)
+    }
+
+    fn drop(&mut self) -> Option<Statement> {
+        if self.eat("TABLE TABLES") {
+            self.skip("IF EXISTS");
+            self.names()
+        } else if self.eat("DATABASE SCHEMA") {
+            self.skip("IF EXISTS");
+            self.identifier().map(Statement::DropDatabase)
+        } else if self.eat("INDEX") {
+            let index = self.identifier()?;
+            self.eat("ON");
+            Some(Statement::DropsIndexes(self.name()?, vec![index]))
+        } else {
+            (self.eat(OTHER_OBJECTS) || self.eat("SPATIAL")).then_some(Statement::Harmless)
+        }
+    }
+
+    fn alter_table(&mut self) -> Option<Statement> {
+        let (mut names, mut indexes, mut is_harmless) = (vec![self.name()?], Vec::new(), true);
+        while self.tokens.peek().is_some() {
+            is_harmless &= if self.eat("ADD") {
+                self.eat("INDEX KEY UNIQUE FULLTEXT SPATIAL CHECK")
+            } else if self.eat("ALTER") {
+                self.eat("COLUMN");
+                self.eat("INDEX CHECK")
+                    || self.identifier().is_some() && self.eat("SET DROP") && self.eat("DEFAULT")
+            } else if self.eat("DROP") {
+                let is_index = self.eat("INDEX KEY");
+                indexes.extend(is_index.then(|| self.identifier()).flatten());
+                is_index || self.eat("CHECK")
+            } else if self.eat("RENAME") {
+                let is_index = self.eat("INDEX KEY");
+                if is_index {
+                    indexes.push(self.identifier()?);
+                } else if !self.eat("COLUMN") {
+                    self.eat("TO AS");
+                    self.eat_sign('=');
+                    names.push(self.name()?);
+                }
+                is_index
+            } else {
+                self.eat(HARMLESS_OPTIONS)
+            };
+            // Options need no comma between them, and partitioning has none before it.
+            let mut depth = 0;
+            while let Some(token) = self.tokens.next().filter(|token| depth > 0 || *token != Token::Sign(','))
+            {
+                depth += i32::from(token == Token::Sign('(')) - i32::from(token == Token::Sign(')'));
+                is_harmless &= !is_any(&token, "ENGINE PARTITION CONVERT");
+                if is_any(&token, "WITH") && self.eat("TABLE") {
+                    names.push(self.name()?);
+                }
+            }
+        }
+        Some(match is_harmless {
+            true if indexes.is_empty() => Statement::Harmless,
+            true => Statement::DropsIndexes(names.remove(0), indexes),
+            false => Statement::Changes(names),
+        })
+    }
+}
+
+struct Tokens<'a> {
+    rest: &'a str,
+    has_backslash_escapes: bool,
+}
+
+impl Tokens<'_> {
+    fn skip_past(&mut self, end: &str) {
+        self.rest = self.rest.split_once(end).map_or("", |(_, rest)| rest);
+    }
+
+    fn quoted(&mut self, quote: char) -> String {
+        let (mut text, mut chars) = (String::new(), self.rest[1..].chars());
+        while let Some(next) = chars.next() {
+            let is_escape = next == '\\' && quote != '`' && self.has_backslash_escapes;
+            if is_escape || next == quote && chars.as_str().starts_with(quote) {
+                text.extend(chars.next());
+            } else if next == quote {
+                break;
+            } else {
+                text.push(next);
+            }
+        }
+        self.rest = chars.as_str();
+        text
+    }
+}
+
+impl Iterator for Tokens<'_> {
+    type Item = Token;
+
+    fn next(&mut self) -> Option<Token> {
+        let is_word = |it: char| it.is_ascii_alphanumeric() || matches!(it, '_' | '$' | '\u{80}'..);
+        loop {
+            self.rest = self.rest.trim_start_matches(|it: char| it <= ' ');
+            match self.rest.as_bytes() {
+                // The server has run what is in such a comment. It blanks the mark of one that it has not run.
+                [b'/', b'*', b'!', ..] => {
+                    self.rest = self.rest[3..].trim_start_matches(|it: char| it.is_ascii_digit());
+                }
+                [b'*', b'/', ..] => self.skip_past("*/"),
+                [b'/', b'*', ..] => {
+                    self.rest = &self.rest[2..];
+                    self.skip_past("*/");
+                }
+                [b'#', ..] | [b'-', b'-', ..=b' ', ..] => self.skip_past("\n"),
+                _ => break,
+            }
+        }
+        Some(match self.rest.chars().next()? {
+            quote @ ('`' | '"') => Token::Quoted(self.quoted(quote)),
+            '\'' => {
+                self.quoted('\'');
+                Token::Text
+            }
+            first if is_word(first) => {
+                let (word, rest) =
+                    self.rest.split_at(self.rest.find(|it| !is_word(it)).unwrap_or(self.rest.len()));
+                self.rest = rest;
+                Token::Word(word.into())
+            }
+            sign => {
+                self.rest = &self.rest[1..];
+                Token::Sign(sign)
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(sql: &str) -> Statement {
+        Statement::parse(sql, "app", true)
+    }
+
+    #[test]
+    fn ddl_names_every_table_that_it_may_change() {
+        for (sql, expected) in [
+            ("DROP TABLE IF EXISTS `a`,other.`b``c` /* generated by server */", "app.a other.b`c"),
+            (
+                "rename /* gh-ost */ table a to _a_del, `app`.`_a_gho` to a",
+                "app.a app._a_del app._a_gho app.a",
+            ),
+            ("ALTER TABLE a ADD INDEX (x, y), RENAME TO o . b", "app.a o.b"),
+            ("ALTER TABLE a COMMENT 'it\\'s, RENAME x', RENAME AS \"b\"", "app.a app.b"),
+            ("ALTER TABLE a RENAME COLUMN x TO y", "app.a"),
+            ("ALTER TABLE a EXCHANGE PARTITION p WITH TABLE o.b WITHOUT VALIDATION", "app.a o.b"),
+            ("ALTER TABLE a DROP PARTITION p0, p1", "app.a"),
+            ("ALTER TABLE a ALGORITHM=INPLACE, TRUNCATE PARTITION p", "app.a"),
+            ("ALTER TABLE a COMMENT 'x' ENGINE=BLACKHOLE", "app.a"),
+            ("ALTER TABLE a ALTER COLUMN x SET INVISIBLE", "app.a"),
+            ("ALTER TABLE a ADD CONSTRAINT f FOREIGN KEY (x) REFERENCES b (id) ON DELETE CASCADE", "app.a"),
+            ("-- note\n/*!40000 ALTER TABLE 1é DROP x */", "app.1é"),
+            ("# note\nCREATE TABLE IF NOT EXISTS a LIKE b", "app.a"),
+        ] {
+            let Statement::Changes(names) = parse(sql) else { panic!("{sql}: {:?}", parse(sql)) };
+            let names: Vec<_> = names.iter().map(|(database, table)| format!("{database}.{table}")).collect();
+            assert_eq!(names.join(" "), expected, "{sql}");
+        }
+    }
+
+    #[test]
+    fn only_what_is_known_to_be_harmless_is_passed_over() {
+        for sql in [
+            "CREATE UNIQUE INDEX i ON a (x)",
+            "ALTER TABLE a ADD KEY k (x), ALTER x SET DEFAULT 1, ALGORITHM = INPLACE, LOCK = NONE",
+            "CREATE DEFINER=`root`@`%` TRIGGER t AFTER INSERT ON a FOR EACH ROW DELETE FROM b",
+            "GRANT SELECT ON app.* TO sync",
+            "INSERT INTO mysql.rds_heartbeat2(id, value) values (1,2) ON DUPLICATE KEY UPDATE value = 2",
+        ] {
+            assert_eq!(parse(sql), Statement::Harmless, "{sql}");
+        }
+        for sql in [
+            "UPDATE other.t SET x = 1",
+            "UPDATE mysql.t, a SET x = 1",
+            "SELECT `app`.`f`()",
+            "",
+            "DROP",
+            "ALTER TABLE",
+        ] {
+            assert_eq!(parse(sql), Statement::Unknown, "{sql}");
+        }
+        let dropped = Statement::DropsIndexes(("app".into(), "a".into()), vec!["PRIMARY".into()]);
+        assert_eq!(parse("DROP INDEX `PRIMARY` ON a"), dropped);
+        assert_eq!(parse("ALTER TABLE a DROP KEY `PRIMARY`"), dropped);
+    }
+}

@@ -1,0 +1,380 @@
+//! Tables as they are now, with the tables whose changes cascade to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bucketsync_model::Value;
+use bucketsync_source_api::{
+    self as api, Catalog, RowDecoder, Table, TableName, Unusable, ValueOptions, Wanted,
+};
+use itertools::Itertools;
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Result;
+use crate::binlog::Offset;
+use crate::column::{Column, Type};
+use crate::gtid::GtidSet;
+use crate::server::{LogStatus, Server};
+use crate::wire::{Client, Row, code, identifier, literal};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Definition {
+    pub name: TableName,
+    pub columns: Vec<Column>,
+    /// The primary key, or else a unique index of columns that are never NULL. In the index's order.
+    pub key: Vec<usize>,
+    pub key_index: String,
+    /// Whether that index has whole values, in ascending order.
+    pub is_key_sorted: bool,
+    /// Only those that change this table's rows.
+    pub foreign_keys: Vec<ForeignKey>,
+    /// Why its rows cannot be read, and the fix.
+    pub problem: Option<(String, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ForeignKey {
+    pub columns: Vec<String>,
+    pub parent: TableName,
+    pub referenced: Vec<String>,
+    pub on_delete: Action,
+    pub on_update: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Action {
+    Nothing,
+    Cascade,
+    SetNull,
+}
+
+/// One reading of the catalog.
+#[derive(Debug)]
+pub struct Reading {
+    /// The wanted tables that exist, and their ancestors by foreign keys.
+    pub tables: BTreeMap<TableName, Arc<Definition>>,
+    /// It shows the DDL of all these transactions.
+    pub after: GtidSet,
+    /// It shows none beyond here.
+    pub before: Offset,
+}
+
+fn hash(value: impl Serialize) -> u64 {
+    xxh3_64(&serde_json::to_vec(&value).expect("plain data"))
+}
+
+pub fn quoted(name: &TableName) -> String {
+    format!("{}.{}", identifier(&name.schema), identifier(&name.name))
+}
+
+impl Definition {
+    fn empty(name: TableName) -> Self {
+        let (columns, key, key_index, foreign_keys) = Default::default();
+        Self { name, columns, key, key_index, is_key_sorted: true, foreign_keys, problem: None }
+    }
+
+    fn refuse(&mut self, problem: impl Into<String>, fix: String) {
+        self.problem.get_or_insert((problem.into(), fix));
+    }
+
+    pub fn id(&self) -> u32 {
+        hash(&self.name) as u32
+    }
+
+    pub fn revision(&self) -> String {
+        format!("{:016x}", hash((&self.columns, &self.key)))
+    }
+
+    /// Covers all that the stream relies on.
+    pub fn digest(&self) -> u32 {
+        hash((
+            &self.name,
+            &self.columns,
+            &self.key,
+            &self.key_index,
+            &self.foreign_keys,
+            self.problem.is_some(),
+        )) as u32
+    }
+
+    /// Column names ignore case.
+    pub fn positions(&self, names: &[String]) -> Option<Vec<usize>> {
+        let position =
+            |name: &String| self.columns.iter().position(|it| it.name.to_lowercase() == name.to_lowercase());
+        names.iter().map(position).collect()
+    }
+
+    fn describe(self: &Arc<Self>) -> Table {
+        let columns = self.columns.iter().zip(1..).map(|(column, number)| api::Column {
+            name: column.name.clone(),
+            number,
+            type_name: column.type_name.clone(),
+            class: column.ty.class(),
+            not_null: column.not_null,
+            may_be_renamed: true,
+        });
+        Table::new(
+            self.id(),
+            self.name.clone(),
+            self.revision(),
+            columns.collect(),
+            self.key.clone(),
+            self.clone(),
+        )
+    }
+}
+
+impl RowDecoder for Definition {
+    fn value<'a>(&self, column: usize, text: &'a str, options: ValueOptions) -> Value<'a> {
+        self.columns[column].ty.value(text, options)
+    }
+}
+
+impl Reading {
+    /// It shows at least the DDL of the transactions in `applied`.
+    pub async fn take(server: &mut Server, wanted: &Wanted, applied: &GtidSet) -> Result<Self> {
+        let after = server.await_visible(applied).await?;
+        let (mut tables, mut asked, mut next) = (BTreeMap::new(), BTreeSet::new(), wanted.clone());
+        while next != Wanted::default() {
+            tables.extend(read(&mut server.client, &next).await?);
+            asked.extend(next.names);
+            let parents = tables.values().flat_map(|it: &Definition| &it.foreign_keys).map(|it| &it.parent);
+            let names =
+                parents.filter(|it| !tables.contains_key(it) && !asked.contains(*it)).cloned().collect();
+            next = Wanted { names, ..Wanted::default() };
+        }
+        let status = server.log_status().await?;
+        tables.values_mut().for_each(|table| check_logged(table, &status));
+        let tables = tables.into_iter().map(|(name, table)| (name, Arc::new(table))).collect();
+        Ok(Self { tables, after, before: status.end })
+    }
+
+    /// Changes with any table.
+    pub fn digest(&self) -> u64 {
+        hash(self.tables.values().map(|table| table.digest()).collect_vec())
+    }
+
+    pub fn catalog(&self, wanted: &Wanted) -> Catalog {
+        let (mut catalog, mut ids) = (Catalog::default(), BTreeMap::new());
+        for table in self.tables.values().filter(|table| wanted.contains(&table.name)) {
+            let twin = ids.insert(table.id(), &table.name).map(|other| {
+                (
+                    format!("has a name with the same hash as {other}"),
+                    "rename one of the two tables".to_owned(),
+                )
+            });
+            match table.problem.clone().or(twin).or_else(|| self.hidden_ancestor(table)) {
+                Some((problem, fix)) => {
+                    catalog.unusable.push(Unusable { name: table.name.clone(), problem, fix })
+                }
+                None => catalog.tables.push(table.describe()),
+            }
+        }
+        catalog
+    }
+
+    /// We cannot see whether further tables cascade to one that we may not read, nor changes to one that is not logged.
+    fn hidden_ancestor(&self, table: &Definition) -> Option<(String, String)> {
+        let (mut seen, mut open) = (BTreeSet::new(), vec![table]);
+        while let Some(child) = open.pop() {
+            for parent in child.foreign_keys.iter().filter_map(|it| self.tables.get(&it.parent)) {
+                if let Some((problem, fix)) = parent.problem.as_ref().filter(|_| parent.columns.is_empty()) {
+                    let problem =
+                        format!("is changed through a foreign key by {}, which {problem}", parent.name);
+                    return Some((problem, fix.clone()));
+                }
+                open.extend(seen.insert(&parent.name).then_some(&**parent));
+            }
+        }
+        None
+    }
+}
+
+fn check_logged(table: &mut Definition, status: &LogStatus) {
+    let database = &table.name.schema;
+    if if status.only.is_empty() {
+        status.ignored.contains(database)
+    } else {
+        !status.only.contains(database)
+    } {
+        table.columns.clear();
+        let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
+        table.problem = Some(("is in a database that the binlog leaves out".into(), fix.into()));
+    }
+}
+
+/// The catalog's names are in `utf8mb3`, and its indexes serve only a literal that is too.
+fn condition(wanted: &Wanted, schema: &str) -> String {
+    let text = |text: &str| format!("CONVERT({} USING utf8mb3)", literal(text));
+    let by_schema = wanted.names.iter().chunk_by(|name| &name.schema);
+    let named = by_schema.into_iter().map(|(database, names)| {
+        let names = names.map(|it| text(&it.name)).join(", ");
+        format!("{schema} = {} AND TABLE_NAME IN ({names})", text(database))
+    });
+    let fits = |column: &str, pattern: &str| match pattern.strip_suffix('%') {
+        Some(start) => format!("LEFT({column}, {}) = {}", start.chars().count(), text(start)),
+        None => format!("{column} = {}", text(pattern)),
+    };
+    let matching = wanted
+        .wildcards
+        .iter()
+        .map(|it| fits(schema, &it.schema) + " AND " + &fits("TABLE_NAME", &format!("{}%", it.prefix)));
+    format!("({})", named.chain(matching).join(" OR "))
+}
+
+/// Runs a query whose rows start with a table's name, and groups them by it.
+async fn by_table(client: &mut Client, sql: &str) -> Result<BTreeMap<TableName, Vec<Row>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for row in client.query(sql).await? {
+        groups
+            .entry(TableName { schema: row.text(0).into(), name: row.text(1).into() })
+            .or_default()
+            .push(row);
+    }
+    Ok(groups)
+}
+
+async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName, Definition>> {
+    let is_wanted = condition(wanted, "TABLE_SCHEMA");
+    let select = |columns: &str, view: &str, rest: &str| {
+        format!(
+            "SELECT TABLE_SCHEMA, TABLE_NAME, {columns} FROM information_schema.{view} WHERE {is_wanted} {rest}"
+        )
+    };
+    let kinds = by_table(client, &select("ENGINE, CURRENT_USER()", "TABLES", "")).await?;
+    let columns = "COLUMN_NAME, COLUMN_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, ORDINAL_POSITION, PRIVILEGES";
+    let mut columns = by_table(client, &select(columns, "COLUMNS", "")).await?;
+    let unique = "AND NON_UNIQUE = 0 ORDER BY INDEX_NAME <> 'PRIMARY', INDEX_NAME, SEQ_IN_INDEX";
+    let indexes =
+        by_table(client, &select("INDEX_NAME, COLUMN_NAME, SUB_PART, COLLATION", "STATISTICS", unique))
+            .await?;
+    let parts = "CONSTRAINT_NAME, COLUMN_NAME, REFERENCED_TABLE_SCHEMA, REFERENCED_TABLE_NAME, REFERENCED_COLUMN_NAME";
+    let in_order = "AND REFERENCED_TABLE_NAME IS NOT NULL ORDER BY ORDINAL_POSITION";
+    let parts = by_table(client, &select(parts, "KEY_COLUMN_USAGE", in_order)).await?;
+    let rules = format!(
+        "SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME, DELETE_RULE, UPDATE_RULE \
+         FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE {} ORDER BY CONSTRAINT_NAME",
+        condition(wanted, "CONSTRAINT_SCHEMA")
+    );
+    let rules = by_table(client, &rules).await?;
+
+    let mut tables = BTreeMap::new();
+    for (name, kind) in kinds.iter().filter(|(name, _)| wanted.contains(name)) {
+        let (mut table, sql_name) = (Definition::empty(name.clone()), quoted(name));
+        match kind[0].text(2) {
+            "InnoDB" => {}
+            "" => table.refuse("is a view", "query its tables instead".into()),
+            other => table
+                .refuse(format!("is stored by {other}"), format!("ALTER TABLE {sql_name} ENGINE = InnoDB")),
+        }
+        add_columns(&mut table, columns.remove(name).unwrap_or_default(), kind[0].text(3))?;
+        let rows = |groups: &'_ BTreeMap<TableName, Vec<Row>>| groups.get(name).cloned().unwrap_or_default();
+        choose_key(&mut table, &rows(&indexes));
+        table.foreign_keys =
+            rows(&rules).iter().filter_map(|rule| foreign_key(rule, &rows(&parts))).collect();
+        tables.insert(name.clone(), table);
+    }
+    for name in wanted.names.iter().filter(|name| !kinds.contains_key(name)) {
+        tables.extend(explain_absence(client, name).await?.map(|table| (name.clone(), table)));
+    }
+    Ok(tables)
+}
+
+/// `user@host`, as SQL.
+pub fn account(current_user: &str) -> String {
+    let (user, host) = current_user.rsplit_once('@').unwrap_or((current_user, "%"));
+    format!("{}@{}", identifier(user), identifier(host))
+}
+
+fn deny(table: &mut Definition, user: &str) {
+    table.columns.clear();
+    let fix = format!("GRANT SELECT ON {} TO {}", quoted(&table.name), account(user));
+    table.problem = Some(("cannot be read, or not all of its columns, by this login".into(), fix));
+}
+
+fn add_columns(table: &mut Definition, mut rows: Vec<Row>, user: &str) -> Result<()> {
+    rows.sort_by_key(|row| row.parse::<usize>(7).ok());
+    for (row, place) in rows.iter().zip(1usize..) {
+        if row.parse::<usize>(7)? != place || !row.text(8).contains("select") {
+            deny(table, user);
+            break;
+        }
+        let (name, type_name, charset) = (row.text(2), row.text(3), row.text(4));
+        let ty = Type::parse(type_name, charset, row.text(5)).unwrap_or_else(|| {
+            let (problem, fix) = match charset {
+                "" => (
+                    format!("has the column {name} of the unknown type {type_name}"),
+                    "change its type".into(),
+                ),
+                _ => (
+                    format!("has the column {name} in the character set {charset}, which is not supported"),
+                    format!("ALTER TABLE {} CONVERT TO CHARACTER SET utf8mb4", quoted(&table.name)),
+                ),
+            };
+            table.refuse(problem, fix);
+            Type::Blob
+        });
+        table.columns.push(Column {
+            name: name.into(),
+            ty,
+            type_name: type_name.into(),
+            not_null: row.text(6) == "NO",
+        });
+    }
+    Ok(())
+}
+
+fn choose_key(table: &mut Definition, rows: &[Row]) {
+    for parts in rows.chunk_by(|a, b| a.text(2) == b.text(2)) {
+        let key = table.positions(&parts.iter().map(|row| row.text(3).to_owned()).collect_vec());
+        if let Some(key) = key.filter(|key| key.iter().all(|&it| table.columns[it].not_null)) {
+            table.is_key_sorted = parts.iter().all(|row| row.text(4).is_empty() && row.text(5) == "A");
+            (table.key, table.key_index) = (key, parts[0].text(2).into());
+            return;
+        }
+    }
+    let fix =
+        format!("ALTER TABLE {} ADD row_id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY", quoted(&table.name));
+    table.refuse("has no primary key", fix);
+}
+
+fn foreign_key(rule: &Row, parts: &[Row]) -> Option<ForeignKey> {
+    let [on_delete, on_update] = [3, 4].map(|column| match rule.text(column) {
+        "CASCADE" => Action::Cascade,
+        "SET NULL" => Action::SetNull,
+        _ => Action::Nothing,
+    });
+    let parts = parts.iter().filter(|part| part.text(2) == rule.text(2)).collect_vec();
+    let list = |column| parts.iter().map(|part| part.text(column).to_owned()).collect();
+    let parent = TableName { schema: parts.first()?.text(4).into(), name: parts[0].text(5).into() };
+    ((on_delete, on_update) != (Action::Nothing, Action::Nothing)).then(|| ForeignKey {
+        columns: list(3),
+        parent,
+        referenced: list(6),
+        on_delete,
+        on_update,
+    })
+}
+
+/// The catalog hides a table that the login may not read. Its rows must not be taken for deleted.
+async fn explain_absence(client: &mut Client, name: &TableName) -> Result<Option<Definition>> {
+    let mut table = Definition::empty(name.clone());
+    match client.try_query(&format!("SELECT 1 FROM {} LIMIT 0", quoted(name))).await? {
+        Err(it)
+            if matches!(
+                it.code,
+                code::NO_TABLE | code::NO_DATABASE | code::BAD_DATABASE_NAME | code::BAD_TABLE_NAME
+            ) =>
+        {
+            return Ok(None);
+        }
+        Err(it) if matches!(it.code, code::TABLE_DENIED | code::DATABASE_DENIED) => {
+            deny(&mut table, client.query_one("SELECT CURRENT_USER()").await?.text(0));
+        }
+        Err(other) => return Err(other.into()),
+        Ok(_) => table
+            .refuse("is not in the catalog under that spelling", "write its name as SHOW TABLES does".into()),
+    }
+    Ok(Some(table))
+}

@@ -1,0 +1,210 @@
+//! MySQL behind the traits that ingest calls.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use bucketsync_source_api::{
+    Catalog, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding, Identity, Plan,
+    Position, Resume, Resumed, Severity, Wanted,
+};
+use bytes::Bytes;
+use serde_json::Value;
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use crate::catalog::Reading;
+use crate::progress::{Current, Marker, Progress, not_streaming};
+use crate::record::RecordTable;
+use crate::server::{Server, another_server};
+use crate::snapshot::Snapshotter;
+use crate::stream::{self, Place, Trail};
+use crate::{ConnectOptions, Error, Result, validate};
+
+/// How long a reading of the catalog serves while the binlog has no statement. Only DDL that is not logged waits for it.
+const CATALOG_LIFE: Duration = Duration::from_secs(5);
+
+pub struct MySql {
+    options: Arc<ConnectOptions>,
+    current: Current,
+}
+
+impl MySql {
+    pub fn new(options: ConnectOptions) -> Self {
+        Self { options: Arc::new(options), current: Current::default() }
+    }
+}
+
+#[async_trait]
+impl Connector for MySql {
+    fn address(&self) -> String {
+        self.options.label()
+    }
+
+    fn default_schema(&self) -> String {
+        self.options.database.clone()
+    }
+
+    async fn check(&self, wanted: &Wanted, _: Option<&Plan>) -> Result<Vec<Finding>> {
+        validate::check(&self.options, wanted).await
+    }
+
+    async fn connect(&self) -> Result<Arc<dyn Connection>> {
+        let mut server = Server::connect(&self.options).await?;
+        if let Some(fault) = validate::settings(&server).iter().find(|it| it.severity == Severity::Error) {
+            return Err(Error::Lasting(fault.to_string()));
+        }
+        Ok(Arc::new(Session {
+            options: self.options.clone(),
+            current: self.current.clone(),
+            uuid: server.uuid().into(),
+            record: RecordTable::find(&mut server.client, &self.options.database).await?,
+            server: Mutex::new(server),
+            described: Mutex::default(),
+        }))
+    }
+}
+
+struct Session {
+    options: Arc<ConnectOptions>,
+    current: Current,
+    uuid: String,
+    record: Option<RecordTable>,
+    server: Mutex<Server>,
+    described: Mutex<Option<Described>>,
+}
+
+struct Described {
+    wanted: Wanted,
+    /// The stream, and its count of statements before the catalog was read.
+    at: (Arc<Progress>, u64),
+    expires: Instant,
+    catalog: Catalog,
+}
+
+impl Session {
+    /// A call that was dropped has left its answer unread, so the connection is then replaced.
+    async fn server(&self) -> Result<MappedMutexGuard<'_, Server>> {
+        let mut server = self.server.lock().await;
+        if !server.client.is_usable() {
+            *server = Server::connect_to(&self.options, &self.uuid).await?;
+        }
+        Ok(MutexGuard::map(server, |server| server))
+    }
+
+    fn stream(&self) -> Result<Option<Arc<Progress>>> {
+        match self.current.lock().upgrade().filter(|stream| stream.is_open()) {
+            Some(stream) if stream.uuid != self.uuid => Err(another_server()),
+            stream => Ok(stream),
+        }
+    }
+
+    fn record_table(&self) -> Result<&RecordTable> {
+        self.record
+            .as_ref()
+            .ok_or_else(|| Error::Lasting("the database has no table for bucketsync's record".into()))
+    }
+}
+
+#[async_trait]
+impl ControlStore for Session {
+    fn keeps_record(&self) -> bool {
+        self.record.is_some()
+    }
+
+    async fn record(&self) -> Result<ControlRecord> {
+        self.record_table()?.read(&mut self.server().await?.client).await
+    }
+
+    async fn update_record(&self, read: &ControlRecord, field: &str, value: Value) -> Result<bool> {
+        self.record_table()?.update(&mut self.server().await?.client, read, field, value).await
+    }
+
+    async fn drop_record(&self) -> Result<()> {
+        self.record_table()?.clear(&mut self.server().await?.client).await
+    }
+
+    async fn emit_marker(&self, content: &[u8]) -> Result<()> {
+        let stream = self.stream()?.ok_or_else(not_streaming)?;
+        let mut server = self.server().await?;
+        let time = UNIX_EPOCH + server.clock().await?;
+        let status = server.log_status().await?;
+        let marker = Marker {
+            at: status.end,
+            executed: status.executed,
+            content: Bytes::copy_from_slice(content),
+            time,
+        };
+        stream.state().markers.push_back(marker);
+        stream.news.notify_one();
+        Ok(())
+    }
+
+    async fn clock(&self) -> Result<Duration> {
+        self.server().await?.clock().await
+    }
+}
+
+#[async_trait]
+impl Database for Session {
+    fn address(&self) -> String {
+        self.options.label()
+    }
+
+    async fn describe(&self, wanted: &Wanted) -> Result<Catalog> {
+        let (mut described, stream) = (self.described.lock().await, self.stream()?);
+        let (applied, statements) = stream
+            .as_ref()
+            .map(|it| it.state())
+            .map(|it| (it.applied.clone(), it.statements))
+            .unwrap_or_default();
+        if let Some((last, stream)) = described.as_ref().zip(stream.as_ref())
+            && Arc::ptr_eq(&last.at.0, stream)
+            && last.at.1 == statements
+            && last.wanted == *wanted
+            && Instant::now() < last.expires
+        {
+            return Ok(last.catalog.clone());
+        }
+        let reading = Reading::take(&mut *self.server().await?, wanted, &applied).await?;
+        let catalog = reading.catalog(wanted);
+        if let Some(stream) = stream {
+            stream.state().described = Some(reading.digest());
+            stream.news.notify_one();
+            let expires = Instant::now() + CATALOG_LIFE;
+            *described = Some(Described {
+                wanted: wanted.clone(),
+                at: (stream, statements),
+                expires,
+                catalog: catalog.clone(),
+            });
+        }
+        Ok(catalog)
+    }
+
+    async fn snapshotter(&self) -> Result<Box<dyn bucketsync_source_api::Snapshotter>> {
+        let server = Server::connect_to(&self.options, &self.uuid).await?;
+        Ok(Box::new(Snapshotter { server, current: self.current.clone() }))
+    }
+}
+
+#[async_trait]
+impl Connection for Session {
+    /// A database is named for a server that has written it, whose GTIDs every replica and every restore has too.
+    async fn identify(&self, known: Option<&str>) -> Result<Identity> {
+        let writers = self.server().await?.executed().await?.servers();
+        let name = |uuid: &String| format!("{uuid}/{}", self.options.database);
+        let mut names = writers.iter().chain([&self.uuid]).map(name);
+        let first = name(writers.first().unwrap_or(&self.uuid));
+        Ok(Identity { database: names.find(|name| Some(name.as_str()) == known).unwrap_or(first), run: None })
+    }
+
+    async fn start(&self) -> Result<(Position, Cursor)> {
+        let place = Place::now(&mut *self.server().await?).await?;
+        Ok((Position(1), Trail::new(place).cursor()))
+    }
+
+    async fn resume(&self, from: Resume) -> Result<Resumed> {
+        stream::resume(self.options.clone(), &self.uuid, &self.current, from).await
+    }
+}

@@ -1,0 +1,34 @@
+//! MySQL 8.0, 8.4 and 9 as a source. It needs a login that can only read, and the server's default row metadata.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `connector` | The traits that ingest calls |
+//! | `server`, `validate` | What a server says of itself, and whether that will do |
+//! | `catalog`, `column` | Tables as they are now |
+//! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
+//! | `snapshot` | Copies, and rows by key |
+//! | `record` | The control record, if the login has a table for it |
+//! | `progress` | What the stream tells the other connections |
+//! | `binlog`, `gtid`, `value`, `wire` | MySQL's formats |
+//!
+//! Two facts order everything here, since a reader cannot write a mark. A transaction in `gtid_executed` is visible to every
+//! later snapshot. A transaction that a snapshot sees lies below any end of the binlog that is read afterwards.
+
+mod binlog;
+mod catalog;
+mod column;
+mod connector;
+mod gtid;
+mod options;
+mod progress;
+mod record;
+mod server;
+mod snapshot;
+mod stream;
+mod validate;
+mod value;
+mod wire;
+
+use bucketsync_source_api::{Error, Result};
+pub use connector::MySql;
+pub use options::ConnectOptions;

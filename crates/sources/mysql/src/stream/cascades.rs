@@ -1,0 +1,332 @@
+//! Finds the rows that a foreign key has changed, which the binlog leaves out before MySQL 9.6.
+//!
+//! They are gone from the source by the time we look. So we keep a snapshot from a few seconds ago, which the stream has
+//! passed, and note the rows that the stream has written since. A deleted row's children are among those that either has.
+//! Each is then fetched by key, so finding too many costs only time.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketsync_source_api::{Field, TableName, Tuple};
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::rows::Tuples;
+use super::tables::{Child, Tables};
+use crate::binlog::{Cell, Offset};
+use crate::catalog::{Action, Definition};
+use crate::column::Type;
+use crate::gtid::{Gtid, GtidSet};
+use crate::progress::Progress;
+use crate::server::Server;
+use crate::snapshot::{self, Scan};
+use crate::{ConnectOptions, Result};
+
+/// The age at which a snapshot gets a successor. While it lives, the server keeps the rows that it sees.
+const RENEWAL: Duration = Duration::from_secs(2);
+/// The server ends a snapshot that we have left alone for this long, as when ingest has stalled.
+const IDLE_SECONDS: u32 = 60;
+/// Of the rows that are noted for one snapshot, which take about 200 bytes each.
+const MAX_NOTED: usize = 250_000;
+/// Past this many children of one event, a copy of their table is the quicker way.
+const MAX_FOUND: usize = 50_000;
+const VALUES_AT_ONCE: usize = 500;
+
+/// A column's text for each column of a foreign key.
+type Values = Vec<String>;
+
+#[derive(Default)]
+pub struct Cascades {
+    /// The stream has passed its end.
+    current: Option<Past>,
+    next: Option<Past>,
+    /// The connection of the last one to be replaced.
+    spare: Option<Server>,
+    not_before: Option<Instant>,
+    tuples: Tuples,
+}
+
+struct Past {
+    server: Server,
+    taken: Instant,
+    executed: GtidSet,
+    end: Offset,
+    /// By table and foreign key's columns, and then by their [`fold`].
+    noted: HashMap<(TableName, Vec<String>), HashMap<Option<Values>, Vec<Tuple>>>,
+    count: usize,
+}
+
+/// Text that is the same for all values that MySQL may take for equal, or `None` if there is no telling.
+fn fold(table: &Definition, columns: &[usize], values: &Values) -> Option<Values> {
+    let each = |(&column, text): (&usize, &String)| match table.columns[column].ty {
+        Type::Integer { .. } => Some(text.clone()),
+        Type::Binary { .. } | Type::Blob => Some(text.trim_end_matches('0').into()),
+        Type::Text { .. } if text.bytes().all(|it| (b' '..=b'~').contains(&it)) => {
+            Some(text.trim_end().to_ascii_lowercase())
+        }
+        _ => None,
+    };
+    columns.iter().zip(values).map(each).collect()
+}
+
+/// `None` if one is NULL, which refers to nothing.
+fn values(row: &Tuple, columns: &[usize]) -> Option<Values> {
+    let text = |&column: &usize| match row.fields().nth(column) {
+        Some(Ok(Field::Text(text))) => Some(text.to_owned()),
+        _ => None,
+    };
+    columns.iter().map(text).collect()
+}
+
+/// The columns that a cascade through this table depends on.
+fn links(table: &Definition, tables: &Tables) -> Vec<bool> {
+    let own = table.foreign_keys.iter().map(|key| &key.columns);
+    let referenced = tables.children(&table.name).iter().map(|child| &child.key.referenced);
+    let linked = own.chain(referenced).filter_map(|names| table.positions(names)).flatten().collect_vec();
+    (0..table.columns.len()).map(|column| linked.contains(&column) || table.key.contains(&column)).collect()
+}
+
+/// What one rows event means for foreign keys.
+pub struct Effects {
+    table: Arc<Definition>,
+    links: Vec<bool>,
+    /// For each of the table's children: its referenced columns, and the values that they no longer have.
+    gone: Vec<(Child, Option<Vec<usize>>, Vec<Values>)>,
+    is_delete: bool,
+    /// Whether an image lacked a value that says which children it has.
+    is_incomplete: bool,
+}
+
+impl Effects {
+    /// `None` if the table has no part in any cascade.
+    pub fn of(table: &Arc<Definition>, tables: &Tables, may_cascade: bool, is_delete: bool) -> Option<Self> {
+        let children = tables.children(&table.name);
+        if children.is_empty() && table.foreign_keys.is_empty() {
+            return None;
+        }
+        let action = |child: &Child| if is_delete { child.key.on_delete } else { child.key.on_update };
+        let acting = children.iter().filter(|child| may_cascade && action(child) != Action::Nothing);
+        let gone =
+            acting.map(|child| (child.clone(), table.positions(&child.key.referenced), Vec::new())).collect();
+        Some(Self {
+            table: table.clone(),
+            links: links(table, tables),
+            gone,
+            is_delete,
+            is_incomplete: false,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_incomplete && self.gone.iter().all(|(.., values)| values.is_empty())
+    }
+}
+
+impl Cascades {
+    /// After changes that were not noted.
+    pub fn forget(&mut self) {
+        (self.current, self.next) = (None, None);
+    }
+
+    /// Between transactions. It is no error if a snapshot cannot be had, since a copy does as well.
+    pub async fn tend(
+        &mut self,
+        options: &ConnectOptions,
+        progress: &Progress,
+        passed: Offset,
+        is_needed: bool,
+    ) {
+        if !is_needed {
+            *self = Self::default();
+            return;
+        }
+        let now = Instant::now();
+        let is_due = self.current.as_ref().is_none_or(|it| now > it.taken + RENEWAL);
+        if self.next.is_none() && is_due && self.not_before.is_none_or(|it| now > it) {
+            self.not_before = Some(now + RENEWAL / 10);
+            self.next = Past::take(self.spare.take(), options, progress).await.inspect_err(log).ok();
+        }
+        if let Some(next) = self.next.take_if(|it| it.end <= passed)
+            && let Some(Past { mut server, .. }) = self.current.replace(next)
+        {
+            self.spare = server.client.query("ROLLBACK").await.ok().map(|_| server);
+        }
+    }
+
+    /// Whether [`Self::tend`] would put a snapshot to use.
+    pub fn has_passed_next(&self, passed: Offset) -> bool {
+        self.next.as_ref().is_some_and(|it| it.end <= passed)
+    }
+
+    pub fn note(
+        &mut self,
+        effects: &mut Effects,
+        gtid: &Gtid,
+        before: &[Cell],
+        after: &[Cell],
+    ) -> Result<()> {
+        let Effects { table, links, gone, is_incomplete, .. } = effects;
+        for (_, columns, gone) in gone {
+            let Some(columns) = columns else {
+                *is_incomplete = true;
+                continue;
+            };
+            if after.is_empty() || columns.iter().any(|&column| before[column] != after[column]) {
+                match self.tuples.of_image(table, before, |column| columns.contains(&column))? {
+                    Some(row) => gone.extend(values(&row, columns)),
+                    None => *is_incomplete = true,
+                }
+            }
+        }
+        let is_relinked =
+            || before.is_empty() || (0..links.len()).any(|it| links[it] && before[it] != after[it]);
+        if table.foreign_keys.is_empty() || after.is_empty() || !is_relinked() {
+            return Ok(());
+        }
+        let row = self.tuples.of_image(table, after, |column| links[column])?;
+        for past in [&mut self.current, &mut self.next] {
+            past.take_if(|past| !past.executed.contains(gtid) && past.note(table, row.as_ref()).is_none());
+        }
+        Ok(())
+    }
+
+    /// The rows that may have changed, by table. `None` if they cannot be told.
+    pub async fn find(
+        &mut self,
+        effects: Effects,
+        tables: &Tables,
+    ) -> Option<BTreeMap<TableName, Vec<Tuple>>> {
+        let is_complete = !effects.is_incomplete;
+        let steps = effects.gone.into_iter().map(|(child, _, values)| (child, effects.is_delete, values));
+        let found = match self.current.as_mut().filter(|_| is_complete) {
+            Some(past) => past.follow(steps.collect(), tables).await.inspect_err(log).ok().flatten(),
+            None => None,
+        };
+        // A snapshot that has not been passed stays, or steady deletes would leave none to use. Deletes and NULLs only
+        // leave it more children than there are, but a new value would hide some.
+        if found.is_none() {
+            self.current = None;
+            self.next.take_if(|_| !effects.is_delete || has_chained_columns(&effects.table, tables));
+        }
+        found
+    }
+}
+
+fn log(error: &crate::Error) {
+    tracing::debug!(%error, "the rows of a cascade cannot be looked up");
+}
+
+/// Whether setting this foreign key's columns cascades in turn.
+fn is_chained(child: &Child, tables: &Tables) -> bool {
+    let columns = child.table.positions(&child.key.columns).unwrap_or_default();
+    let referenced =
+        tables.children(&child.table.name).iter().filter_map(|it| child.table.positions(&it.key.referenced));
+    referenced.flatten().any(|column| columns.contains(&column))
+}
+
+fn has_chained_columns(table: &Definition, tables: &Tables) -> bool {
+    let mut children =
+        tables.with_descendants([&table.name]).into_iter().flat_map(|name| tables.children(name));
+    children.any(|child| child.key.on_delete == Action::SetNull && is_chained(child, tables))
+}
+
+impl Past {
+    async fn take(spare: Option<Server>, options: &ConnectOptions, progress: &Progress) -> Result<Self> {
+        let mut server = match spare {
+            Some(server) => server,
+            None => Server::connect_to(options, &progress.uuid).await?,
+        };
+        server.client.query(&format!("SET wait_timeout = {IDLE_SECONDS}")).await?;
+        let applied = progress.state().applied.clone();
+        let executed = snapshot::begin(&mut server, &applied).await?;
+        let end = server.log_status().await?.end;
+        Ok(Self { server, taken: Instant::now(), executed, end, noted: HashMap::new(), count: 0 })
+    }
+
+    /// `None` if it is of no further use.
+    fn note(&mut self, table: &Definition, row: Option<&Tuple>) -> Option<()> {
+        for key in &table.foreign_keys {
+            let columns = table.positions(&key.columns)?;
+            if let Some(values) = values(row?, &columns) {
+                let rows = self.noted.entry((table.name.clone(), key.columns.clone())).or_default();
+                rows.entry(fold(table, &columns, &values)).or_default().push(row?.clone());
+                self.count += 1;
+            }
+        }
+        (self.count < MAX_NOTED).then_some(())
+    }
+
+    /// Each step is a foreign key, whether its parents were deleted, and the values that they had.
+    async fn follow(
+        &mut self,
+        mut steps: Vec<(Child, bool, Vec<Values>)>,
+        tables: &Tables,
+    ) -> Result<Option<BTreeMap<TableName, Vec<Tuple>>>> {
+        let (mut found, mut asked, mut room) = (BTreeMap::<_, Vec<_>>::new(), HashSet::new(), MAX_FOUND);
+        while let Some((child, is_delete, mut gone)) = steps.pop() {
+            let Child { table, key } = &child;
+            gone.retain(|it| {
+                asked.insert((table.name.clone(), key.columns.clone(), key.parent.clone(), it.clone()))
+            });
+            if gone.is_empty() {
+                continue;
+            }
+            let Some(rows) = self.children(&child, &gone, tables, room).await? else { return Ok(None) };
+            if rows.is_empty() {
+                continue;
+            }
+            match if is_delete { key.on_delete } else { key.on_update } {
+                Action::Cascade if is_delete => {
+                    for next in
+                        tables.children(&table.name).iter().filter(|it| it.key.on_delete != Action::Nothing)
+                    {
+                        let Some(columns) = table.positions(&next.key.referenced) else { return Ok(None) };
+                        steps.push((
+                            next.clone(),
+                            true,
+                            rows.iter().filter_map(|row| values(row, &columns)).collect(),
+                        ));
+                    }
+                }
+                Action::SetNull if !is_chained(&child, tables) => {}
+                // The children have new values, and perhaps new keys, which neither the snapshot nor the notes have.
+                _ => return Ok(None),
+            }
+            room -= rows.len();
+            found.entry(table.name.clone()).or_default().extend(rows);
+        }
+        Ok(Some(found))
+    }
+
+    /// At least the rows that refer to one of these values, unless there are more than `room`.
+    async fn children(
+        &mut self,
+        child: &Child,
+        gone: &[Values],
+        tables: &Tables,
+        room: usize,
+    ) -> Result<Option<Vec<Tuple>>> {
+        let Child { table, key } = child;
+        let is_readable = tables.settled(&table.name).is_some_and(|it| it.problem.is_none());
+        let Some(columns) = table.positions(&key.columns).filter(|_| is_readable) else { return Ok(None) };
+        let mut rows = Vec::new();
+        if let Some(noted) = self.noted.get(&(table.name.clone(), key.columns.clone())) {
+            let folds: HashSet<_> = gone.iter().map(|values| fold(table, &columns, values)).collect();
+            match folds.contains(&None) {
+                true => rows.extend(noted.values().flatten().cloned()),
+                false => {
+                    rows.extend(folds.iter().chain([&None]).filter_map(|it| noted.get(it)).flatten().cloned())
+                }
+            }
+        }
+        let scan = Scan::new(table.clone(), links(table, tables));
+        for gone in gone.chunks(VALUES_AT_ONCE) {
+            let Some(condition) = scan.one_of(&columns, gone).filter(|_| rows.len() <= room) else {
+                return Ok(None);
+            };
+            rows.extend(scan.read(&mut self.server, &format!("WHERE {condition} LIMIT {}", room + 1)).await?);
+        }
+        Ok((rows.len() <= room).then_some(rows))
+    }
+}

@@ -1,0 +1,148 @@
+//! Where the stream is, as it is stored with the log, and how a server proves that it continues from there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use bucketsync_source_api::{Cursor, Resumed, TableName};
+use serde::{Deserialize, Serialize};
+
+use crate::binlog::{Dump, Item, Start};
+use crate::gtid::GtidSet;
+use crate::server::Server;
+use crate::{ConnectOptions, Error, Result};
+
+/// A stored format, as JSON.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Place {
+    pub applied: GtidSet,
+    /// The last of those that was read.
+    pub last: Option<Start>,
+    /// The id of the server that was being read, and the second at which it had started.
+    pub server: (String, u64),
+    /// The [digests](crate::catalog::Definition::digest) of the definitions that are known to hold here.
+    pub definitions: BTreeSet<u32>,
+    /// The tables that each prepared XA transaction has written, or `None` if it may be any.
+    pub prepared: BTreeMap<String, Option<BTreeSet<TableName>>>,
+}
+
+impl Place {
+    pub async fn now(server: &mut Server) -> Result<Self> {
+        let run = (server.uuid().to_owned(), server.started().await?);
+        Ok(Self { applied: server.executed().await?, server: run, ..Self::default() })
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        serde_json::from_str(text).ok()
+    }
+
+    /// The stream of what follows, or why there is none. `server` is left for other uses.
+    pub async fn resume(
+        &mut self,
+        server: &mut Server,
+        options: &ConnectOptions,
+    ) -> Result<Result<Dump, Resumed>> {
+        let Some(executed) = server.executed_within(&self.applied, 1).await? else {
+            let (ours, theirs) = (&self.applied, server.executed().await?);
+            let why = format!(
+                "MySQL lacks transactions that were read from it: it has {theirs}, and we have {ours}"
+            );
+            return Ok(Err(Resumed::RolledBack(why)));
+        };
+        let purged = server.purged().await?;
+        if !self.applied.includes(&purged) {
+            return Ok(Err(Resumed::Gap("MySQL has purged a binlog that we have yet to read".into())));
+        }
+        let run = (server.uuid().to_owned(), server.started().await?);
+        let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
+        let uuid = &self.server.0;
+        let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
+            let why = "MySQL has restarted, and its binlog no longer shows that it was not restored";
+            return Ok(if is_same_run {
+                Ok(open(options, uuid, &self.applied).await?)
+            } else {
+                Err(Resumed::Gap(why.into()))
+            });
+        };
+        let but_last = |set: &GtidSet| {
+            let mut set = set.clone();
+            set.remove(&last.gtid);
+            set
+        };
+        let mut dump = open(options, uuid, &but_last(&self.applied)).await?;
+        let mut first = pass_transaction(&mut dump).await?;
+        // Another server may have transactions of its own before that one.
+        if first.gtid != last.gtid {
+            first = pass_transaction(&mut open(options, uuid, &but_last(&executed)).await?).await?;
+            dump = open(options, uuid, &self.applied).await?;
+        }
+        let why =
+            format!("MySQL has another transaction as {} than the one that was read from it", last.gtid);
+        Ok(if first == *last { Ok(dump) } else { Err(Resumed::RolledBack(why)) })
+    }
+}
+
+async fn open(options: &ConnectOptions, uuid: &str, applied: &GtidSet) -> Result<Dump> {
+    Dump::open(Server::connect_to(options, uuid).await?.client, applied).await
+}
+
+async fn pass_transaction(dump: &mut Dump) -> Result<Start> {
+    let mut start = None;
+    loop {
+        match dump.buffered()? {
+            Some(Item::Start(it)) => start = Some(it),
+            Some(Item::Event(_)) => {}
+            Some(Item::End) => return start.ok_or_else(|| Error::protocol("a transaction has no start")),
+            None if start.is_none() && dump.is_idle() => {
+                return Err(Error::Gap("the last transaction that was read is not in MySQL's binlog".into()));
+            }
+            None => dump.fill().await?,
+        }
+    }
+}
+
+/// A place that is cheap to copy at every commit: one that seldom changes, and a run of transactions after it.
+#[derive(Clone, Default)]
+pub struct Trail {
+    base: Arc<Place>,
+    /// The first number of the run, and its last transaction.
+    run: Option<(u64, Start)>,
+}
+
+impl Trail {
+    pub fn new(place: Place) -> Self {
+        Self { base: Arc::new(place), run: None }
+    }
+
+    pub fn pass(&mut self, start: Start) {
+        let follows =
+            |last: &Start| last.gtid.origin == start.gtid.origin && last.gtid.number + 1 == start.gtid.number;
+        let first = match &self.run {
+            Some((first, last)) if follows(last) => *first,
+            _ => {
+                self.place_mut();
+                start.gtid.number
+            }
+        };
+        self.run = Some((first, start));
+    }
+
+    pub fn place_mut(&mut self) -> &mut Place {
+        let place = Arc::make_mut(&mut self.base);
+        if let Some((first, last)) = self.run.take() {
+            place.applied.add(&last.gtid.origin, first, last.gtid.number + 1);
+            place.last = Some(last);
+        }
+        place
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        Cursor::new(self.clone())
+    }
+}
+
+impl fmt::Display for Trail {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(self.clone().place_mut()).map_err(|_| fmt::Error)?)
+    }
+}

@@ -1,0 +1,139 @@
+//! Ingest's events: it numbers transactions, and leaves out those that concern no wanted table.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bucketsync_source_api::{CommitId, Event, Position, TableName};
+
+use super::cursor::Trail;
+use crate::binlog::Start;
+use crate::catalog::Definition;
+use crate::progress::Progress;
+
+pub struct Output {
+    progress: Arc<Progress>,
+    events: Vec<Event>,
+    /// About how much memory the events take. It is 0 only if there are none.
+    pub bytes: usize,
+    pub trail: Trail,
+    /// The next transaction's. Each takes one, delivered or not.
+    position: Position,
+    /// The last end that was given.
+    given: Position,
+    /// The transaction that the binlog is in.
+    pub start: Option<Start>,
+    is_begun: bool,
+    /// One that is partly in the log. It is begun at once, and takes in any that come before it.
+    unfinished: Option<CommitId>,
+    /// The tables that the open transaction has had copied again.
+    recopied: BTreeSet<TableName>,
+    declared: HashMap<u32, Arc<Definition>>,
+}
+
+fn commit_id(position: Position, start: &Start) -> CommitId {
+    CommitId {
+        position,
+        id: start.gtid.number as u32,
+        time: UNIX_EPOCH + Duration::from_micros(start.micros),
+    }
+}
+
+impl Output {
+    pub fn new(
+        progress: Arc<Progress>,
+        trail: Trail,
+        position: Position,
+        unfinished: Option<CommitId>,
+    ) -> Self {
+        Self {
+            progress,
+            events: unfinished.map(Event::Begin).into_iter().collect(),
+            bytes: usize::from(unfinished.is_some()),
+            trail,
+            position: unfinished.map_or(position, |it| it.position),
+            given: position,
+            start: None,
+            is_begun: unfinished.is_some(),
+            unfinished,
+            recopied: BTreeSet::new(),
+            declared: HashMap::new(),
+        }
+    }
+
+    pub fn is_between_transactions(&self) -> bool {
+        self.start.is_none() && self.unfinished.is_none()
+    }
+
+    pub fn awaits_unfinished(&self) -> bool {
+        self.start.is_none() && self.unfinished.is_some()
+    }
+
+    pub fn begin(&mut self, start: Start) {
+        self.unfinished.take_if(|it| *it == commit_id(it.position, &start));
+        let mut state = self.progress.state();
+        state.applied.insert(&start.gtid);
+        if self.unfinished.is_none() {
+            state.note_delivered(self.position, &start.gtid);
+        }
+        self.start = Some(start);
+    }
+
+    pub fn end(&mut self) {
+        let Some(start) = self.start.take() else { return };
+        self.trail.pass(start);
+        if self.unfinished.is_none() {
+            self.position.0 += 1;
+            self.recopied.clear();
+            if std::mem::take(&mut self.is_begun) {
+                self.given = self.position;
+                self.push(Event::Commit { end: self.position, cursor: Some(self.trail.cursor()) });
+            }
+        }
+    }
+
+    /// Within a transaction, it begins that first.
+    pub fn push(&mut self, event: Event) {
+        if let Some(start) = self.start.as_ref().filter(|_| !self.is_begun) {
+            self.events.push(Event::Begin(commit_id(self.position, start)));
+            self.is_begun = true;
+        }
+        self.events.push(event);
+        self.bytes += size_of::<Event>();
+    }
+
+    /// Returns the table's id.
+    pub fn declare(&mut self, table: &Arc<Definition>, id: u32) -> u32 {
+        if !self.declared.get(&id).is_some_and(|known| Arc::ptr_eq(known, table)) {
+            self.declared.insert(id, table.clone());
+            self.push(Event::Declare { table: id, name: table.name.clone(), revision: table.revision() });
+        }
+        id
+    }
+
+    pub fn recopy<'a>(&mut self, names: impl IntoIterator<Item = &'a TableName>, reason: &str) {
+        let names: Vec<_> =
+            names.into_iter().filter(|&name| self.recopied.insert(name.clone())).cloned().collect();
+        if !names.is_empty() {
+            self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
+        }
+    }
+
+    /// Has the cursor stored, although no transaction has been read.
+    pub fn step(&mut self) {
+        self.position.0 += u64::from(self.is_between_transactions());
+    }
+
+    /// Between transactions, says that those which were left out have been passed.
+    pub fn idle(&mut self) {
+        if self.is_between_transactions() && self.given < self.position {
+            self.given = self.position;
+            self.push(Event::Idle { position: self.position, cursor: Some(self.trail.cursor()) });
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<Event> {
+        self.bytes = 0;
+        std::mem::take(&mut self.events)
+    }
+}

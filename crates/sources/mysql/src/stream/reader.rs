@@ -1,0 +1,179 @@
+//! The stream's task, and what it does between transactions.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bucketsync_source_api::{Event, Resume, Wanted};
+use bytes::Bytes;
+use tokio::sync::{mpsc, watch};
+
+use super::cascades::Cascades;
+use super::cursor::{Place, Trail};
+use super::output::Output;
+use super::rows::Tuples;
+use super::tables::Tables;
+use super::transaction::{Mapped, Prepared, Transaction};
+use crate::binlog::{Dump, Item, Offset};
+use crate::catalog::Reading;
+use crate::progress::{Progress, not_streaming};
+use crate::server::Server;
+use crate::{ConnectOptions, Error, Result};
+
+/// The reader goes on this far while ingest is busy, so that markers and fetches need not wait for that.
+const BATCH_BYTES: usize = 1 << 20;
+
+pub struct Reader {
+    options: Arc<ConnectOptions>,
+    /// For the catalog.
+    server: Server,
+    dump: Dump,
+    /// The binlog's end when the stream was opened.
+    first_end: Offset,
+    wanted: watch::Receiver<Arc<Wanted>>,
+    pub progress: Arc<Progress>,
+    pub tables: Tables,
+    /// What table maps mean, by database, table and layout, until the tables change.
+    pub maps: HashMap<[Bytes; 3], Mapped>,
+    pub cascades: Cascades,
+    pub tuples: Tuples,
+    pub output: Output,
+    pub transaction: Transaction,
+    pub prepared: Prepared,
+}
+
+impl Reader {
+    pub async fn new(
+        options: Arc<ConnectOptions>,
+        mut server: Server,
+        dump: Dump,
+        progress: Arc<Progress>,
+        place: Place,
+        Resume { position, unfinished, mut wanted, .. }: Resume,
+    ) -> Result<Self> {
+        let names = wanted.borrow_and_update().clone();
+        let reading = Reading::take(&mut server, &names, &place.applied).await?;
+        let first_end = reading.before;
+        let tables = Tables::new(names, reading, server.folds_names(), &place.definitions);
+        let output = Output::new(progress.clone(), Trail::new(place), position, unfinished);
+        let (maps, cascades, tuples, transaction, prepared) = Default::default();
+        let mut reader = Self {
+            options,
+            server,
+            dump,
+            first_end,
+            wanted,
+            progress,
+            tables,
+            maps,
+            cascades,
+            tuples,
+            output,
+            transaction,
+            prepared,
+        };
+        reader.note_tables_changed();
+        Ok(reader)
+    }
+
+    pub async fn run(&mut self, batches: &mpsc::Sender<Result<Vec<Event>>>) -> Result<Infallible> {
+        loop {
+            let mut is_drained = false;
+            while !is_drained && self.output.bytes < BATCH_BYTES {
+                match self.dump.buffered()? {
+                    Some(Item::Start(start)) => {
+                        self.follow_wanted().await?;
+                        self.output.begin(start);
+                    }
+                    Some(Item::Event(event)) => self.apply(event).await?,
+                    Some(Item::End) => {
+                        self.end();
+                        self.pass(false).await?;
+                    }
+                    None => is_drained = true,
+                }
+            }
+            if self.output.start.is_none() {
+                self.follow_wanted().await?;
+                self.follow_description().await?;
+                self.pass(true).await?;
+                self.output.idle();
+                self.progress.note_read_to(Some(self.dump.offset()));
+            }
+            let is_between = self.output.start.is_none();
+            tokio::select! {
+                biased;
+                permit = batches.reserve(), if self.output.bytes > 0 => {
+                    permit.map_err(|_| not_streaming())?.send(Ok(self.output.take()));
+                }
+                filled = self.dump.fill(), if is_drained => filled?,
+                () = self.progress.news.notified() => {}
+                Ok(()) = self.wanted.changed(), if is_between => self.wanted.mark_changed(),
+            }
+        }
+    }
+
+    /// Does what is due between transactions, where the binlog has been read to.
+    async fn pass(&mut self, is_pause: bool) -> Result<()> {
+        let passed = self.dump.offset();
+        if self.tables.settle(passed) {
+            self.note_tables_changed();
+        }
+        if is_pause || self.cascades.has_passed_next(passed) {
+            let is_needed = self.tables.has_foreign_keys() && !self.server.logs_cascades();
+            self.cascades.tend(&self.options, &self.progress, passed, is_needed).await;
+        }
+        if self.output.awaits_unfinished() {
+            let why = "MySQL no longer has the transaction that we were partway through";
+            return if passed < self.first_end { Ok(()) } else { Err(Error::Gap(why.into())) };
+        }
+        loop {
+            let mut state = self.progress.state();
+            let Some(marker) = state.markers.pop_front_if(|marker| marker.at <= passed) else {
+                return Ok(());
+            };
+            if !state.applied.includes(&marker.executed) {
+                let why = "MySQL counts transactions as executed that are not in its binlog, as after loading a dump";
+                return Err(Error::Gap(why.into()));
+            }
+            self.output.idle();
+            self.output.push(Event::Marker { content: marker.content, time: marker.time });
+        }
+    }
+
+    async fn follow_wanted(&mut self) -> Result<()> {
+        let has_changed = self.wanted.has_changed().unwrap_or(false);
+        match has_changed && *self.wanted.borrow_and_update() != self.tables.wanted {
+            true => self.read_catalog().await,
+            false => Ok(()),
+        }
+    }
+
+    /// Ingest may have been told of a change that is not in the binlog, such as a new grant.
+    async fn follow_description(&mut self) -> Result<()> {
+        let described = self.progress.state().described.take();
+        if described.is_some_and(|it| it != self.tables.digest()) {
+            self.read_catalog().await
+        } else {
+            Ok(())
+        }
+    }
+
+    pub async fn read_catalog(&mut self) -> Result<()> {
+        let (wanted, applied) =
+            (self.wanted.borrow_and_update().clone(), self.progress.state().applied.clone());
+        let reading = Reading::take(&mut self.server, &wanted, &applied).await?;
+        if reading.digest() != self.tables.digest() {
+            self.cascades.forget();
+        }
+        self.tables.replace(wanted, reading);
+        self.note_tables_changed();
+        Ok(())
+    }
+
+    pub fn note_tables_changed(&mut self) {
+        self.maps.clear();
+        self.output.trail.place_mut().definitions = self.tables.settled_digests();
+        self.output.step();
+    }
+}

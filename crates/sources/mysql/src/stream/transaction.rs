@@ -1,0 +1,304 @@
+//! What each event of a transaction means for the followed tables.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use bucketsync_source_api::{Event as Out, TableName};
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::cascades::Effects;
+use super::reader::Reader;
+use super::rows::Layout;
+use crate::Result;
+use crate::binlog::{Change, Event, Name, RowsEvent, Statement, TableMap};
+
+/// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
+const PREPARED_BYTES: usize = 32 << 20;
+/// Each takes a place in every stored cursor. The commit of a further one has every table copied.
+const PREPARED_TRANSACTIONS: usize = 200;
+const REMEMBERED_MAPS: usize = 10_000;
+
+#[derive(Clone)]
+pub enum Mapped {
+    Ignored,
+    Readable(Arc<Layout>),
+    /// A followed table, whose rows cannot be read.
+    Unreadable(Arc<TableName>),
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    maps: HashMap<u64, Mapped>,
+    /// Those of its tables that have had rows.
+    written: Vec<Arc<Layout>>,
+    /// If it is the first half of an XA transaction, which may yet be rolled back.
+    xa: Option<(String, Held)>,
+}
+
+/// An XA transaction's events.
+#[derive(Default)]
+struct Held {
+    /// `None` if they took too much room.
+    events: Option<Vec<Event>>,
+    bytes: usize,
+    /// `None` if it may have written any.
+    tables: Option<BTreeSet<TableName>>,
+}
+
+#[derive(Default)]
+pub struct Prepared(HashMap<String, Held>);
+
+impl Reader {
+    pub fn end(&mut self) {
+        // Its rows may be among those that were not read. So may a cascade, by a foreign key that has been dropped since.
+        if self.tables.unsettled().next().is_some() {
+            let names = self.tables.unsettled().cloned().collect_vec();
+            self.recopy(&names, "its definition has changed");
+        }
+        self.transaction.maps.clear();
+        self.transaction.written.clear();
+        self.transaction.xa = None;
+        self.output.end();
+    }
+
+    pub async fn apply(&mut self, event: Event) -> Result<()> {
+        let held = match event {
+            Event::Statement(Statement::XaStart(id)) => {
+                let held = Held { events: Some(Vec::new()), bytes: 0, tables: Some(BTreeSet::new()) };
+                self.transaction.xa = Some((id, held));
+                return Ok(());
+            }
+            Event::XaPrepare { commits } => match self.transaction.xa.take() {
+                Some((_, held)) if commits => held,
+                Some((id, held)) if self.output.trail.place_mut().prepared.len() < PREPARED_TRANSACTIONS => {
+                    self.output.trail.place_mut().prepared.insert(id.clone(), held.tables.clone());
+                    self.prepared.0.insert(id, held);
+                    return Ok(());
+                }
+                _ => return Ok(()),
+            },
+            Event::Statement(Statement::XaCommit(id)) => self.take_prepared(&id),
+            Event::Statement(Statement::XaRollback(id)) => {
+                self.take_prepared(&id);
+                return Ok(());
+            }
+            event if self.transaction.xa.is_some() => {
+                self.hold(event);
+                return Ok(());
+            }
+            event => return self.apply_committed(event).await,
+        };
+        let reason = "an XA transaction has committed, whose rows were not kept";
+        match held {
+            Held { events: Some(events), .. } => {
+                for event in events {
+                    self.apply_committed(event).await?;
+                }
+            }
+            Held { tables: Some(names), .. } => self.recopy(&names, reason),
+            _ => self.recopy_all(reason),
+        }
+        Ok(())
+    }
+
+    fn take_prepared(&mut self, id: &str) -> Held {
+        let tables = self.output.trail.place_mut().prepared.remove(id).flatten();
+        self.prepared.0.remove(id).unwrap_or(Held { tables, ..Held::default() })
+    }
+
+    fn hold(&mut self, event: Event) {
+        let Some((_, held)) = &mut self.transaction.xa else { return };
+        held.bytes += 100;
+        let event = match event {
+            Event::TableMap(map) => {
+                held.tables.iter_mut().for_each(|names| _ = names.insert(self.tables.name(map.name())));
+                Event::TableMap(map.detached())
+            }
+            Event::Rows(rows) => {
+                held.bytes += rows.byte_len();
+                Event::Rows(rows.detached())
+            }
+            Event::Note | Event::Statement(Statement::Harmless | Statement::Savepoint) => return,
+            Event::Statement(Statement::RollbackToSavepoint) => event,
+            _ => {
+                held.tables = None;
+                event
+            }
+        };
+        let others: usize =
+            self.prepared.0.values().filter(|it| it.events.is_some()).map(|it| it.bytes).sum();
+        held.events.take_if(|_| others + held.bytes > PREPARED_BYTES);
+        held.events.iter_mut().zip([event]).for_each(|(events, event)| events.push(event));
+    }
+
+    async fn apply_committed(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::TableMap(map) => {
+                let mapped = self.interpret(&map);
+                self.transaction.maps.insert(map.id, mapped);
+            }
+            Event::Rows(rows) => match self.transaction.maps.get(&rows.table).cloned() {
+                Some(Mapped::Ignored) => {}
+                Some(Mapped::Readable(layout)) => self.apply_rows(&layout, &rows).await,
+                Some(Mapped::Unreadable(name)) => {
+                    self.recopy([&*name], "its rows in the binlog do not fit its definition")
+                }
+                None => self.recopy_all("the binlog has rows of no table"),
+            },
+            Event::Statement(statement) => self.apply_statement(statement).await?,
+            Event::Unreadable(reason) => self.alter_all(&reason).await?,
+            Event::Note | Event::XaPrepare { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn interpret(&mut self, map: &TableMap) -> Mapped {
+        let key = [map.database.clone(), map.table.clone(), map.layout.clone()];
+        if let Some(known) = self.maps.get(&key) {
+            return known.clone();
+        }
+        let name = self.tables.name(map.name());
+        let is_wanted = self.tables.wanted.contains(&name);
+        let table = self.tables.settled(&name).filter(|table| table.problem.is_none() || !is_wanted);
+        let mapped = match table.and_then(|table| Some((table.clone(), map.extents(&table.columns)?))) {
+            Some((table, extents)) => {
+                Mapped::Readable(Arc::new(Layout { id: table.id(), table, extents, is_wanted }))
+            }
+            None if self.tables.is_followed(&name) => Mapped::Unreadable(Arc::new(name)),
+            None => Mapped::Ignored,
+        };
+        if self.maps.len() == REMEMBERED_MAPS {
+            self.maps.clear();
+        }
+        self.maps.insert(key.map(|part| Bytes::copy_from_slice(&part)), mapped.clone());
+        mapped
+    }
+
+    async fn apply_rows(&mut self, layout: &Arc<Layout>, rows: &RowsEvent) {
+        let (table, Some(start)) = (&layout.table, self.output.start.clone()) else { return };
+        if !self.transaction.written.iter().any(|known| Arc::ptr_eq(known, layout)) {
+            self.transaction.written.push(layout.clone());
+        }
+        let mut effects = Effects::of(table, &self.tables, rows.may_cascade, rows.change == Change::Delete);
+        let outcome = rows.for_each(&table.columns, &layout.extents, |before, after| {
+            if let Some(effects) = &mut effects {
+                self.cascades.note(effects, &start.gtid, before, after)?;
+            }
+            if layout.is_wanted {
+                self.tuples.deliver(layout, before, after, &mut self.output)
+            } else {
+                Ok(())
+            }
+        });
+        if let Err(error) = outcome {
+            return self
+                .recopy([&table.name], &format!("one of its rows in the binlog cannot be read ({error})"));
+        }
+        let Some(effects) = effects.filter(|effects| !effects.is_empty()) else { return };
+        let Some(found) = self.cascades.find(effects, &self.tables).await else {
+            let children = self.tables.children(&table.name).iter().map(|child| &child.table.name);
+            let reason =
+                format!("a change to {} has cascaded to rows that the binlog leaves out", table.name);
+            return self.output.recopy(self.tables.with_descendants(children), &reason);
+        };
+        for (name, keys) in found.into_iter().filter(|(name, _)| self.tables.wanted.contains(name)) {
+            let child = self.tables.settled(&name).expect("only settled tables are searched");
+            let table = self.output.declare(child, child.id());
+            keys.into_iter().for_each(|key| self.output.push(Out::Refetch { table, key }));
+        }
+    }
+
+    async fn apply_statement(&mut self, statement: Statement) -> Result<()> {
+        if !matches!(statement, Statement::Begin | Statement::Commit | Statement::Savepoint) {
+            self.progress.state().statements += 1;
+        }
+        let names = match statement {
+            Statement::Rollback | Statement::RollbackToSavepoint => {
+                let names = self.transaction.written.iter().map(|it| it.table.name.clone()).collect_vec();
+                self.recopy(&names, "the binlog has rows of it that were rolled back");
+                return Ok(());
+            }
+            Statement::Truncate(name) => {
+                self.truncate(name);
+                return Ok(());
+            }
+            Statement::DropsIndexes(name, indexes) => {
+                let name = self.tables.name(name);
+                let is_key = |key: &str| indexes.iter().any(|it| it.to_lowercase() == key.to_lowercase());
+                let keeps_key = self.tables.settled(&name).is_some_and(|table| !is_key(&table.key_index));
+                if keeps_key { Vec::new() } else { vec![name] }
+            }
+            Statement::Changes(names) => names.into_iter().map(|name| self.tables.name(name)).collect(),
+            Statement::DropDatabase(database) => {
+                self.tables.all().filter(|name| self.tables.is_in(name, &database)).cloned().collect()
+            }
+            Statement::Unknown => {
+                return self.alter_all("the binlog has a statement in place of its rows").await;
+            }
+            _ => return Ok(()),
+        };
+        self.alter(names, "DDL has changed it").await
+    }
+
+    fn truncate(&mut self, name: Name) {
+        let name = self.tables.name(name);
+        if !self.tables.is_followed(&name) {
+            return;
+        }
+        self.note_altered(&name);
+        match self.tables.settled(&name).filter(|table| table.problem.is_none()) {
+            Some(table) if self.tables.wanted.contains(&name) => {
+                let tables = vec![self.output.declare(table, table.id())];
+                self.output.push(Out::Truncate { tables });
+            }
+            _ => self.output.recopy([&name], "it was truncated"),
+        }
+    }
+
+    async fn alter_all(&mut self, reason: &str) -> Result<()> {
+        self.recopy_all(reason);
+        self.alter(self.tables.all().cloned().collect(), reason).await
+    }
+
+    /// The definitions and rows of these tables may be anything now.
+    async fn alter(&mut self, mut names: Vec<TableName>, reason: &str) -> Result<()> {
+        names.retain(|name| self.tables.is_followed(name));
+        if names.is_empty() {
+            return Ok(());
+        }
+        // Its descendants are those by the foreign keys of before, and at the transaction's end also those of after.
+        self.recopy(&names, reason);
+        if self.output.start.as_ref().is_some_and(|start| !self.tables.shows(&start.gtid)) {
+            self.read_catalog().await?;
+        }
+        for name in names {
+            self.note_altered(&name);
+            self.tables.unsettle(name);
+        }
+        self.note_tables_changed();
+        self.output.push(Out::SchemaChanged);
+        Ok(())
+    }
+
+    fn note_altered(&self, name: &TableName) {
+        let mut state = self.progress.state();
+        state.statements += 1;
+        let count = state.statements;
+        state.altered.insert(name.clone(), count);
+    }
+
+    /// For changes that were not read, and whatever they have cascaded to.
+    fn recopy<'a>(&mut self, names: impl IntoIterator<Item = &'a TableName>, reason: &str) {
+        let names = names.into_iter().filter(|name| self.tables.is_followed(name)).collect_vec();
+        if names.iter().any(|name| self.tables.has_parents(name)) {
+            self.cascades.forget();
+        }
+        self.output.recopy(self.tables.with_descendants(names), reason);
+    }
+
+    fn recopy_all(&mut self, reason: &str) {
+        self.cascades.forget();
+        self.output.push(Out::Recopy { tables: None, reason: reason.into() });
+    }
+}
