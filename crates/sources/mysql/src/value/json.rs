@@ -113,7 +113,7 @@ fn opaque(out: &mut Vec<u8>, sql_type: u8, mut bytes: &[u8]) -> Result<()> {
         _ => {
             _ = write!(out, "base64:type{sql_type}:");
             let encoded = base64::engine::general_purpose::STANDARD.encode(bytes);
-            out.extend(encoded.as_bytes().chunks(76).collect::<Vec<_>>().join(&b'\n'));
+            out.extend(encoded.as_bytes().chunks(76).collect::<Vec<_>>().join(&br"\n"[..]));
         }
     }
     out.push(b'"');

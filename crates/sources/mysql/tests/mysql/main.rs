@@ -1,0 +1,6 @@
+//! The connector against real servers. `scripts/test sources` runs these.
+
+mod connect;
+mod stream;
+mod support;
+mod values;
