@@ -55,6 +55,8 @@ sections! {
         "heartbeat_interval_seconds" => "the interval is fixed",
         "reject_ip_ranges" => "only the source named in this file is contacted",
         "slot_failover" => "from Postgres 17 on, the slot is always a failover slot",
+        "server_id" => "each connection to the binlog picks an id of its own",
+        "binlog_queue_memory_limit" => "the binlog is read at the pace of ingest",
         "debug_api" => "no route runs SQL",
         "vpc_endpoint_hostname" => "to connect through it, make it the `hostname`, and set `tls_servername`",
     }

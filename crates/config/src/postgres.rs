@@ -8,7 +8,7 @@ use serde_saphyr::Location;
 use crate::file::Connection;
 use crate::reader::Reader;
 use crate::shape::Scalar;
-use crate::{ConnectOptions, Postgres, Secret, SslMode};
+use crate::{ConnectOptions, Postgres, Secret};
 
 fn message(error: bucketsync_postgres::Error) -> String {
     error.to_string()
@@ -52,9 +52,7 @@ impl Reader<'_> {
             ca_pem: pem(&keys.cacert, uri.ca_file),
             client_cert_pem: pem(&keys.client_certificate, uri.client_cert_file),
             client_key_pem: pem(&keys.client_private_key, uri.client_key_file).map(Secret),
-            ssl_mode: self
-                .with(&keys.sslmode, |text| text.trim().parse::<SslMode>().map_err(|why| why.to_string()))
-                .unwrap_or_default(),
+            ssl_mode: self.ssl_mode(keys).unwrap_or_default(),
             tls_server_name: self.text(&keys.tls_servername),
             ..uri.options
         };
@@ -77,9 +75,7 @@ impl Reader<'_> {
                 "`client_certificate` and `client_private_key` go together, as do `sslcert` and `sslkey`",
             );
         }
-        if options.ssl_mode == SslMode::VerifyCa && options.ca_pem.is_none() {
-            self.error::<()>(at, "`sslmode: verify-ca` needs `cacert`, or any public certificate would pass");
-        }
+        self.check_authority(options.ssl_mode, &options.ca_pem, at);
         if uri.ssl_mode.is_some_and(|mode| mode.parse().ok() != Some(options.ssl_mode)) {
             let message = "`sslmode` in the Postgres URI has no effect, so that a pasted URI cannot turn verification \
                            off; set `sslmode` as a key beside it, which is verify-full by default";

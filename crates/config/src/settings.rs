@@ -42,12 +42,14 @@ pub struct Archive {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Postgres(Box<Postgres>),
+    MySql(Box<bucketsync_mysql::ConnectOptions>),
 }
 
 impl Source {
     pub fn postgres(&self) -> Option<&Postgres> {
         match self {
             Self::Postgres(postgres) => Some(postgres),
+            _ => None,
         }
     }
 }

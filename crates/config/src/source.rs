@@ -1,11 +1,13 @@
 //! The `replication` section. Each type of source reads its own keys.
 
-use crate::Source;
-use crate::file::Replication;
+use serde_saphyr::Location;
+
+use crate::{Source, SslMode};
+use crate::file::{Connection, Replication};
 use crate::reader::Reader;
 use crate::shape::Placed;
 
-const TYPES: &str = "`postgresql`";
+const TYPES: &str = "`postgresql` or `mysql`";
 
 impl Reader<'_> {
     pub fn source(&mut self, section: Option<Replication>) -> Source {
@@ -17,6 +19,7 @@ impl Reader<'_> {
         let kind = self.text(&keys.r#type).unwrap_or_else(|| "postgresql".into());
         let source = match &*kind.trim().to_ascii_lowercase() {
             "postgresql" => Source::Postgres(self.postgres(&keys, at).into()),
+            "mysql" => Source::MySql(self.mysql(&keys, at).into()),
             _ => {
                 self.error::<()>(at, format!("`type` must be {TYPES}, and is `{kind}`"));
                 Source::Postgres(Box::default())
@@ -26,5 +29,15 @@ impl Reader<'_> {
             self.error::<()>(second.at, "only one source database is supported");
         }
         source
+    }
+
+    pub fn ssl_mode(&mut self, keys: &Connection) -> Option<SslMode> {
+        self.with(&keys.sslmode, |text| text.trim().parse::<SslMode>().map_err(|why| why.to_string()))
+    }
+
+    pub fn check_authority(&mut self, mode: SslMode, ca_pem: &Option<String>, at: Location) {
+        if mode == SslMode::VerifyCa && ca_pem.is_none() {
+            self.error::<()>(at, "`sslmode: verify-ca` needs `cacert`, or any public certificate would pass");
+        }
     }
 }

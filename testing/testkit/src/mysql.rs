@@ -255,6 +255,7 @@ impl MySql {
 
     fn unfilled(bin: PathBuf, options: Vec<String>, certificates: Option<Certificates>) -> Result<Self> {
         let (dir, port) = (Scratch::new("bucketsync-mysql-")?, Port::reserve()?);
+        fs::write(dir.path().join("empty.cnf"), "")?;
         Ok(Self { process: None, bin, dir, port, options, certificates })
     }
 
@@ -264,7 +265,9 @@ impl MySql {
 
     fn server(&self) -> Command {
         let mut server = Command::new(self.bin.join("mysqld"));
-        server.arg("--no-defaults").args(geteuid().is_root().then_some("--user=root")).args(STORAGE_OPTIONS);
+        // Unlike `--no-defaults`, this allows `SET PERSIST`.
+        server.arg(format!("--defaults-file={}", self.dir.path().join("empty.cnf").display()));
+        server.args(geteuid().is_root().then_some("--user=root")).args(STORAGE_OPTIONS);
         server.arg("--datadir").arg(self.data_dir()).arg("--tmpdir").arg(self.dir.path());
         server
     }

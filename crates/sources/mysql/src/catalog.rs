@@ -219,7 +219,7 @@ fn condition(wanted: &Wanted, schema: &str) -> String {
     let matching = wanted
         .wildcards
         .iter()
-        .map(|it| fits(schema, &it.schema) + " AND " + &fits("TABLE_NAME", &format!("{}%", it.prefix)));
+        .map(|it| fits(schema, &it.schema) + " AND " + &fits("TABLE_NAME", &it.table));
     format!("({})", named.chain(matching).join(" OR "))
 }
 

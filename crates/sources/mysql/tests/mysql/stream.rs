@@ -52,10 +52,10 @@ async fn sessions_may_log_as_they_like(version: &'static str) -> Result<()> {
         ),
         ("XA START 'x'; INSERT INTO t (id) VALUES (8); XA END 'x'; XA COMMIT 'x' ONE PHASE", "+8;"),
         ("SET GLOBAL binlog_checksum = NONE; DELETE FROM t; SET GLOBAL binlog_checksum = CRC32", "-8;"),
-        // The server cannot take these rows out of its log, since the savepoint also covers something that it cannot undo.
+        // The server cannot take these rows out of its log, since the transaction has written a table that it cannot roll back.
         (
-            "BEGIN; INSERT INTO t (id) VALUES (1); SAVEPOINT s; INSERT INTO t (id) VALUES (2); 
-             CREATE TEMPORARY TABLE scratch (id int); ROLLBACK TO s; COMMIT",
+            "BEGIN; INSERT INTO loose VALUES (2); INSERT INTO t (id) VALUES (1); SAVEPOINT s;
+             INSERT INTO t (id) VALUES (2); ROLLBACK TO s; COMMIT",
             "+1 +2 copy(t);",
         ),
     ] {
@@ -310,7 +310,7 @@ async fn cascades_name_their_rows_on_mysql_8_4() -> Result<()> {
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn cascades_that_are_logged_cost_no_fetch_on_mysql_9() -> Result<()> {
-    for (option, expected) in [("OFF", "=20,2 -10;"), ("ON", "?10 ?20;")] {
+    for (option, expected) in [("OFF", "-10 =20,2;"), ("ON", "?10 ?20;")] {
         let mysql = MySql::builder()
             .version("9")
             .option(&format!("--innodb-native-foreign-keys={option}"))
