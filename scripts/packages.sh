@@ -45,3 +45,24 @@ install_wanted() {
     fail "install these with your package manager, and run this again: ${apt_packages[*]}"
   fi
 }
+
+# Where servers from conda-forge go.
+export BUCKETSYNC_PG_VERSIONS=${BUCKETSYNC_PG_VERSIONS:-/var/tmp/bucketsync-postgres-$EUID}
+
+# install_server FOLDER PROGRAM PACKAGE...
+# Fails if the program is missing, and there is no micromamba to install it.
+install_server() {
+  local own=$BUCKETSYNC_PG_VERSIONS/$1
+  [[ ! -x $own/bin/$2 ]] || return 0
+  have micromamba || return 1
+  micromamba create --quiet --yes --prefix "$own" --channel conda-forge "${@:3}" || fail "cannot install $3"
+}
+
+install_mysql() {
+  install_server "mysql$1" mysqld "mysql-server=$1" "mysql-client=$1"
+}
+
+# The build of version 8 there is a debug build.
+install_mongodb() {
+  [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0
+}

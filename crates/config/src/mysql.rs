@@ -16,7 +16,10 @@ impl Reader<'_> {
         let (mut options, ignored) = uri.unwrap_or_default();
         for name in ignored {
             let message = format!("`{}` in the MySQL URI has no effect", name.escape_debug());
-            self.notice(keys.uri.as_ref().map(|uri| uri.at), message + "; for TLS, set `sslmode` or `cacert` as keys");
+            self.notice(
+                keys.uri.as_ref().map(|uri| uri.at),
+                message + "; for TLS, set `sslmode` or `cacert` as keys",
+            );
         }
         for key in [&keys.publication, &keys.slot_name_prefix].into_iter().flatten() {
             self.notice(key.at, "this key has no effect: it is for Postgres");
@@ -28,8 +31,12 @@ impl Reader<'_> {
         options.password = self.text(&keys.password).map_or(options.password, Secret);
         let timeout = self.number(&keys.connect_timeout, 1..=3600).map(Duration::from_secs);
         options.connect_timeout = timeout.unwrap_or(options.connect_timeout);
-        if !is_uri_invalid && [&options.host, &options.database, &options.user].iter().any(|it| it.is_empty()) {
-            self.error::<()>(at, "the source needs `hostname`, `database` and `username`, as keys or in `uri`");
+        if !is_uri_invalid && [&options.host, &options.database, &options.user].iter().any(|it| it.is_empty())
+        {
+            self.error::<()>(
+                at,
+                "the source needs `hostname`, `database` and `username`, as keys or in `uri`",
+            );
         }
 
         let tls = &mut options.tls;
@@ -38,11 +45,12 @@ impl Reader<'_> {
         tls.client_key_pem = self.text(&keys.client_private_key).map(Secret);
         tls.server_name = self.text(&keys.tls_servername);
         // The certificate that MySQL makes for itself has no host's name.
-        tls.mode = self.ssl_mode(keys).unwrap_or(match (&tls.ca_pem, &tls.client_cert_pem, &tls.server_name) {
-            (None, None, None) => SslMode::Prefer,
-            (Some(_), _, None) => SslMode::VerifyCa,
-            _ => SslMode::VerifyFull,
-        });
+        tls.mode =
+            self.ssl_mode(keys).unwrap_or(match (&tls.ca_pem, &tls.client_cert_pem, &tls.server_name) {
+                (None, None, None) => SslMode::Prefer,
+                (Some(_), _, None) => SslMode::VerifyCa,
+                _ => SslMode::VerifyFull,
+            });
         if tls.client_cert_pem.is_some() != tls.client_key_pem.is_some() {
             self.error::<()>(at, "`client_certificate` and `client_private_key` go together");
         }

@@ -2,10 +2,10 @@
 
 use serde_saphyr::Location;
 
-use crate::{Source, SslMode};
 use crate::file::{Connection, Replication};
 use crate::reader::Reader;
 use crate::shape::Placed;
+use crate::{Source, SslMode};
 
 const TYPES: &str = "`postgresql` or `mysql`";
 

@@ -220,7 +220,7 @@ fn a_source_that_cannot_be_used_is_refused_without_showing_its_password() {
         (SOURCE.replace("@db", "@"), "for a Unix socket"),
         (format!("{SOURCE}      password: {{secret_ref: x}}\n"), "!env PS_NAME"),
         (SOURCE.replace("uri:", "hostname:"), "the source needs `uri`"),
-        (format!("{SOURCE}      type: mysql\n"), "must be `postgresql`"),
+        (format!("{SOURCE}      type: mssql\n"), "must be `postgresql`"),
         (format!("{SOURCE}      sslmode: verify-ca\n"), "needs `cacert`"),
         (format!("{SOURCE}    - uri: postgres://a:secret@b/c\n"), "only one source"),
         (format!("{SOURCE}      password: [secret\n"), "f:"),

@@ -138,6 +138,12 @@ pub struct ValueOptions {
 }
 
 impl ValueOptions {
+    /// As they apply to a [`ColumnType::IsoTimestamp`](crate::ColumnType).
+    pub fn always_iso_8601(self) -> Self {
+        let digits = self.max_subsecond_digits.filter(|_| self.timestamps_iso8601).map_or(3, |it| it.min(6));
+        Self { timestamps_iso8601: true, max_subsecond_digits: Some(digits), ..self }
+    }
+
     /// What comes between a timestamp's date and its zone, at the start of a day.
     pub(crate) fn midnight(self) -> String {
         match (self.timestamps_iso8601, self.max_subsecond_digits.unwrap_or(6).min(6)) {

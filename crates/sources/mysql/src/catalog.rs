@@ -216,10 +216,8 @@ fn condition(wanted: &Wanted, schema: &str) -> String {
         Some(start) => format!("LEFT({column}, {}) = {}", start.chars().count(), text(start)),
         None => format!("{column} = {}", text(pattern)),
     };
-    let matching = wanted
-        .wildcards
-        .iter()
-        .map(|it| fits(schema, &it.schema) + " AND " + &fits("TABLE_NAME", &it.table));
+    let matching =
+        wanted.wildcards.iter().map(|it| fits(schema, &it.schema) + " AND " + &fits("TABLE_NAME", &it.table));
     format!("({})", named.chain(matching).join(" OR "))
 }
 

@@ -192,7 +192,7 @@ impl Type {
             Self::Integer { .. } => ColumnType::Integer,
             Self::Decimal { .. } | Self::Float | Self::Double | Self::Year => ColumnType::Float,
             Self::Date => ColumnType::Date,
-            Self::DateTime { .. } | Self::Timestamp { .. } => ColumnType::Timestamp,
+            Self::DateTime { .. } | Self::Timestamp { .. } => ColumnType::IsoTimestamp,
             Self::Text { collation, .. } if collation.ends_with("_bin") => ColumnType::Text,
             Self::Text { collation, .. } if collation.contains("_cs") => ColumnType::CollatedText,
             Self::Text { .. } => ColumnType::FoldedText,

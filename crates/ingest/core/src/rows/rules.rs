@@ -412,8 +412,8 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
 
 /// `None` unless it is a timestamp.
 pub fn is_zoned(class: &ColumnType) -> Option<bool> {
-    matches!(class, ColumnType::Timestamp | ColumnType::LocalTimestamp)
-        .then(|| *class == ColumnType::Timestamp)
+    matches!(class, ColumnType::Timestamp | ColumnType::IsoTimestamp | ColumnType::LocalTimestamp)
+        .then(|| *class != ColumnType::LocalTimestamp)
 }
 
 /// The [`views`], with what `*` makes of each column.

@@ -115,8 +115,7 @@ fn starts_with_date(text: &str) -> bool {
 }
 
 fn iso_8601(text: &str, options: ValueOptions) -> Option<String> {
-    let digits =
-        options.max_subsecond_digits.filter(|_| options.timestamps_iso8601).map_or(3, |it| it.min(6));
+    let digits = options.always_iso_8601().max_subsecond_digits?;
     let mut out = String::with_capacity(27);
     out.extend([text.get(..10)?, "T", text.get(11..19)?, if digits > 0 { "." } else { "" }]);
     out.extend(text.get(20..).unwrap_or("").chars().chain(std::iter::repeat('0')).take(digits.into()));

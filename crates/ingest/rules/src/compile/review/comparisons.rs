@@ -420,6 +420,10 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
     const AS_TEXT: &str =
         "which queries compare as text, so the zone, the separator and the digits must be as in synced rows";
     let class = column.class?;
+    let options = match column.column.is_some_and(|it| it.class == C::IsoTimestamp) {
+        true => options.always_iso_8601(),
+        false => options,
+    };
     let form = form_of(class, options).filter(|_| how != Pattern)?;
     let fix = match class {
         C::Time => "use `>=` and `<`, with a time such as '09:30'",

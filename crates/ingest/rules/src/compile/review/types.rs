@@ -55,6 +55,8 @@ pub enum ColumnType {
     /// With a time zone.
     Timestamp,
     LocalTimestamp,
+    /// A `Timestamp` that is in ISO 8601 in every edition, by default to the millisecond.
+    IsoTimestamp,
     /// With its labels.
     Enum(Vec<String>),
     Json,
@@ -101,7 +103,7 @@ impl<'t> Type<'t> {
             _ => TEXT,
         };
         Self {
-            class: Some(class),
+            class: Some(if *class == ColumnType::IsoTimestamp { &ColumnType::Timestamp } else { class }),
             is_wide: *class == ColumnType::BigInteger,
             ..Self::plain(if is_nullable { kind | NULL } else { kind })
         }

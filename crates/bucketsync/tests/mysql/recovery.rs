@@ -1,0 +1,113 @@
+//! Whatever the binlog cannot tell is repaired by sending only the rows that differ.
+
+use bucketsync_testkit::{Cluster, MySql};
+
+use crate::support::{Device, builder, mysql};
+
+async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
+    let (cluster, mut device) = (builder(mysql, voters).start().await.unwrap(), Device::new());
+    device.sync(&cluster, mysql).await;
+    (cluster, device)
+}
+
+async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
+    let mut primary = mysql();
+    if has_record {
+        primary.add_record_table().unwrap();
+    }
+    let (cluster, mut device) = following(&primary, 3).await;
+
+    let mut current = primary.replica().unwrap();
+    primary.sql("UPDATE jobs SET title = 'kept' WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &primary).await, 1);
+    current.catch_up_with(&primary).unwrap();
+    current.promote().unwrap();
+    current.take_address_of(primary).unwrap();
+    current.sql("UPDATE jobs SET title = 'promoted' WHERE id = 4").unwrap();
+    assert_eq!(device.sync(&cluster, &current).await, 1);
+
+    let mut lagging = current.replica().unwrap();
+    lagging.promote().unwrap();
+    current.sql("DELETE FROM jobs WHERE id = 7; INSERT INTO jobs VALUES (1000, 1, 'lost')").unwrap();
+    assert_eq!(device.sync(&cluster, &current).await, 2);
+    lagging.take_address_of(current).unwrap();
+    assert_eq!(device.sync(&cluster, &lagging).await, 2);
+
+    // The restored server gives new transactions the GTIDs of all those that it has lost.
+    let mut restored = lagging.snapshot().unwrap();
+    lagging.sql("UPDATE jobs SET title = 'lost' WHERE id = 10").unwrap();
+    assert_eq!(device.sync(&cluster, &lagging).await, 1);
+    restored.restart().unwrap();
+    restored.sql(&"UPDATE jobs SET title = UUID() WHERE id = 13;".repeat(200)).unwrap();
+    restored.take_address_of(lagging).unwrap();
+    assert_eq!(device.sync(&cluster, &restored).await, 2);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn failovers_and_restores_cost_only_the_lost_rows_on_mysql() {
+    failovers_and_restores_cost_only_the_lost_rows(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn failovers_and_restores_cost_only_the_lost_rows_on_mysql_with_a_record() {
+    failovers_and_restores_cost_only_the_lost_rows(true).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn what_the_binlog_leaves_out_costs_only_the_rows_that_differ_on_mysql() {
+    let mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    for (sql, changed) in [
+        // An online migration, as gh-ost and pt-online-schema-change do it.
+        (
+            "CREATE TABLE _new LIKE jobs; ALTER TABLE _new MODIFY title varchar(900); INSERT INTO _new SELECT * FROM jobs;
+             UPDATE _new SET title = 'migrated' WHERE id = 1; RENAME TABLE jobs TO _old, _new TO jobs; DROP TABLE _old",
+            1,
+        ),
+        (
+            "ALTER TABLE jobs PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (9), PARTITION b VALUES LESS THAN MAXVALUE);
+             ALTER TABLE jobs DROP PARTITION a",
+            3,
+        ),
+        ("SET binlog_format = STATEMENT; UPDATE jobs SET title = 'stated' WHERE id = 10", 1),
+        ("SET binlog_row_image = MINIMAL; UPDATE jobs SET title = 'minimal' WHERE id = 13", 1),
+        ("SET sql_log_bin = 0; ALTER TABLE jobs ADD n int FIRST; SET sql_log_bin = 1; DELETE FROM jobs WHERE id = 16", 197),
+        ("DELETE FROM jobs WHERE id = 19", 1),
+    ] {
+        mysql.sql(sql).unwrap();
+        assert_eq!(device.sync(&cluster, &mysql).await, changed, "{sql}");
+    }
+
+    cluster.node(0).stop().await.unwrap();
+    mysql.sql("DELETE FROM jobs WHERE id = 22; UPDATE jobs SET crew = 1 WHERE id = 23").unwrap();
+    mysql.lose_log().unwrap();
+    cluster.node(0).start().unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 2);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_mask_is_not_lifted_by_a_rename_on_mysql() {
+    let mysql = mysql();
+    mysql.sql("ALTER TABLE jobs ADD secret varchar(20) DEFAULT 'hidden'").unwrap();
+    let rules = crate::support::RULES.replace("SELECT * FROM jobs", "SELECT *, NULL AS secret FROM jobs");
+    let cluster = Cluster::builder(crate::support::BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    device.next_checkpoint(&cluster).await;
+    mysql
+        .sql("ALTER TABLE jobs RENAME COLUMN secret TO note; UPDATE jobs SET title = 'renamed' WHERE id = 1")
+        .unwrap();
+    let is_named =
+        async || cluster.node(0).status().await.ok().filter(|it| it.to_string().contains("secret"));
+    bucketsync_testkit::wait_for("status to name the mask", is_named).await.unwrap();
+    mysql
+        .sql("ALTER TABLE jobs RENAME COLUMN note TO secret; UPDATE jobs SET title = 'back' WHERE id = 1")
+        .unwrap();
+    while device.rows()["1"]["title"] != "back" {
+        device.next_checkpoint(&cluster).await;
+        assert!(device.tablet.rows().all(|(_, data)| !data.contains("hidden")));
+    }
+}
