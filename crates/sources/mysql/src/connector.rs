@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding, Identity, Plan,
-    Position, Resume, Resumed, Severity, Wanted,
+    Position, ReaderLock, Resume, Resumed, Severity, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -14,6 +14,7 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use crate::catalog::Reading;
+use crate::lock::{self, Keeper};
 use crate::progress::{Current, Marker, Progress, not_streaming};
 use crate::record::RecordTable;
 use crate::server::{Server, another_server};
@@ -61,6 +62,7 @@ impl Connector for MySql {
             record: RecordTable::find(&mut server.client, &self.options.database).await?,
             server: Mutex::new(server),
             described: Mutex::default(),
+            keeper: Mutex::default(),
         }))
     }
 }
@@ -72,6 +74,7 @@ struct Session {
     record: Option<RecordTable>,
     server: Mutex<Server>,
     described: Mutex<Option<Described>>,
+    keeper: Mutex<Option<Keeper>>,
 }
 
 struct Described {
@@ -122,6 +125,21 @@ impl ControlStore for Session {
 
     async fn drop_record(&self) -> Result<()> {
         self.record_table()?.clear(&mut self.server().await?.client).await
+    }
+
+    /// Clusters that keep no record share nothing, and need no lock.
+    async fn lock(&self, incarnation: u64, _rank: u64, is_owner: bool) -> Result<ReaderLock> {
+        if self.record.is_none() {
+            return Ok(ReaderLock::Held);
+        }
+        let client = Server::connect_to(&self.options, &self.uuid).await?.client;
+        let (outcome, keeper) = lock::take(client, &self.options.database, incarnation, is_owner).await?;
+        *self.keeper.lock().await = keeper;
+        Ok(outcome)
+    }
+
+    async fn lock_holder(&self) -> Result<Option<String>> {
+        lock::holder(&mut self.server().await?.client, &self.options.database).await
     }
 
     async fn emit_marker(&self, content: &[u8]) -> Result<()> {

@@ -7,7 +7,7 @@
 //! | `catalog`, `column` | Tables as they are now |
 //! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
 //! | `snapshot` | Copies, and rows by key |
-//! | `record` | The control record, if the login has a table for it |
+//! | `record`, `lock` | The control record and the reader lock, if the login has a table for the record |
 //! | `progress` | What the stream tells the other connections |
 //! | `binlog`, `gtid`, `value`, `wire` | MySQL's formats |
 //!
@@ -19,6 +19,7 @@ mod catalog;
 mod column;
 mod connector;
 mod gtid;
+mod lock;
 mod options;
 mod progress;
 mod record;

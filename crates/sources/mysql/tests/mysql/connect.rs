@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use bucketsync_mysql::ConnectOptions;
-use bucketsync_source_api::{Connector, ControlRecord, Error, Severity};
+use bucketsync_source_api::{Connector, ControlRecord, Error, ReaderLock, Severity};
 use bucketsync_source_tls::{SslMode, TlsOptions};
-use bucketsync_testkit::{Certificates, MySql};
+use bucketsync_testkit::{Certificates, MySql, wait_for};
 use itertools::Itertools;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -190,5 +190,30 @@ async fn the_record_changes_only_from_the_revision_that_was_read_on_mysql() -> R
     assert_eq!(json!(connection.record().await?.fields), json!({ "a": "it's é", "b": 2 }));
     connection.drop_record().await?;
     assert_eq!(connection.record().await?.revision, 0);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn the_lock_keeps_out_other_clusters_and_passes_to_the_next_leader_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    mysql.add_record_table()?;
+    let connector = bucketsync_mysql::MySql::new(options(&mysql));
+    let (first, next, other) =
+        (connector.connect().await?, connector.connect().await?, connector.connect().await?);
+    assert_eq!(
+        (first.lock(1, 1, false).await?, next.lock(1, 2, false).await?),
+        (ReaderLock::Held, ReaderLock::Held)
+    );
+    assert!(matches!(other.lock(2, 1, false).await?, ReaderLock::Taken(_)));
+    let holder = other.lock_holder().await?;
+    drop(first);
+    wait_for("a new holder", async || {
+        other.lock_holder().await.ok()?.filter(|it| Some(it) != holder.as_ref())
+    })
+    .await?;
+    drop(next);
+    wait_for("the lock", async || other.lock(2, 1, false).await.ok().filter(|it| *it == ReaderLock::Held))
+        .await?;
     Ok(())
 }

@@ -1,0 +1,31 @@
+# MySQL: cascades that the binlog leaves out
+
+## The problem
+
+Before 9.6, InnoDB applies `ON DELETE CASCADE` below the binlog. Deleting a crew logs one row, and its memberships vanish unseen, so users keep their access.
+By the time we read the delete, the source can no longer say which children there were.
+
+## Options
+
+| Option | Cost of one parent's delete | Why not, or why |
+| --- | --- | --- |
+| Compare the child table again | A scan, with its readers held | Right, and kept as the fallback. Alone, steady deletes hold a large table's readers for ever. |
+| An index of children in the row index | A lookup | New stored data and a write for every child, on every voter. It would also have to cover unsynced tables between two synced ones, and MySQL's collations. Not built. |
+| The same in the connector's memory | A lookup | Grows with the tables, and needs a second copy mechanism after each change of leader. Not built. |
+| **Ask an old snapshot** | One indexed query for each level | Chosen. |
+
+InnoDB already has the index, since every foreign key needs one, and it keeps old rows for any open snapshot. The stream keeps a snapshot whose end it has
+passed, and replaces it every two seconds. The children at the stream's position are among those in that snapshot and those that the stream has written since,
+which it notes in memory. Each is fetched by key, so a superset does no harm. That lets the notes match text by a crude fold, and leave true collations to the server.
+
+A parent with no children, the usual case, holds nobody.
+
+## What falls back to a comparison
+
+- `ON UPDATE CASCADE` gives children values that neither the snapshot nor the notes have.
+- A new leader has no snapshot from before its backlog. One comparison covers all of that backlog, since its snapshot contains it.
+
+The first draft dropped both snapshots at every fallback. Under steady deletes the next one would then never have been passed, and every delete would have been a
+fallback. A delete can only leave an old snapshot with too many children, so the next one is kept.
+
+9.6 marks the rows events whose cascades it has logged. We go by that flag and not by the version, since `innodb_native_foreign_keys` turns it off.
