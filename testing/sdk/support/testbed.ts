@@ -48,6 +48,8 @@ export class Testbed {
     return (await this.postgres.query<Row>(text, values)).rows;
   }
 
+  /** Runs SQL on a MySQL, which the first call starts. A cluster then syncs from that. */
+  mysql = (sql: string) => this.ask<string>('mysql', { sql });
   token = (user: string, seconds = 3600) => this.ask<string>('token', { user, seconds });
   deploy = (node: number, syncConfig: string) => this.ask('deploy', { node, syncConfig });
   compact = (node: number, ...flags: string[]) => this.ask('admin', { node, args: ['compact', ...flags] });

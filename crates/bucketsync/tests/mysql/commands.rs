@@ -47,7 +47,7 @@ async fn status_explain_verify_deploy_and_teardown_work_on_mysql() {
     let status = node.admin(&["status"]).await.unwrap();
     assert!(!status.contains("Postgres") && !status.contains("slot"), "{status}");
     let explained = node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "1"]).await.unwrap();
-    assert_has(&explained, "gets this row");
+    assert_has(&explained, "The user gets the row");
     node.admin(&["verify"]).await.unwrap();
 
     // Nothing else can find a write that is not logged.

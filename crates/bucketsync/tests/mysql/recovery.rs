@@ -74,7 +74,7 @@ async fn what_the_binlog_leaves_out_costs_only_the_rows_that_differ_on_mysql() {
         ),
         ("SET binlog_format = STATEMENT; UPDATE jobs SET title = 'stated' WHERE id = 10", 1),
         ("SET binlog_row_image = MINIMAL; UPDATE jobs SET title = 'minimal' WHERE id = 13", 1),
-        ("SET sql_log_bin = 0; ALTER TABLE jobs ADD n int FIRST; SET sql_log_bin = 1; DELETE FROM jobs WHERE id = 16", 197),
+        ("SET sql_log_bin = 0; ALTER TABLE jobs ADD n int DEFAULT 5 FIRST; SET sql_log_bin = 1; DELETE FROM jobs WHERE id = 16", 197),
         ("DELETE FROM jobs WHERE id = 19", 1),
     ] {
         mysql.sql(sql).unwrap();

@@ -243,7 +243,7 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
     let kinds = by_table(client, &select("ENGINE, CURRENT_USER()", "TABLES", "")).await?;
     let columns = "COLUMN_NAME, COLUMN_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, ORDINAL_POSITION, PRIVILEGES";
     let mut columns = by_table(client, &select(columns, "COLUMNS", "")).await?;
-    let unique = "AND NON_UNIQUE = 0 ORDER BY INDEX_NAME <> 'PRIMARY', INDEX_NAME, SEQ_IN_INDEX";
+    let unique = "AND NON_UNIQUE = 0 AND IS_VISIBLE = 'YES' ORDER BY INDEX_NAME <> 'PRIMARY', INDEX_NAME, SEQ_IN_INDEX";
     let indexes =
         by_table(client, &select("INDEX_NAME, COLUMN_NAME, SUB_PART, COLLATION", "STATISTICS", unique))
             .await?;

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bucketsync_testkit::{Certificates, Cluster, Nginx, Node, Port, Postgres, Proxy, TokenSigner};
+use bucketsync_testkit::{Certificates, Cluster, MySql, Nginx, Node, Port, Postgres, Proxy, TokenSigner};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -18,6 +18,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 enum Request {
     CreateSource {
         schema: String,
+    },
+    Mysql {
+        sql: String,
     },
     StartCluster {
         sync_config: String,
@@ -97,6 +100,8 @@ struct Testbed {
     links: Vec<bucketsync_testkit::MobileLink>,
     cluster: Option<Cluster>,
     postgres: Postgres,
+    /// The source, if it has been started.
+    mysql: Option<MySql>,
 }
 
 impl Testbed {
@@ -106,8 +111,16 @@ impl Testbed {
                 self.postgres.sql(&schema)?;
                 json!(self.postgres.url())
             }
+            Request::Mysql { sql } => {
+                let mysql = self.mysql.take().map_or_else(MySql::start, Ok)?;
+                json!(self.mysql.insert(mysql).sql(&sql)?)
+            }
             Request::StartCluster { sync_config } => {
-                let cluster = Cluster::builder(&self.binary, &self.postgres, &sync_config)
+                let builder = match &self.mysql {
+                    Some(mysql) => Cluster::builder(&self.binary, mysql, &sync_config),
+                    None => Cluster::builder(&self.binary, &self.postgres, &sync_config),
+                };
+                let cluster = builder
                     .configure(|config| config["api"]["read_only_tokens"] = json!(["read-only"]))
                     .start()
                     .await?;
@@ -209,6 +222,7 @@ async fn main() -> Result<()> {
         links: Vec::new(),
         cluster: None,
         postgres,
+        mysql: None,
     };
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {

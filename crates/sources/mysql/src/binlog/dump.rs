@@ -17,10 +17,13 @@ const COM_BINLOG_DUMP_GTID: u8 = 0x1E;
 const SETUP: &str = "SET @master_binlog_checksum = 'NONE', @source_binlog_checksum = 'NONE', \
                      @master_heartbeat_period = 500000000, @source_heartbeat_period = 500000000";
 const SILENCE: Duration = Duration::from_secs(15);
+const FIRST_EVENT: u64 = 4;
 const MAX_EVENT: usize = 1 << 30;
 
 /// A place in one server's binlog.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct Offset {
     file: u64,
     byte: u64,
@@ -50,6 +53,8 @@ pub struct Dump {
     is_idle: bool,
     /// The end of what has been read, or left out by the server.
     offset: Offset,
+    /// Of the last transaction to start.
+    started_at: Offset,
     /// How many bytes the current transaction has left.
     left: Option<u64>,
     /// The events of a compressed transaction, which are inflated one at a time.
@@ -57,16 +62,20 @@ pub struct Dump {
 }
 
 impl Dump {
-    /// Asks for every transaction that is not in `applied`.
-    pub async fn open(mut client: Client, applied: &GtidSet) -> Result<Self> {
+    /// Asks for every transaction that is not in `applied`. Unless it is told where they start, the server reads through the
+    /// whole of that file, which may have a gigabyte.
+    pub async fn open(mut client: Client, applied: &GtidSet, from: Option<Offset>) -> Result<Self> {
         client.query(SETUP).await?;
+        let base = client.query_one("SELECT SUBSTRING_INDEX(@@log_bin_basename, '/', -1)").await?;
+        let (file, byte) = from
+            .map_or((String::new(), FIRST_EVENT), |it| (format!("{}.{:06}", base.text(0), it.file), it.byte));
         let (mut request, set) = (Vec::new(), applied.encode());
         request.put_u16_le(0);
         // A server ends the stream of any replica that has the same id.
         request.put_u32_le(rand::random_range(1 << 31..u32::MAX));
-        // No file's name, and the place of a file's first event.
-        request.put_u32_le(0);
-        request.put_u64_le(4);
+        request.put_u32_le(file.len() as u32);
+        request.put_slice(file.as_bytes());
+        request.put_u64_le(byte);
         request.put_u32_le(set.len() as u32);
         request.put_slice(&set);
         client.command(COM_BINLOG_DUMP_GTID, &request).await?;
@@ -78,6 +87,7 @@ impl Dump {
             heartbeat: None,
             is_idle: false,
             offset,
+            started_at: offset,
             left: None,
             inflating: None,
         })
@@ -85,6 +95,10 @@ impl Dump {
 
     pub fn offset(&self) -> Offset {
         self.offset
+    }
+
+    pub fn started_at(&self) -> Offset {
+        self.started_at
     }
 
     /// Whether the server has said twice from one place that it has nothing to send.
@@ -146,6 +160,7 @@ impl Dump {
                 let (start, length) = Start::parse(kind, &body)?;
                 self.left =
                     Some(length.checked_sub(size).ok_or_else(|| broken("a transaction of no length"))?);
+                self.started_at = Offset { byte: end.saturating_sub(size), ..self.offset };
                 Ok(Some(Item::Start(start)))
             }
             (event::ANONYMOUS_GTID, _) => Err(broken("a transaction with no GTID")),

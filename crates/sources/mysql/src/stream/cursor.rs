@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
-use crate::binlog::{Dump, Item, Start};
+use crate::binlog::{Dump, Item, Offset, Start};
 use crate::gtid::GtidSet;
 use crate::server::Server;
 use crate::{ConnectOptions, Error, Result};
@@ -18,6 +18,8 @@ pub struct Place {
     pub applied: GtidSet,
     /// The last of those that was read.
     pub last: Option<Start>,
+    /// Where that one starts in the binlog of `server`, if it was read from there.
+    pub last_at: Option<Offset>,
     /// The id of the server that was being read, and the second at which it had started.
     pub server: (String, u64),
     /// The [digests](crate::catalog::Definition::digest) of the definitions that are known to hold here.
@@ -55,6 +57,7 @@ impl Place {
         }
         let run = (server.uuid().to_owned(), server.started().await?);
         let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
+        self.last_at.take_if(|_| !is_same_run);
         let uuid = &self.server.0;
         let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
             let why = "MySQL has restarted, and its binlog no longer shows that it was not restored";
@@ -69,6 +72,18 @@ impl Place {
             set.remove(&last.gtid);
             set
         };
+        // The binlog may have been reset, so an offset counts only if the same transaction is found there.
+        if let Some(at) = self.last_at {
+            let mut dump = Dump::open(
+                Server::connect_to(options, uuid).await?.client,
+                &but_last(&self.applied),
+                Some(at),
+            )
+            .await?;
+            if pass_transaction(&mut dump).await.is_ok_and(|first| first == *last) {
+                return Ok(Ok(dump));
+            }
+        }
         let mut dump = open(options, uuid, &but_last(&self.applied)).await?;
         let mut first = pass_transaction(&mut dump).await?;
         // Another server may have transactions of its own before that one.
@@ -83,7 +98,7 @@ impl Place {
 }
 
 async fn open(options: &ConnectOptions, uuid: &str, applied: &GtidSet) -> Result<Dump> {
-    Dump::open(Server::connect_to(options, uuid).await?.client, applied).await
+    Dump::open(Server::connect_to(options, uuid).await?.client, applied, None).await
 }
 
 async fn pass_transaction(dump: &mut Dump) -> Result<Start> {
@@ -105,8 +120,8 @@ async fn pass_transaction(dump: &mut Dump) -> Result<Start> {
 #[derive(Clone, Default)]
 pub struct Trail {
     base: Arc<Place>,
-    /// The first number of the run, and its last transaction.
-    run: Option<(u64, Start)>,
+    /// The first number of the run, and its last transaction with where that starts.
+    run: Option<(u64, Start, Offset)>,
 }
 
 impl Trail {
@@ -114,24 +129,24 @@ impl Trail {
         Self { base: Arc::new(place), run: None }
     }
 
-    pub fn pass(&mut self, start: Start) {
+    pub fn pass(&mut self, start: Start, at: Offset) {
         let follows =
             |last: &Start| last.gtid.origin == start.gtid.origin && last.gtid.number + 1 == start.gtid.number;
         let first = match &self.run {
-            Some((first, last)) if follows(last) => *first,
+            Some((first, last, _)) if follows(last) => *first,
             _ => {
                 self.place_mut();
                 start.gtid.number
             }
         };
-        self.run = Some((first, start));
+        self.run = Some((first, start, at));
     }
 
     pub fn place_mut(&mut self) -> &mut Place {
         let place = Arc::make_mut(&mut self.base);
-        if let Some((first, last)) = self.run.take() {
+        if let Some((first, last, at)) = self.run.take() {
             place.applied.add(&last.gtid.origin, first, last.gtid.number + 1);
-            place.last = Some(last);
+            (place.last, place.last_at) = (Some(last), Some(at));
         }
         place
     }

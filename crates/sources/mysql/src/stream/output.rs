@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bucketsync_source_api::{CommitId, Event, Position, TableName};
 
 use super::cursor::Trail;
-use crate::binlog::Start;
+use crate::binlog::{Offset, Start};
 use crate::catalog::Definition;
 use crate::progress::Progress;
 
@@ -79,9 +79,9 @@ impl Output {
         self.start = Some(start);
     }
 
-    pub fn end(&mut self) {
+    pub fn end(&mut self, at: Offset) {
         let Some(start) = self.start.take() else { return };
-        self.trail.pass(start);
+        self.trail.pass(start, at);
         if self.unfinished.is_none() {
             self.position.0 += 1;
             self.recopied.clear();

@@ -82,12 +82,13 @@ impl Reader {
             while !is_drained && self.output.bytes < BATCH_BYTES {
                 match self.dump.buffered()? {
                     Some(Item::Start(start)) => {
-                        self.follow_wanted().await?;
+                        // In this order, a table's copy contains any transaction that began before it was wanted.
                         self.output.begin(start);
+                        self.follow_wanted().await?;
                     }
                     Some(Item::Event(event)) => self.apply(event).await?,
                     Some(Item::End) => {
-                        self.end();
+                        self.end(self.dump.started_at());
                         self.pass(false).await?;
                     }
                     None => is_drained = true,

@@ -34,9 +34,11 @@ impl Tables {
     pub fn new(wanted: Arc<Wanted>, reading: Reading, folds_names: bool, settled: &BTreeSet<u32>) -> Self {
         let is_new = |table: &&Arc<Definition>| !settled.contains(&table.digest());
         let changed = reading.tables.values().filter(is_new).map(|table| &table.name);
-        let missing = wanted.names.iter().filter(|name| !reading.tables.contains_key(name));
+        let children = children(&reading);
+        let missing =
+            wanted.names.iter().chain(children.keys()).filter(|name| !reading.tables.contains_key(name));
         let unsettled = changed.chain(missing).map(|name| (name.clone(), reading.before)).collect();
-        Self { children: children(&reading), wanted, reading, folds_names, unsettled }
+        Self { children, wanted, reading, folds_names, unsettled }
     }
 
     pub fn replace(&mut self, wanted: Arc<Wanted>, reading: Reading) {
@@ -82,7 +84,9 @@ impl Tables {
     }
 
     pub fn is_followed(&self, name: &TableName) -> bool {
-        self.wanted.contains(name) || self.reading.tables.contains_key(name)
+        self.wanted.contains(name)
+            || self.reading.tables.contains_key(name)
+            || self.children.contains_key(name)
     }
 
     pub fn has_foreign_keys(&self) -> bool {
@@ -127,9 +131,14 @@ impl Tables {
         name.schema == database || self.folds_names && name.schema.to_lowercase() == database.to_lowercase()
     }
 
-    /// Those that exist, have existed or are wanted by name.
+    /// Those that exist, have existed, or are named by a query or a foreign key.
     pub fn all(&self) -> impl Iterator<Item = &TableName> {
-        self.reading.tables.keys().chain(self.unsettled.keys()).chain(&self.wanted.names)
+        self.reading
+            .tables
+            .keys()
+            .chain(self.unsettled.keys())
+            .chain(&self.wanted.names)
+            .chain(self.children.keys())
     }
 }
 

@@ -11,7 +11,7 @@ use super::cascades::Effects;
 use super::reader::Reader;
 use super::rows::Layout;
 use crate::Result;
-use crate::binlog::{Change, Event, Name, RowsEvent, Statement, TableMap};
+use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
 const PREPARED_BYTES: usize = 32 << 20;
@@ -50,7 +50,8 @@ struct Held {
 pub struct Prepared(HashMap<String, Held>);
 
 impl Reader {
-    pub fn end(&mut self) {
+    /// `at` is where it started.
+    pub fn end(&mut self, at: Offset) {
         // Its rows may be among those that were not read. So may a cascade, by a foreign key that has been dropped since.
         if self.tables.unsettled().next().is_some() {
             let names = self.tables.unsettled().cloned().collect_vec();
@@ -59,7 +60,7 @@ impl Reader {
         self.transaction.maps.clear();
         self.transaction.written.clear();
         self.transaction.xa = None;
-        self.output.end();
+        self.output.end(at);
     }
 
     pub async fn apply(&mut self, event: Event) -> Result<()> {
@@ -165,7 +166,11 @@ impl Reader {
             Some((table, extents)) => {
                 Mapped::Readable(Arc::new(Layout { id: table.id(), table, extents, is_wanted }))
             }
-            None if self.tables.is_followed(&name) => Mapped::Unreadable(Arc::new(name)),
+            None if self.tables.is_followed(&name) => {
+                // The next description must be fresh, in case there has been DDL that was not logged.
+                self.progress.state().statements += 1;
+                Mapped::Unreadable(Arc::new(name))
+            }
             None => Mapped::Ignored,
         };
         if self.maps.len() == REMEMBERED_MAPS {

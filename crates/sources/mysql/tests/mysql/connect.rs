@@ -106,6 +106,7 @@ async fn certificates_are_verified_as_the_mode_says_on_mysql() -> Result<()> {
 
 async fn each_fix_that_is_printed_works(version: &'static str) -> Result<()> {
     let faults = [
+        "--performance-schema=ON", // No fault, but `SET PERSIST` needs it.
         "--gtid-mode=OFF",
         "--enforce-gtid-consistency=OFF",
         "--binlog-format=MIXED",

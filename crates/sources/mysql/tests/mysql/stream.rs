@@ -3,9 +3,12 @@
 
 use anyhow::Result;
 use bucketsync_source_api::{Event, RowScope};
+use bucketsync_source_tls::SslMode;
 use bucketsync_testkit::MySql;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::support::{Follower, read};
+use crate::support::{Follower, options, read};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, v varchar(100))";
 
@@ -52,12 +55,6 @@ async fn sessions_may_log_as_they_like(version: &'static str) -> Result<()> {
         ),
         ("XA START 'x'; INSERT INTO t (id) VALUES (8); XA END 'x'; XA COMMIT 'x' ONE PHASE", "+8;"),
         ("SET GLOBAL binlog_checksum = NONE; DELETE FROM t; SET GLOBAL binlog_checksum = CRC32", "-8;"),
-        // The server cannot take these rows out of its log, since the transaction has written a table that it cannot roll back.
-        (
-            "BEGIN; INSERT INTO loose VALUES (2); INSERT INTO t (id) VALUES (1); SAVEPOINT s;
-             INSERT INTO t (id) VALUES (2); ROLLBACK TO s; COMMIT",
-            "+1 +2 copy(t);",
-        ),
     ] {
         assert_eq!(story(&mysql, &mut follower, sql).await?, expected, "{sql}");
     }
@@ -318,5 +315,103 @@ async fn cascades_that_are_logged_cost_no_fetch_on_mysql_9() -> Result<()> {
         let mut follower = following(&mysql, FAMILY).await?;
         assert_eq!(story(&mysql, &mut follower, "DELETE FROM top WHERE name = 'a'").await?, expected);
     }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_parent_that_is_made_again_still_cascades_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    let mut follower = following(&mysql, FAMILY).await?;
+    story(&mysql, &mut follower, "SET foreign_key_checks = 0; DROP TABLE middle").await?;
+    let again = "CREATE TABLE middle (id int PRIMARY KEY); INSERT INTO middle VALUES (4)";
+    story(&mysql, &mut follower, again).await?;
+    assert_eq!(story(&mysql, &mut follower, "DELETE FROM middle").await?, "?40;");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn generated_and_invisible_columns_are_streamed_on_mysql() -> Result<()> {
+    let mysql = MySql::builder().option("--lower-case-table-names=1").start()?;
+    let setup = "SET sql_generate_invisible_primary_key = ON;
+                 CREATE TABLE T (n int, twice int AS (2 * n) VIRTUAL, other int, next int AS (n + 1) STORED)";
+    let mut follower = following(&mysql, setup).await?;
+    let writes = "INSERT INTO T (n) VALUES (5); UPDATE T SET other = 0; UPDATE T SET n = 7; TRUNCATE APP.T";
+    assert_eq!(story(&mysql, &mut follower, writes).await?, "+1,5,10,6; =1,5,10,0,6; =1,7,14,0,8; truncate;");
+    Ok(())
+}
+
+/// Passes one connection on, and replaces some of what the server sends with bytes of the same length.
+async fn tamper(mut client: TcpStream, mut server: TcpStream) -> Result<()> {
+    let ((mut requests, mut to_client), (mut answers, mut to_server)) = (client.split(), server.split());
+    let edits: [(&[u8], &[u8]); 2] =
+        [(b"SAVEPOINT `abc`", b"ROLLBACK TO `a`"), (b"\x28\xb5\x2f\xfd", b"junk")];
+    let edit = async {
+        let mut bytes = Vec::with_capacity(1 << 20);
+        while answers.read_buf(&mut bytes).await? > 0 {
+            for (old, new) in edits {
+                if let Some(at) = bytes.windows(old.len()).position(|it| it == old) {
+                    bytes[at..at + old.len()].copy_from_slice(new);
+                }
+            }
+            to_client.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        Ok(())
+    };
+    tokio::select! {
+        _ = tokio::io::copy(&mut requests, &mut to_server) => Ok(()),
+        outcome = edit => outcome,
+    }
+}
+
+/// With GTIDs, these servers could not be made to log a rollback, so one is written into their stream.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_logged_rollback_or_a_damaged_event_is_never_skipped_on_mysql() -> Result<()> {
+    let mysql = MySql::builder().option("--binlog-checksum=NONE").start()?;
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").await?, mysql.address());
+    let mut options = options(&mysql);
+    (options.port, options.tls.mode) = (listener.local_addr()?.port(), SslMode::Disable);
+    tokio::spawn(async move {
+        while let (Ok((client, _)), Ok(server)) = (listener.accept().await, TcpStream::connect(address).await)
+        {
+            tokio::spawn(tamper(client, server));
+        }
+    });
+    mysql.sql(TABLE)?;
+    let mut follower = Follower::start_with(options, &["t"]).await?;
+    let rollback =
+        "BEGIN; REPLACE INTO t VALUES (1, 'a'); SAVEPOINT abc; REPLACE INTO t VALUES (2, 'b'); COMMIT";
+    assert_eq!(story(&mysql, &mut follower, rollback).await?, "+1,a copy(t) +2,b;");
+    let compressed = "SET binlog_transaction_compression = ON; UPDATE t SET v = REPEAT('x', 100)";
+    assert_eq!(story(&mysql, &mut follower, compressed).await?, "copy(*) copy(t);");
+    let checked =
+        story(&mysql, &mut follower, &format!("SET GLOBAL binlog_checksum = CRC32; {rollback}")).await;
+    assert!(
+        matches!(checked.unwrap_err().downcast()?, bucketsync_source_api::Error::Gap(why) if why.contains("checksum"))
+    );
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_new_stream_starts_at_its_offset_unless_the_binlog_was_reset_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    let mut follower = following(&mysql, TABLE).await?;
+    story(&mysql, &mut follower, "INSERT INTO t VALUES (1, 'a')").await?;
+    let connections =
+        || anyhow::Ok(mysql.sql("SHOW GLOBAL STATUS LIKE 'Com_show_variables'")?[19..].parse::<u32>()?);
+    let before = connections()?;
+    follower.resume().await?;
+    // The session's, the catalog's and one stream, with none after it to look for the transaction again.
+    assert_eq!(connections()? - before, 3);
+    assert_eq!(story(&mysql, &mut follower, "DELETE FROM t").await?, "-1;");
+
+    follower.stop();
+    mysql
+        .sql(&format!("RESET BINARY LOGS AND GTIDS; {}", "REPLACE INTO t VALUES (1, UUID());".repeat(30)))?;
+    assert!(follower.resume().await.unwrap_err().to_string().starts_with("rolled back: MySQL has another"));
     Ok(())
 }

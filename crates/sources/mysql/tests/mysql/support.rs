@@ -40,7 +40,11 @@ pub struct Follower {
 impl Follower {
     /// It has settled on the tables' definitions when this returns.
     pub async fn start(mysql: &MySql, tables: &[&str]) -> Result<Self> {
-        let connector = bucketsync_mysql::MySql::new(options(mysql));
+        Self::start_with(options(mysql), tables).await
+    }
+
+    pub async fn start_with(options: ConnectOptions, tables: &[&str]) -> Result<Self> {
+        let connector = bucketsync_mysql::MySql::new(options);
         let connection = connector.connect().await?;
         let (position, cursor) = connection.start().await?;
         let (wanted, place) = (watch::Sender::new(Arc::new(wanted(tables))), (position, cursor.to_string()));
