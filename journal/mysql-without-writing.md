@@ -41,7 +41,7 @@ only the same run of the server is believed. Its start is exact once the session
 
 ## Wrong guesses
 
-- That a savepoint around `CREATE TEMPORARY TABLE`, or a write to a MyISAM table, leaves rolled-back rows in the binlog. With GTIDs, none of the six ways that we
+- That a savepoint around `CREATE TEMPORARY TABLE`, or a write to a MyISAM table, leaves rolled-back rows in the binlog. With GTIDs, none of the ways that we
   tried does. The test writes the rollback into the stream instead.
 - That the reader could queue a few small batches and then wait. A fetch ends only when the reader reaches the binlog's end, and ingest may be pausing the stream
   for that fetch. So the reader goes on for up to 1 MB.
