@@ -22,7 +22,7 @@ A parent with no children, the usual case, holds nobody.
 
 ## What falls back to a comparison
 
-- `ON UPDATE CASCADE` gives children values that neither the snapshot nor the notes have.
+- An update that cascades into a child's key, or on to its children. Other updated children are noted as children of any parent.
 - A new leader has no snapshot from before its backlog. One comparison covers all of that backlog, since its snapshot contains it.
 
 The first draft dropped both snapshots at every fallback. Under steady deletes the next one would then never have been passed, and every delete would have been a

@@ -35,6 +35,8 @@ const VALUES_AT_ONCE: usize = 500;
 
 /// A column's text for each column of a foreign key.
 type Values = Vec<String>;
+/// Rows by the [`fold`] of a foreign key. Those under `None` may refer to any parent.
+type ByFold = HashMap<Option<Values>, Vec<Tuple>>;
 
 #[derive(Default)]
 pub struct Cascades {
@@ -52,8 +54,8 @@ struct Past {
     taken: Instant,
     executed: GtidSet,
     end: Offset,
-    /// By table and foreign key's columns, and then by their [`fold`].
-    noted: HashMap<(TableName, Vec<String>), HashMap<Option<Values>, Vec<Tuple>>>,
+    /// By table and foreign key's columns.
+    noted: HashMap<(TableName, Vec<String>), ByFold>,
     count: usize,
 }
 
@@ -203,6 +205,11 @@ impl Cascades {
             Some(past) => past.follow(steps.collect(), tables).await.inspect_err(log).ok().flatten(),
             None => None,
         };
+        if let Some(found) = found.as_ref().filter(|_| !effects.is_delete) {
+            for past in [&mut self.current, &mut self.next] {
+                past.take_if(|past| past.note_moved(found, tables).is_none());
+            }
+        }
         // A snapshot that has not been passed stays, or steady deletes would leave none to use. Deletes and NULLs only
         // leave it more children than there are, but a new value would hide some.
         if found.is_none() {
@@ -223,6 +230,13 @@ fn is_chained(child: &Child, tables: &Tables) -> bool {
     let referenced =
         tables.children(&child.table.name).iter().filter_map(|it| child.table.positions(&it.key.referenced));
     referenced.flatten().any(|column| columns.contains(&column))
+}
+
+fn is_in_key(child: &Child) -> bool {
+    child
+        .table
+        .positions(&child.key.columns)
+        .is_none_or(|all| all.iter().any(|it| child.table.key.contains(it)))
 }
 
 fn has_chained_columns(table: &Definition, tables: &Tables) -> bool {
@@ -252,6 +266,18 @@ impl Past {
                 let rows = self.noted.entry((table.name.clone(), key.columns.clone())).or_default();
                 rows.entry(fold(table, &columns, &values)).or_default().push(row?.clone());
                 self.count += 1;
+            }
+        }
+        (self.count < MAX_NOTED).then_some(())
+    }
+
+    /// For rows that an update may have given another parent. `None` as for [`Self::note`].
+    fn note_moved(&mut self, moved: &BTreeMap<TableName, Vec<Tuple>>, tables: &Tables) -> Option<()> {
+        for (name, rows) in moved {
+            for key in &tables.settled(name)?.foreign_keys {
+                let noted = self.noted.entry((name.clone(), key.columns.clone())).or_default();
+                noted.entry(None).or_default().extend_from_slice(rows);
+                self.count += rows.len();
             }
         }
         (self.count < MAX_NOTED).then_some(())
@@ -290,7 +316,8 @@ impl Past {
                     }
                 }
                 Action::SetNull if !is_chained(&child, tables) => {}
-                // The children have new values, and perhaps new keys, which neither the snapshot nor the notes have.
+                Action::Cascade if !is_chained(&child, tables) && !is_in_key(&child) => {}
+                // The children have new keys, or children of their own have new values.
                 _ => return Ok(None),
             }
             room -= rows.len();
@@ -327,6 +354,8 @@ impl Past {
             };
             rows.extend(scan.read(&mut self.server, &format!("WHERE {condition} LIMIT {}", room + 1)).await?);
         }
+        // A row may have been noted more than once.
+        let rows = rows.iter().unique_by(|row| row.fields().flatten().collect_vec()).cloned().collect_vec();
         Ok((rows.len() <= room).then_some(rows))
     }
 }

@@ -34,11 +34,12 @@ pub fn print<'a>(ty: &Type, stored: &'a [u8], out: &'a mut Vec<u8>) -> Result<&'
             let micros = input.big(input.len())? * fraction_unit(digits);
             Clock::of_unix(seconds, micros).print(out, digits);
         }
-        Type::Enum { ref labels } => match input.little(stored.len())?.checked_sub(1) {
-            Some(index) => out.extend_from_slice(labels.get(index as usize).ok_or_else(no_label)?.as_bytes()),
-            // What MySQL stores for an invalid value outside strict mode.
-            None => {}
-        },
+        // Outside strict mode, an invalid value is stored as 0, and printed as nothing.
+        Type::Enum { ref labels } => {
+            if let Some(index) = input.little(stored.len())?.checked_sub(1) {
+                out.extend_from_slice(labels.get(index as usize).ok_or_else(no_label)?.as_bytes());
+            }
+        }
         Type::Set { ref labels } => {
             let bits = input.little(stored.len())?;
             for (count, index) in (0..64).filter(|index| bits >> index & 1 == 1).enumerate() {

@@ -280,7 +280,7 @@ async fn cascades_name_their_rows(version: &'static str) -> Result<()> {
             "+50,5 ?50;",
         ),
         ("SET foreign_key_checks = 0; DELETE FROM middle WHERE id = 3", ""),
-        ("UPDATE top SET name = 'z' WHERE name = 'b'", "copy(middle,t);"),
+        ("UPDATE top SET name = 'z' WHERE name = 'b'; DELETE FROM top WHERE name = 'z'", "?20;"),
     ] {
         assert_eq!(story(&mysql, &mut follower, sql).await?, expected, "{sql}");
     }
@@ -413,5 +413,22 @@ async fn a_new_stream_starts_at_its_offset_unless_the_binlog_was_reset_on_mysql(
     mysql
         .sql(&format!("RESET BINARY LOGS AND GTIDS; {}", "REPLACE INTO t VALUES (1, UUID());".repeat(30)))?;
     assert!(follower.resume().await.unwrap_err().to_string().starts_with("rolled back: MySQL has another"));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn an_update_that_cascades_is_fetched_unless_it_changes_a_key_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    mysql.sql(
+        "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2);
+         CREATE TABLE t (id int PRIMARY KEY, p int, FOREIGN KEY (p) REFERENCES p (id) ON UPDATE CASCADE);
+         CREATE TABLE u (p int PRIMARY KEY, FOREIGN KEY (p) REFERENCES p (id) ON UPDATE CASCADE);
+         INSERT INTO t VALUES (10, 1); INSERT INTO u VALUES (2)",
+    )?;
+    let mut follower = Follower::start(&mysql, &["t", "u"]).await?;
+    let twice = "UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5";
+    assert_eq!(story(&mysql, &mut follower, twice).await?, "?10; ?10;");
+    assert_eq!(story(&mysql, &mut follower, "UPDATE p SET id = 7 WHERE id = 2").await?, "copy(t,u);");
     Ok(())
 }
