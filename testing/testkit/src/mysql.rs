@@ -268,7 +268,7 @@ impl MySql {
         // Unlike `--no-defaults`, this allows `SET PERSIST`.
         server.arg(format!("--defaults-file={}", self.dir.path().join("empty.cnf").display()));
         server.args(geteuid().is_root().then_some("--user=root")).args(STORAGE_OPTIONS);
-        server.arg("--datadir").arg(self.data_dir()).arg("--tmpdir").arg(self.dir.path());
+        server.arg(format!("--datadir={}", self.data_dir().display())).arg("--tmpdir").arg(self.dir.path());
         server
     }
 

@@ -16,7 +16,7 @@ use crate::binlog::Offset;
 use crate::column::{Column, Type};
 use crate::gtid::GtidSet;
 use crate::server::{LogStatus, Server};
-use crate::wire::{Client, Row, code, identifier, literal};
+use crate::wire::{Client, Row, code, identifier};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Definition {
@@ -204,9 +204,9 @@ fn check_logged(table: &mut Definition, status: &LogStatus) {
     }
 }
 
-/// The catalog's names are in `utf8mb3`, and its indexes serve only a literal that is too.
+/// The catalog's names are in `utf8mb3`, so none has a character of four bytes.
 fn condition(wanted: &Wanted, schema: &str) -> String {
-    let text = |text: &str| format!("CONVERT({} USING utf8mb3)", literal(text));
+    let text = |text: &str| format!("_utf8mb3 X'{}'", hex::encode(text.replace(|it| it > '\u{FFFF}', "?")));
     let by_schema = wanted.names.iter().chunk_by(|name| &name.schema);
     let named = by_schema.into_iter().map(|(database, names)| {
         let names = names.map(|it| text(&it.name)).join(", ");

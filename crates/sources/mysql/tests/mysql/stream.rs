@@ -282,6 +282,9 @@ async fn cascades_name_their_rows(version: &'static str) -> Result<()> {
         ("SET foreign_key_checks = 0; DELETE FROM middle WHERE id = 3", ""),
         ("UPDATE top SET name = 'z' WHERE name = 'b'; DELETE FROM top WHERE name = 'z'", "?20;"),
     ] {
+        // A new snapshot, since the rows that were noted for the last one may be fetched again.
+        follower.resume().await?;
+        follower.events().await?;
         assert_eq!(story(&mysql, &mut follower, sql).await?, expected, "{sql}");
     }
     // No snapshot is from before a backlog.
