@@ -20,7 +20,9 @@ pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
             database.stream.spooling = scratch.map(|folder| Spooling::new(folder.into()));
             bucketsync_ingest_postgres::postgres(database)
         }
-        Settings::MySql(options) => ingest::connector(bucketsync_mysql::MySql::new((**options).clone())),
+        Settings::MySql(options) => {
+            bucketsync_ingest::connector(bucketsync_mysql::MySql::new((**options).clone()))
+        }
     }
 }
 

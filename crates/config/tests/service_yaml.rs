@@ -304,3 +304,23 @@ fn an_archive_needs_a_url_that_names_a_place_and_holds_no_secret() {
     assert!(errors(&format!("{SOURCE}archive: {{max_wal_mb: 1}}")).contains("needs a `url`"));
     assert!(errors(&format!("{SOURCE}archive: {{url: ''}}")).contains("url"));
 }
+
+#[test]
+fn a_mysql_source_takes_powersyncs_keys() {
+    let source = |keys: &str| {
+        let entry =
+            "replication:\n  connections:\n    - type: mysql\n      uri: mysql://app:p%40ss@db/shop\n";
+        match config(&format!("{entry}{keys}")).source {
+            bucketsync_config::Source::MySql(options) => options,
+            other => panic!("{other:?}"),
+        }
+    };
+    let plain = source("      server_id: 7\n      binlog_queue_memory_limit: 50\n");
+    assert_eq!(
+        (plain.label(), &*plain.password.0, plain.tls.mode),
+        ("db:3306/shop".into(), "p@ss", SslMode::Prefer)
+    );
+    let verified = source("      port: 3307\n      cacert: PEM\n");
+    assert_eq!((verified.port, verified.tls.mode), (3307, SslMode::VerifyCa));
+    assert_eq!(source("      cacert: PEM\n      tls_servername: x\n").tls.mode, SslMode::VerifyFull);
+}

@@ -241,7 +241,7 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
         )
     };
     let kinds = by_table(client, &select("ENGINE, CURRENT_USER()", "TABLES", "")).await?;
-    let columns = "COLUMN_NAME, COLUMN_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, ORDINAL_POSITION, PRIVILEGES";
+    let columns = "COLUMN_NAME, COLUMN_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, ORDINAL_POSITION, PRIVILEGES, EXTRA";
     let mut columns = by_table(client, &select(columns, "COLUMNS", "")).await?;
     let unique = "AND NON_UNIQUE = 0 AND IS_VISIBLE = 'YES' ORDER BY INDEX_NAME <> 'PRIMARY', INDEX_NAME, SEQ_IN_INDEX";
     let indexes =
@@ -318,6 +318,7 @@ fn add_columns(table: &mut Definition, mut rows: Vec<Row>, user: &str) -> Result
             ty,
             type_name: type_name.into(),
             not_null: row.text(6) == "NO",
+            is_visible: !row.text(9).contains("INVISIBLE"),
         });
     }
     Ok(())

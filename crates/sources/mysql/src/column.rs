@@ -91,6 +91,9 @@ pub struct Column {
     pub type_name: String,
     #[serde(skip)]
     pub not_null: bool,
+    /// Whether the server's own `SELECT *` gives it.
+    #[serde(skip)]
+    pub is_visible: bool,
 }
 
 /// How long a value is in the binlog.

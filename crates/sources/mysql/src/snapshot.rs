@@ -240,7 +240,15 @@ impl Scan {
         Ok(rows)
     }
 
+    /// Columns that have swapped names must give no row at all, since one of them may be masked. The first query takes the
+    /// lock, so its answer still holds for the second.
     async fn start(&self, server: &mut Server, rest: &str) -> Result<()> {
+        server.client.query(&format!("SELECT * FROM {} LIMIT 0", quoted(&self.table.name))).await?;
+        let expected = self.table.columns.iter().filter(|it| it.is_visible).map(|it| it.name.as_bytes());
+        if !server.client.column_names().eq(expected) {
+            server.client.query(UNLOCK).await?;
+            return Err(self.changed());
+        }
         server.client.start(&format!("{} {rest}", self.select)).await??;
         Ok(())
     }
@@ -334,10 +342,12 @@ impl Scan {
         let Some(stream) = stream else { return Ok(()) };
         stream.reach(server.log_status().await?.end).await?;
         match stream.state().altered.get(&self.table.name).is_some_and(|&count| count > statements) {
-            true => {
-                Err(Error::Transient(format!("table {} changed while it was being read", self.table.name)))
-            }
+            true => Err(self.changed()),
             false => Ok(()),
         }
+    }
+
+    fn changed(&self) -> Error {
+        Error::Transient(format!("table {} changed while it was being read", self.table.name))
     }
 }

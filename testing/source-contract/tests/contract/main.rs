@@ -1,4 +1,5 @@
 //! The contract, on each source.
 
 mod memory;
+mod mysql;
 mod postgres;

@@ -29,6 +29,8 @@ pub struct Client {
     packets: Packets,
     /// Whether an answer has not been read to its end, as after a call that was dropped.
     is_midway: bool,
+    /// The definitions of the last answer's columns.
+    columns: Vec<Bytes>,
 }
 
 /// What the server says when it will not run a statement.
@@ -109,7 +111,7 @@ impl Client {
         let packets = timeout(options.connect_timeout, login::connect(options)).await.map_err(|_| {
             Error::Transient(format!("MySQL at {}:{} did not answer in time", options.host, options.port))
         })??;
-        let mut client = Self { packets, is_midway: false };
+        let mut client = Self { packets, is_midway: false, columns: Vec::new() };
         client.query(SESSION).await?;
         Ok(client)
     }
@@ -152,13 +154,20 @@ impl Client {
             self.is_midway = false;
             return Ok(Ok({ rest }.length()? as u64));
         }
-        // Each column's definition, and the mark that ends them.
+        self.columns.clear();
         for _ in 0..=(&first[..]).length()? {
-            if let Some(refusal) = Refusal::of(&self.read().await?) {
+            let packet = self.read().await?;
+            if let Some(refusal) = Refusal::of(&packet) {
                 return Err(refusal.into());
             }
+            self.columns.extend(Some(packet).filter(|it| !is_end(it)));
         }
         Ok(Ok(0))
+    }
+
+    /// Of the last answer that had columns.
+    pub fn column_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.columns.iter().filter_map(|definition| fields(definition).nth(4).flatten())
     }
 
     /// To be read with [`fields`].

@@ -2,9 +2,10 @@
 //! row to fetch, and `;` a commit.
 
 use anyhow::Result;
-use bucketsync_source_api::{Event, RowScope};
+use bucketsync_source_api::{Event, RowScope, Selection};
 use bucketsync_source_tls::SslMode;
 use bucketsync_testkit::MySql;
+use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -342,6 +343,7 @@ async fn generated_and_invisible_columns_are_streamed_on_mysql() -> Result<()> {
     let mut follower = following(&mysql, setup).await?;
     let writes = "INSERT INTO T (n) VALUES (5); UPDATE T SET other = 0; UPDATE T SET n = 7; TRUNCATE APP.T";
     assert_eq!(story(&mysql, &mut follower, writes).await?, "+1,5,10,6; =1,5,10,0,6; =1,7,14,0,8; truncate;");
+    assert!(follower.copy("t", &RowScope::Whole).await?.is_empty());
     Ok(())
 }
 
@@ -433,5 +435,18 @@ async fn an_update_that_cascades_is_fetched_unless_it_changes_a_key_on_mysql() -
     let twice = "UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5";
     assert_eq!(story(&mysql, &mut follower, twice).await?, "?10; ?10;");
     assert_eq!(story(&mysql, &mut follower, "UPDATE p SET id = 7 WHERE id = 2").await?, "copy(t,u);");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_copy_gives_no_row_under_swapped_names_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 2, 3)";
+    let follower = following(&mysql, setup).await?;
+    let (table, snapshot) = (&follower.table("t").await?, follower.snapshot().await?);
+    mysql.sql("ALTER TABLE t RENAME COLUMN a TO b, RENAME COLUMN b TO a")?;
+    let selection = Selection { table, needed: &[true; 3], extent: &RowScope::Whole };
+    assert!(snapshot.read(&selection, 1).await?.next().await.unwrap().is_err());
     Ok(())
 }
