@@ -330,7 +330,9 @@ async fn a_parent_that_is_made_again_still_cascades_on_mysql() -> Result<()> {
     story(&mysql, &mut follower, "SET foreign_key_checks = 0; DROP TABLE middle").await?;
     let again = "CREATE TABLE middle (id int PRIMARY KEY); INSERT INTO middle VALUES (4)";
     story(&mysql, &mut follower, again).await?;
-    assert_eq!(story(&mysql, &mut follower, "DELETE FROM middle").await?, "?40;");
+    // It depends on whether a snapshot has been taken since the DDL.
+    let told = story(&mysql, &mut follower, "DELETE FROM middle").await?;
+    assert!(told == "?40;" || told == "copy(t);", "{told}");
     Ok(())
 }
 
