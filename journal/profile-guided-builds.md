@@ -14,6 +14,20 @@ A profile names functions by their symbols, and Cargo's settings can change thos
 settings, which may be why they showed nothing. Both now build through one function. The merge needs an `llvm-profdata` of the compiler's own LLVM,
 which Debian's is not.
 
+## Measured
+
+`share --only wave --cores 1 --tablets 1000 --rate 15000 --seconds 12` on seeds 21 to 23. The two builds ran side by side, and swapped cores each time.
+Each replica had a core to itself, but the voters shared theirs with other work, at a load average of 65 to 80. The build with the profile is static. The other is
+not, and is of a commit a few minutes older. No run found a wrong row.
+
+| µs of CPU | Without | With a profile |
+| --- | --- | --- |
+| A change on the leader | 15.2; 15.4; 16.4 | 12.8; 12.2; 15.2 |
+| A change on a replica | 4.93; 5.64; 5.38 | 5.30; 4.44; 4.19 |
+| A live update | 27.4; 26.0; 25.4 | 22.5; 29.6; 25.8 |
+
+The leader gained 7 to 21% in each pair. A replica's writes gained a fifth in two pairs and lost 8% in the third. Serving shows nothing above the noise.
+
 ## The choice
 
 Releases do without a profile until its gain has been timed on a quiet machine. It triples the time of a release's build, and needs Postgres there.
