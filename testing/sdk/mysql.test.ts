@@ -30,7 +30,8 @@ test.runIf(process.env.BUCKETSYNC_SOURCES)('the Node SDK syncs, uploads and foll
   const credentials = { endpoint: `http://${testbed.nodes[1]}`, token: await testbed.token('ada') };
   const app = new App(nodeSdk(sdk, join(folder, 'app.db')), {
     credentials: () => Promise.resolve(credentials),
-    upload: async () => void (await testbed.mysql("UPDATE todos SET done = 1, title = 'Read' WHERE id = '1'")),
+    upload: async () =>
+      void (await testbed.mysql("UPDATE todos SET done = 1, title = 'Read' WHERE id = '1'")),
   });
   onTestFinished(() => app.close());
   const todos = async () => (await app.tables()).todos;
@@ -40,6 +41,8 @@ test.runIf(process.env.BUCKETSYNC_SOURCES)('the Node SDK syncs, uploads and foll
   // The SDK shows the server's title only once its write checkpoint has come.
   await app.execute("UPDATE todos SET done = 1 WHERE id = '1'");
   await expect.poll(todos).toEqual([{ id: '1', list_id: 'a', title: 'Read', done: 1 }]);
-  await testbed.mysql("BEGIN; DELETE FROM lists WHERE id = 'a'; INSERT INTO lists VALUES ('a', 'ada', 'New'); COMMIT");
+  await testbed.mysql(
+    "BEGIN; DELETE FROM lists WHERE id = 'a'; INSERT INTO lists VALUES ('a', 'ada', 'New'); COMMIT",
+  );
   await expect.poll(todos).toEqual([]);
 });

@@ -29,7 +29,10 @@ export function takeTokenFromAddress() {
  */
 export async function ask(route, limitMs, body) {
   const token = currentToken();
-  if (!token) throw new SignedOut('Enter one of the api.tokens, api.support_tokens or api.read_only_tokens in service.yaml.');
+  if (!token)
+    throw new SignedOut(
+      'Enter one of the api.tokens, api.support_tokens or api.read_only_tokens in service.yaml.',
+    );
   if (!SENDABLE.test(token)) {
     const odd = [...token].find((character) => !SENDABLE.test(character));
     throw new SignedOut(
