@@ -163,7 +163,7 @@ test('on a phone, health, the leader and the nodes come first, and charts have a
     expect((await page.locator(selector).boundingBox())?.y).toBeLessThan(600);
   }
   expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(375);
-  await text('figure:has-text("Behind Postgres") .scale').toMatch(/^[\d.]+ m?s\n[\d.]+ m?s\n0$/);
+  await text('figure:has-text("Behind the source") .scale').toMatch(/^[\d.]+ m?s\n[\d.]+ m?s\n0$/);
   await text('#facts').toMatch(/Checkpoint\s+\d+\.\d{9}\b/);
 });
 

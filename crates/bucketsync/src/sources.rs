@@ -23,6 +23,9 @@ pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
         Settings::MySql(options) => {
             bucketsync_ingest::connector(bucketsync_mysql::MySql::new((**options).clone()))
         }
+        Settings::MongoDb(options) => {
+            bucketsync_ingest::connector(bucketsync_mongodb::MongoDb(options.clone()))
+        }
     }
 }
 

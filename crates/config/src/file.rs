@@ -48,6 +48,7 @@ sections! {
         publication: Scalar,
         slot_name_prefix: Scalar,
         connect_timeout: Scalar,
+        post_images: Scalar,
     } + unused {
         "id" | "name" | "tag" => "there is one source",
         "max_pool_size" => "there is no connection pool",

@@ -6,6 +6,7 @@
 mod diagnostic;
 mod file;
 mod load;
+mod mongodb;
 mod mysql;
 mod node;
 mod postgres;

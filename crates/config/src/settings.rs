@@ -42,6 +42,7 @@ pub struct Archive {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Postgres(Box<Postgres>),
+    MongoDb(bucketsync_mongodb::ConnectOptions),
     MySql(Box<bucketsync_mysql::ConnectOptions>),
 }
 

@@ -7,7 +7,7 @@ use crate::reader::Reader;
 use crate::shape::Placed;
 use crate::{Source, SslMode};
 
-const TYPES: &str = "`postgresql` or `mysql`";
+const TYPES: &str = "`postgresql`, `mysql` or `mongodb`";
 
 impl Reader<'_> {
     pub fn source(&mut self, section: Option<Replication>) -> Source {
@@ -19,12 +19,16 @@ impl Reader<'_> {
         let kind = self.text(&keys.r#type).unwrap_or_else(|| "postgresql".into());
         let source = match &*kind.trim().to_ascii_lowercase() {
             "postgresql" => Source::Postgres(self.postgres(&keys, at).into()),
+            "mongodb" => self.mongodb(&keys, at).map_or(Source::Postgres(Box::default()), Source::MongoDb),
             "mysql" => Source::MySql(self.mysql(&keys, at).into()),
             _ => {
                 self.error::<()>(at, format!("`type` must be {TYPES}, and is `{kind}`"));
                 Source::Postgres(Box::default())
             }
         };
+        if let Some(key) = keys.post_images.filter(|_| !kind.trim().eq_ignore_ascii_case("mongodb")) {
+            self.notice(key.at, "`post_images` has no effect: it is for MongoDB");
+        }
         if let Some(second) = entries.next() {
             self.error::<()>(second.at, "only one source database is supported");
         }

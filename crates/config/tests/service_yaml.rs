@@ -324,3 +324,18 @@ fn a_mysql_source_takes_powersyncs_keys() {
     assert_eq!((verified.port, verified.tls.mode), (3307, SslMode::VerifyCa));
     assert_eq!(source("      cacert: PEM\n      tls_servername: x\n").tls.mode, SslMode::VerifyFull);
 }
+
+#[test]
+fn a_mongodb_source_takes_powersyncs_keys_and_notes_those_of_postgres() {
+    let source = |keys: &str| format!("replication:\n  connections:\n    - {{type: mongodb, {keys}}}\n");
+    let text =
+        source("uri: 'mongodb://db', database: app, username: u, password: hunter2, post_images: read_only");
+    let loaded = format!("{:?}", config(&text));
+    assert!(
+        loaded.contains("mongodb://db:27017/app with post-images ReadOnly") && !loaded.contains("hunter2")
+    );
+    assert!(notices(&text).is_empty());
+    assert!(notices(&source("uri: 'mongodb://db/app', sslmode: verify-full"))[0].contains("tls=true"));
+    assert!(errors(&source("database: app")).contains("needs `uri`"));
+    assert!(errors(&source("uri: 'mongodb://db/app', post_images: on")).contains("auto_configure"));
+}

@@ -5,16 +5,25 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucketsync_checker::{Fault, Setup, Workload};
-use bucketsync_testkit::{ClusterBuilder, Postgres};
-use clap::{Args, value_parser};
+use bucketsync_checker::{Fault, Server, Setup, Workload};
+use bucketsync_testkit::{ClusterBuilder, MongoDb, Postgres};
+use clap::{Args, ValueEnum, value_parser};
 use rand::prelude::*;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Kind {
+    Postgres,
+    Mongodb,
+}
+
 #[derive(Args)]
 pub struct Soak {
+    /// The kind of server to start
+    #[arg(long, default_value = "postgres", conflicts_with = "fieldline")]
+    source: Kind,
     /// How many rounds
     #[arg(long, default_value_t = 50)]
     faults: usize,
@@ -44,26 +53,38 @@ pub struct Soak {
 
 impl Soak {
     pub async fn run(self) -> Result<()> {
+        match self.source {
+            Kind::Postgres => {
+                let mut load = JoinSet::new();
+                let mut beside = None;
+                if let Some(rate) = self.fieldline {
+                    let fleet = std::env::current_exe()?.with_file_name("bucketsync-fleet");
+                    let postgres = Postgres::start()?;
+                    run_fleet(&fleet, &postgres.url(), &["load", "--tablets", "1000"]).await?;
+                    let rules = run_fleet(&fleet, &postgres.url(), &["rules"]).await?;
+                    load.spawn(keep_writing(fleet, postgres.url(), rate));
+                    beside = Some((postgres, rules));
+                }
+                self.run_on(beside, load).await
+            }
+            Kind::Mongodb => self.run_on::<MongoDb>(None, JoinSet::new()).await,
+        }
+    }
+
+    /// `load` writes the other load, which is `beside` the checker's.
+    async fn run_on<S: Server>(self, beside: Option<(S, String)>, mut load: JoinSet<()>) -> Result<()> {
         let (program, seed) = (std::env::current_exe()?, self.seed.unwrap_or_else(rand::random));
         println!("seed {seed}");
-        let mut setup = Setup {
+        let setup = Setup {
             voters: self.voters.into(),
             replicas: self.replicas.into(),
             workload: Workload { seed, migrates: self.migrations, ..Workload::default() },
             has_archive: self.disasters,
             serves_stale: self.disasters,
             customise: ClusterBuilder::host_names,
+            beside,
             ..Setup::new(self.server.unwrap_or(program.with_file_name("bucketsync")))
         };
-        let mut load = JoinSet::new();
-        if let Some(rate) = self.fieldline {
-            let (fleet, postgres) = (program.with_file_name("bucketsync-fleet"), Postgres::start()?);
-            run_fleet(&fleet, &postgres.url(), &["load", "--tablets", "1000"]).await?;
-            let rules = run_fleet(&fleet, &postgres.url(), &["rules"]).await?;
-            load.spawn(keep_writing(fleet, postgres.url(), rate));
-            setup.beside = Some((postgres, rules));
-        }
-
         let mut rig = setup.start().await?;
         let mut random = StdRng::seed_from_u64(seed);
         for count in 0..self.faults {

@@ -8,6 +8,7 @@ mod certificates;
 mod cluster;
 #[cfg(target_os = "linux")]
 mod mobile_link;
+mod mongodb;
 mod mysql;
 mod port;
 mod postgres;
@@ -19,6 +20,7 @@ mod source;
 mod token;
 mod wait;
 
+pub use self::mongodb::{MongoDb, MongoDbBackup, MongoDbBuilder};
 pub use balancer::Balancer;
 pub use certificates::Certificates;
 pub use cluster::{Cluster, ClusterBuilder, Node};

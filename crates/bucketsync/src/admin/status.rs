@@ -206,7 +206,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
         });
         if let Some(seconds) = figures.staleness_seconds.filter(|it| *it > STALE_SECONDS && !is_known_fresh) {
             let why = source.and_then(|it| it.late_because.as_ref()).map(|why| format!(", while {why}"));
-            problem(&format!("it is {seconds:.0} s behind Postgres{}", why.unwrap_or_default()));
+            problem(&format!("it is {seconds:.0} s behind the source{}", why.unwrap_or_default()));
         }
         if let Some(resource) = figures.short_of() {
             let wait = figures.tablet_wait_seconds;

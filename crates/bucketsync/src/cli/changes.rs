@@ -121,7 +121,10 @@ pub struct Teardown {
 
 impl Teardown {
     pub async fn run(self) -> Result<()> {
-        ensure!(self.yes, "this stops replication and drops our slot from the source; add --yes to go ahead");
+        ensure!(
+            self.yes,
+            "this stops replication and removes our slot and record from the source; add --yes to go ahead"
+        );
         let dropped: Vec<String> = match self.config {
             Some(path) => {
                 sources::tear_down(&ConfigFile { config: Some(path) }.load()?.config, self.slot).await?
@@ -129,7 +132,7 @@ impl Teardown {
             None => self.remote.connect()?.post("teardown", &()).await?,
         };
         self.remote.print(&dropped, |dropped| match dropped.len() {
-            0 => "The source has no slot of ours.".into(),
+            0 => "The source has no slot or record of ours.".into(),
             _ => format!("Dropped {}.", dropped.join(", ")),
         })
     }

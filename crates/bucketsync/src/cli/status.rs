@@ -69,7 +69,7 @@ fn describe(status @ Status { own, problems, warnings, source, nodes, .. }: &Sta
         ]
     });
     lines.push(table(
-        ["NODE", "ROLE", "STATE", "LOG LAG", "BEHIND POSTGRES", "TABLETS", "STORE", "COMPACTION", "VERSION"],
+        ["NODE", "ROLE", "STATE", "LOG LAG", "BEHIND SOURCE", "TABLETS", "STORE", "COMPACTION", "VERSION"],
         rows,
     ));
     lines.join("\n")
@@ -77,8 +77,10 @@ fn describe(status @ Status { own, problems, warnings, source, nodes, .. }: &Sta
 
 fn describe_source(source: &ingest::Status) -> Vec<String> {
     let (lag, held) = (known(source.lag_bytes, bytes), known(source.retained_wal_bytes, bytes));
+    let wal =
+        source.lag_bytes.or(source.retained_wal_bytes).map(|_| format!(", {lag} of WAL unread, {held} held"));
     let mut lines: Vec<_> = source.warnings.iter().map(|warning| format!("Warning     {warning}")).collect();
-    lines.push(format!("Source      {}, {lag} of WAL unread, {held} held", word(&source.phase)));
+    lines.push(format!("Source      {}{}", word(&source.phase), wal.unwrap_or_default()));
     lines.extend(source.late_because.iter().map(|why| format!("Late        while {why}")));
     lines.extend(source.held_because.iter().map(|why| format!("Holding     its readers while {why}")));
     lines.extend(source.deploy.iter().map(|deploy| format!("Deploying   sync config {}", deploy.version)));

@@ -10,6 +10,7 @@ mod fills;
 mod holds;
 mod migrations;
 mod no_majority;
+mod other_sources;
 mod overload;
 mod planted;
 mod postgres;

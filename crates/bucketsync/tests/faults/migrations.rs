@@ -4,17 +4,18 @@ use bucketsync_checker::Fault::{
     CrashSource, EmptyDisk, FailOverSource, Kill, LosePosition, Pause, PowerLoss,
 };
 use bucketsync_checker::Victims::{All, Leader};
+use bucketsync_testkit::Postgres;
 
 use super::*;
 
-pub fn migrating() -> Setup {
-    let mut setup = setup();
+pub fn migrating<S: Server>() -> Setup<S> {
+    let mut setup = Setup::new(env!("CARGO_BIN_EXE_bucketsync"));
     setup.workload.migrates = true;
     setup
 }
 
-async fn migrate_under(faults: &[Fault]) {
-    let mut rig = migrating().start().await.unwrap();
+pub async fn migrate_under<S: Server>(faults: &[Fault]) {
+    let mut rig = migrating::<S>().start().await.unwrap();
     // Each fault comes twice at least. Migrations and deploys come at random, so faults go on until enough have.
     for (count, &fault) in faults.iter().cycle().take(10 * faults.len()).enumerate() {
         if count >= 2 * faults.len() && rig.recorder.migrations() >= 3 && rig.recorder.configs() >= 2 {
@@ -30,10 +31,10 @@ async fn migrate_under(faults: &[Fault]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn migrations_and_deploys_are_followed_while_nodes_fail() {
-    migrate_under(&[Kill(Leader), Pause(Leader), PowerLoss(All), EmptyDisk(Leader)]).await;
+    migrate_under::<Postgres>(&[Kill(Leader), Pause(Leader), PowerLoss(All), EmptyDisk(Leader)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn migrations_and_deploys_are_followed_while_postgres_fails() {
-    migrate_under(&[CrashSource, LosePosition, FailOverSource]).await;
+    migrate_under::<Postgres>(&[CrashSource, LosePosition, FailOverSource]).await;
 }

@@ -224,7 +224,10 @@ async fn the_judge_finds_each_planted_bug() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_judge_finds_each_bug_planted_in_a_migration() {
-    let rig = Setup { voters: 1, items: 1000, ..migrations::migrating() }.start().await.unwrap();
+    let rig = Setup { voters: 1, items: 1000, ..migrations::migrating::<bucketsync_testkit::Postgres>() }
+        .start()
+        .await
+        .unwrap();
     run_for(&rig, 400).await;
     rig.recorder.set_writing(false).await;
     let tick = rig.recorder.migrate(Migration::AddColumn(Some(7))).await;

@@ -72,7 +72,7 @@ async fn healthy_never_heads_a_stalled_source_or_a_missing_table() {
     };
     status_with("Healthy").await;
     postgres.freeze().unwrap();
-    let stalled = status_with("s behind Postgres").await;
+    let stalled = status_with("s behind the source").await;
     postgres.thaw().unwrap();
     assert!(stalled.starts_with("Problem"), "{stalled}");
     status_with("Healthy").await;

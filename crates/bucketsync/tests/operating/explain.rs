@@ -44,7 +44,7 @@ async fn a_row_is_not_called_current_while_its_change_may_be_waiting() {
     postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 2").unwrap();
     let said = node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await.unwrap();
     assert!(!said.contains("was sent the row as it is now"), "{said}");
-    assert_has(&said, "This node is behind Postgres");
+    assert_has(&said, "This node is behind the source");
 }
 
 #[tokio::test]
@@ -116,13 +116,13 @@ async fn it_uses_real_requests_reads_keys_as_postgres_does_and_names_the_conditi
     assert_has(&filtered, "it exists, but no query selects it");
     assert!(filtered.lines().any(|it| it.contains("line 4") && it.contains("archived")), "{filtered}");
     assert_has(&about("ada", "jobs", "34", &[]).await, r#"`"crew"` is NULL"#);
-    assert_has(&about("ada", "jobs", "35", &[]).await, "Postgres has no row with that key");
+    assert_has(&about("ada", "jobs", "35", &[]).await, "the source has no row with that key");
     let mistyped = refused(node, &["explain", "--table", "jobs", "--key", "1'; DROP TABLE jobs; --"]).await;
     assert_has(&mistyped, "that is not a key of public.jobs");
 
     postgres.stop().unwrap();
     let blind = about("ada", "jobs", "33", &[]).await;
-    assert_has(&blind, "could not be read from Postgres");
+    assert_has(&blind, "could not be read from the source");
     assert_has(&blind, "The user gets the row");
 }
 
@@ -205,7 +205,7 @@ async fn a_lookup_row_that_a_condition_passes_over_is_named_if_it_would_have_gra
 
     postgres.stop().unwrap();
     let blind = about("idle", "trips", "1", &[]).await;
-    assert_has(&blind, "Postgres could not be searched");
+    assert_has(&blind, "The source could not be searched");
     assert_has(&blind, "is_active");
 }
 

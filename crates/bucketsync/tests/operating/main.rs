@@ -15,6 +15,7 @@ mod extreme_keys;
 mod joins;
 mod lifecycle;
 mod manual;
+mod mongodb;
 mod moves;
 mod no_majority;
 mod open_files;

@@ -105,6 +105,7 @@ impl Offer<'_> {
 fn is_within(narrower: &Selection, wider: &Selection) -> bool {
     (&narrower.table.schema, &narrower.table.table, &narrower.expansions, &narrower.keys)
         == (&wider.table.schema, &wider.table.table, &wider.expansions, &wider.keys)
+        && narrower.table.optional_fields.is_subset(&wider.table.optional_fields)
         && wider.filters.iter().all(|it| narrower.filters.contains(it))
 }
 
@@ -117,7 +118,7 @@ fn unmatched_columns(ours: &Selection, theirs: &[&Offer], schema: Schema) -> Vec
     }));
     let tables = schema.tables.iter().filter(|it| ours.table.matches(&it.schema, &it.name));
     let tables = Vec::from_iter(tables);
-    let columns = tables.iter().flat_map(|it| &it.columns).map(|it| it.name.as_str());
+    let columns = tables.iter().flat_map(|it| it.named_columns()).map(|it| it.name.as_str());
     let present = BTreeSet::from_iter(columns.chain(named(members)));
     let possible = theirs.iter().flat_map(|it| named(it)).chain([FUTURE_COLUMN]);
     let is_unmatched = |name: &&str| {

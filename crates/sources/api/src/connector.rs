@@ -47,6 +47,12 @@ pub trait Connection: Database {
     /// `known` is the [`Identity::database`] that the log came from, if it came from any.
     async fn identify(&self, known: Option<&str>) -> Result<Identity>;
 
+    /// Equal for two connections that have reached one run of one server. Any node may ask, so it must not write.
+    async fn instance(&self) -> Result<String> {
+        let Identity { database, run } = self.identify(None).await?;
+        Ok(run.map_or(database, |run| format!("run {run}")))
+    }
+
     /// A place to resume from, such that every later snapshot contains all the transactions before it. Every table is then
     /// copied. It may be lower than positions from before a gap.
     async fn start(&self) -> Result<(Position, Cursor)>;

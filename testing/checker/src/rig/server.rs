@@ -1,7 +1,7 @@
 //! The faults of each kind of source.
 
 use anyhow::Result;
-use bucketsync_testkit::{Postgres, Source, wait_for};
+use bucketsync_testkit::{MongoDb, MongoDbBackup, Postgres, Source, wait_for};
 
 use super::Fault;
 
@@ -63,5 +63,35 @@ impl Server for Postgres {
 
     async fn end(&mut self, fault: Fault) -> Result<()> {
         if fault == Fault::FreezeSource { self.thaw() } else { self.restart() }
+    }
+}
+
+impl Server for MongoDb {
+    type Past = MongoDbBackup;
+
+    /// The writer waits for its own transaction to end, if that has lost its connection.
+    async fn launch() -> Result<Self> {
+        Self::builder().members(3).parameter("transactionLifetimeLimitSeconds", 20).start().await
+    }
+
+    async fn prepare(&mut self, fault: Fault) -> Result<Option<MongoDbBackup>> {
+        if fault == Fault::RestoreSource { self.back_up().await.map(Some) } else { Ok(None) }
+    }
+
+    async fn strike(&mut self, fault: Fault, backup: Option<MongoDbBackup>) -> Result<()> {
+        match (fault, backup) {
+            (_, Some(backup)) => self.restore(&backup).await?,
+            (Fault::CrashSource, _) => self.crash()?,
+            (Fault::FreezeSource, _) => self.freeze(),
+            (Fault::FailOverSource, _) => self.fail_over().await?,
+            (Fault::LosePosition, _) => self.lose_log().await?,
+            _ => self.restart().await?,
+        }
+        Ok(())
+    }
+
+    async fn end(&mut self, fault: Fault) -> Result<()> {
+        self.thaw();
+        if fault == Fault::FreezeSource { Ok(()) } else { self.restart().await }
     }
 }

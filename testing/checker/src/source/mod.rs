@@ -5,6 +5,7 @@
 //! of their teams, along with those teams' *tallies*: rows of a table with no key, of which there may be several
 //! identical ones. Users of any other load on the same database get no bucket of ours.
 
+mod mongodb;
 mod postgres;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -113,6 +114,27 @@ pub struct State {
 }
 
 impl State {
+    /// What a source is filled with, if it cannot make the rows itself.
+    fn first(items: ItemId) -> Self {
+        let item = |id| {
+            let note =
+                format!("{id:016x}").repeat(if id % 7 == 0 { TOASTED_NOTE_BYTES / 16 } else { 4 }).into();
+            (
+                id,
+                Item {
+                    id,
+                    team: id % TEAMS,
+                    owner: (id % 5 == 0).then_some(id / 5 % USERS),
+                    stamp: 0,
+                    note,
+                    extra: None,
+                },
+            )
+        };
+        let members = (0..USERS).flat_map(|user| [(user, user % TEAMS), (user, (user + 1) % TEAMS)]);
+        Self { items: (1..=items).map(item).collect(), members: members.collect(), ..Self::default() }
+    }
+
     /// Does what a source does in the transaction of `self.tick`. Returns the items that it touched.
     pub fn apply(&mut self, change: &Change) -> Vec<ItemId> {
         let stamp = self.tick;
@@ -212,6 +234,7 @@ pub trait Session: Send + Sync {
 pub async fn connect(uri: &str) -> Result<Box<dyn Session>> {
     Ok(match uri.split_once("://").map(|(scheme, _)| scheme) {
         None | Some("postgres" | "postgresql") => Box::new(postgres::connect(uri).await?),
+        Some("mongodb" | "mongodb+srv") => Box::new(mongodb::connect(uri).await?),
         Some(scheme) => bail!("`{scheme}` is no kind of source"),
     })
 }

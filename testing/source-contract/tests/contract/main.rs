@@ -1,5 +1,6 @@
 //! The contract, on each source.
 
 mod memory;
+mod mongodb;
 mod mysql;
 mod postgres;

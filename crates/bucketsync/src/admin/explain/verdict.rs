@@ -73,7 +73,7 @@ pub struct Facts {
 }
 
 impl Facts {
-    /// The verdict, and the notes that back it. `is_behind` means that Postgres may have commits which this node lacks.
+    /// The verdict, and the notes that back it. `is_behind` means that the source may have commits which this node lacks.
     pub fn judge(mut self, row: &RowReport, is_behind: bool) -> (Finding, Vec<String>) {
         for (_, delivery) in self.deliveries.iter_mut().filter(|(_, it)| is_behind && *it == Delivery::Sent) {
             *delivery = Delivery::SentBeforeLag;
@@ -88,13 +88,13 @@ impl Facts {
         notes.extend(first_few(denials.map(|why| format!("{why}.")), "reasons of this kind"));
         if let Err(why) = &self.near_misses {
             notes.push(format!(
-                "Postgres could not be searched for rows that a condition passes over: {why}."
+                "The source could not be searched for rows that a condition passes over: {why}."
             ));
         }
         notes.extend(self.device_notes());
         if is_behind {
             notes.push(
-                "This node is behind Postgres, so later changes are not counted; `status` says why.".into(),
+                "This node is behind the source, so later changes are not counted; `status` says why.".into(),
             );
         }
         if self.is_held {
@@ -178,7 +178,7 @@ fn near_miss(NearMiss { stream, line, passed_over }: &NearMiss) -> String {
     });
     match &rows.collect::<Vec<_>>()[..] {
         [] => format!(
-            "`{stream}`, line {line}: as Postgres has its rows now, the user gets the bucket. The change is on its way, \
+            "`{stream}`, line {line}: as the source has its rows now, the user gets the bucket. The change is on its way, \
              or `status` says what holds it back."
         ),
         rows => format!("`{stream}`, line {line}: {}.", rows.join("; and ")),
@@ -206,7 +206,7 @@ pub fn stray_spaces(request: &ExplainRequest) -> Vec<String> {
 
 fn why_in_no_bucket(row: &RowReport) -> String {
     let why = match &row.source {
-        SourceRow::Missing => "Postgres has no row with that key",
+        SourceRow::Missing => "the source has no row with that key",
         SourceRow::MissingOrUnpublished => {
             "Postgres has no row with that key that passes the publication's row filter"
         }
@@ -245,14 +245,18 @@ pub fn row_notes(row: &RowReport, is_alone: bool) -> Vec<String> {
                     many => format!("{many} buckets"),
                 };
                 notes.push(format!(
-                    "As Postgres has it now, the row belongs in {belongs}. The change is on its way, or `status` says \
+                    "As the source has it now, the row belongs in {belongs}. The change is on its way, or `status` says \
                      what holds it back."
                 ));
             }
         }
-        SourceRow::Unknown { why } => notes.push(format!("The row could not be read from Postgres: {why}.")),
+        SourceRow::Unknown { why } => {
+            notes.push(format!("The row could not be read from the source: {why}."))
+        }
         _ if !held.is_empty() => {
-            notes.push("Postgres no longer publishes the row, and its removal has not arrived.".into());
+            notes.push(
+                "The source no longer has or publishes the row, and its removal has not arrived.".into(),
+            );
         }
         _ => {}
     }

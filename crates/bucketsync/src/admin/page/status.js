@@ -30,7 +30,7 @@ const STALE_MS = 2500;
 /** @type {[title: string, format: Format, series: Record<string, keyof Sample>][]} */
 const CHARTS = [
   ['Ingest', count, { 'changes/s': 'changes', 'ops/s': 'ops' }],
-  ['Behind Postgres', duration, { 'furthest node': 'staleness_ms' }],
+  ['Behind the source', duration, { 'furthest node': 'staleness_ms' }],
   ['Tablets', count, { connected: 'tablets', 'connects/s': 'connects' }],
   ['Catch-up', duration, { p50: 'catch_up_p50_ms', p99: 'catch_up_p99_ms' }],
   ['Storage on a node', bytes, { stored: 'stored_bytes', live: 'live_bytes' }],
@@ -118,7 +118,7 @@ function showStatus(status) {
 
   for (const it of charts) it.update(it.keys.map((key) => history.map((sample) => sample[key])));
   const headings =
-    'Node,Role,State,#Log lag,#Behind Postgres,#Tablets,#Resets,#Store,#Row index,#Log,#Compacted away,#Memory,#Up';
+    'Node,Role,State,#Log lag,#Behind source,#Tablets,#Resets,#Store,#Row index,#Log,#Compacted away,#Memory,#Up';
   update(
     part('nodes'),
     table(

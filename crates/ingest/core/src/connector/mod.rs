@@ -171,8 +171,7 @@ impl SourceConnection for Connected {
     }
 
     async fn instance(&self) -> Result<String> {
-        let Identity { database, run } = self.connection.identify(None).await?;
-        Ok(run.map_or(database, |run| format!("run {run}")))
+        self.connection.instance().await
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {

@@ -69,7 +69,7 @@ impl Driver {
                 self.pipeline.note_claim_taken();
                 Err(Stop::Blocked(format!(
                     "another cluster is reading this database: {reader}. If these nodes belong to it, empty them and \
-                     correct --peers; if both are wanted, give each its own slot_name_prefix"
+                     correct --peers; if both are wanted on Postgres, give each its own slot_name_prefix"
                 )))
             }
         }

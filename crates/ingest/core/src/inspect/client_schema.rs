@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use bucketsync_rules::{ClientType, ParameterType, Plan};
-use bucketsync_source_api::Table;
+use bucketsync_source_api::{Table, WhenAwaited};
 use serde::{Deserialize, Serialize};
 
+use super::sample::sample_fields;
 use super::{Inspector, active_plan, describe};
 use crate::Refusal;
 use crate::rows::rules::ReaderIndex;
@@ -24,7 +25,13 @@ pub struct ClientSchema {
 impl ClientSchema {
     /// Needs no node.
     pub async fn read(source: &dyn Source, plan: &Plan) -> Result<Self, Refusal> {
-        Ok(Self::of(plan, describe(&*source.connect(0).await?, plan).await?.tables()))
+        let connection = source.connect(0).await?;
+        let mut tables = Vec::from_iter(describe(&*connection, plan).await?.tables().cloned());
+        if tables.iter().any(|it| it.has_documents) {
+            let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
+            sample_fields(&*snapshot, &mut tables, plan.value_options()).await?;
+        }
+        Ok(Self::of(plan, &tables))
     }
 
     pub(super) fn of<'a>(plan: &Plan, tables: impl IntoIterator<Item = &'a Table>) -> Self {
@@ -67,6 +74,12 @@ impl Inspector {
     pub async fn client_schema(&self) -> Result<ClientSchema, Refusal> {
         let state = self.state().await?;
         let tables = state.tables.values().filter_map(|tracked| tracked.description.as_deref());
-        Ok(ClientSchema::of(&active_plan(&state)?.0, tables))
+        let (plan, _) = active_plan(&state)?;
+        if !tables.clone().any(|it| it.has_documents) {
+            return Ok(ClientSchema::of(&plan, tables));
+        }
+        let (snapshot, mut tables) = self.snapshot(&state, tables).await?;
+        sample_fields(&*snapshot, &mut tables, plan.value_options()).await?;
+        Ok(ClientSchema::of(&plan, &tables))
     }
 }

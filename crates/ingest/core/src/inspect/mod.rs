@@ -10,6 +10,7 @@ mod preview;
 mod regrouping;
 mod row;
 mod row_security;
+mod sample;
 mod savings;
 mod tally;
 

@@ -123,9 +123,11 @@ fn describe_stall(publish_gate: PublishGate) -> Option<&'static str> {
     match publish_gate {
         PublishGate::AwaitRebuild => Some("every bucket is built again under a new name"),
         PublishGate::AwaitConfig => Some("the sync config that these nodes had lost is deployed"),
-        PublishGate::AwaitCatalog => Some("Postgres's catalog is read; look for a lock on it in pg_locks"),
+        PublishGate::AwaitCatalog => {
+            Some("the source's catalog is read; in Postgres, look for a lock on it in pg_locks")
+        }
         PublishGate::AwaitIds => {
-            Some("op ids are reserved in Postgres; look for a lock or a missing standby")
+            Some("op ids are reserved in the source; look for a lock or a missing standby")
         }
         PublishGate::Publish
         | PublishGate::AwaitCommit

@@ -395,7 +395,8 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
     let timestamps = timestamps.collect_vec();
     let views = table.names().enumerate().map(|(nth, name)| {
         let inherited = nth.checked_sub(1).and_then(|ancestor| table.alias_columns.get(ancestor));
-        let columns = table.columns.iter().map(|Column { name, .. }| match inherited {
+        let columns = table.columns.iter().map(|Column { name, class, .. }| match inherited {
+            _ if *class == ColumnType::Document => (name.as_str(), Star::Fields),
             _ if name.is_empty() => ("", Star::Never),
             Some(names) if !names.contains(name) => ("", Star::Never),
             _ => (name.as_str(), star(name)),

@@ -56,10 +56,10 @@ impl Hold {
                 "the stream has yet to pass DDL that may have given a definition another table or column"
             }
             Self::UnrecordedMask => {
-                "a masked column is noted in our record in Postgres; look for a lock or a missing standby"
+                "a masked column is noted in our record in the source; look for a lock or a missing standby"
             }
             Self::Clocks => {
-                "the clocks of Postgres and the leader are too far apart; set the one that is wrong"
+                "the clocks of the source and the leader are too far apart; set the one that is wrong"
             }
             Self::Unsettled => {
                 "a transaction that changes their tables' publication or types is open, or waits for a synchronous standby"

@@ -1,7 +1,7 @@
 //! Rows with no fixed columns: what `*` gives of them, and what an absent field may not decide.
 
 use bucketsync_model::{Document, Value};
-use bucketsync_rules::{ColumnType, Plan, Severity, SourceColumn, SourceTable, Star, View};
+use bucketsync_rules::{ColumnType, Plan, Schema, Severity, SourceColumn, SourceTable, Star, View};
 use serde_json::{Value as Json, json};
 
 use crate::world::{World, compile, config, stream, to_value, user};
@@ -96,6 +96,14 @@ fn an_absent_field_opens_no_filter_unless_it_is_listed_as_optional() {
         );
         let fingerprint = |plan: &Plan| plan.definitions()[0].fingerprint;
         assert_ne!(fingerprint(&closed.plan), fingerprint(&open.plan));
+        let schema = Schema { tables: &[], limits: &[] };
+        assert_eq!(
+            [
+                open.plan.excess_over(&closed.plan, schema).len(),
+                closed.plan.excess_over(&open.plan, schema).len()
+            ],
+            [1, 0]
+        );
     }
 }
 

@@ -39,8 +39,7 @@ impl Plan {
             };
             let all = || {
                 table
-                    .columns
-                    .iter()
+                    .named_columns()
                     .map(|it| (&it.name, type_of(&Expr::Leaf(Field::Column(it.name.clone())))))
             };
             let mut columns = IndexMap::<_, Type>::new();

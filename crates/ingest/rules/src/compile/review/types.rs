@@ -279,6 +279,11 @@ impl<'t, 'p> Typing<'t, 'p> {
 }
 
 impl SourceTable {
+    /// All but the one that holds a whole document.
+    pub(crate) fn named_columns(&self) -> impl Iterator<Item = &SourceColumn> {
+        self.columns.iter().filter(|column| column.class != ColumnType::Document)
+    }
+
     pub(crate) fn has_documents(&self) -> bool {
         self.columns.iter().any(|column| column.class == ColumnType::Document)
     }

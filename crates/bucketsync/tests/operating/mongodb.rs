@@ -1,0 +1,272 @@
+//! Every command on a MongoDB source, and what a tablet holds after random changes to its collections.
+
+use std::collections::BTreeMap;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use bucketsync_client::Connection;
+use bucketsync_testkit::{Cluster, MongoDb, Source, wait_for};
+use futures::TryStreamExt;
+use mongodb::Database;
+use mongodb::bson::{Document, doc};
+use rand::prelude::*;
+use serde_json::json;
+
+use crate::support::*;
+
+fn config(query: &str) -> String {
+    format!("config: {{edition: 3}}\nstreams:\n  jobs:\n    auto_subscribe: true\n    query: {query}\n")
+}
+
+const MY_JOBS: &str =
+    "SELECT _id AS id, * FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())";
+
+fn job(id: i32) -> Document {
+    let crew = ["north", "south"][id as usize % 2];
+    doc! {"_id": id, "crew": crew, "title": format!("job {id}"), "private": id % 4 == 0}
+}
+
+async fn filled() -> (MongoDb, Database) {
+    let server = MongoDb::start().await.unwrap();
+    let app = server.database().await.unwrap();
+    app.collection("members").insert_one(doc! {"user_id": "ada", "crew": "north"}).await.unwrap();
+    app.collection("jobs").insert_many((1..=400).map(job)).await.unwrap();
+    (server, app)
+}
+
+async fn start(server: &MongoDb, query: &str) -> Cluster {
+    Cluster::builder(BINARY, server, &config(query)).voters(1).start().await.unwrap()
+}
+
+async fn titles(app: &Database, filter: Document) -> BTreeMap<String, String> {
+    let jobs = app.collection::<Document>("jobs").find(filter).await.unwrap();
+    let title =
+        |job: Document| (job.get("_id").unwrap().to_string(), job.get_str("title").unwrap().to_owned());
+    jobs.map_ok(title).try_collect().await.unwrap()
+}
+
+async fn adas_titles(app: &Database) -> BTreeMap<String, String> {
+    let crews =
+        app.collection::<Document>("members").distinct("crew", doc! {"user_id": "ada"}).await.unwrap();
+    titles(app, doc! {"crew": {"$in": crews}}).await
+}
+
+/// Connects again, and reads until the tablet holds exactly these jobs.
+async fn sync(device: &mut Device, cluster: &Cluster, expected: &BTreeMap<String, String>) -> Connection {
+    let catch_up = async {
+        loop {
+            let Some(mut connection) = device.connect(&cluster.node(0).url()).await else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            while device.complete(&mut connection).await.is_some() {
+                if device.titles("jobs") == *expected {
+                    return connection;
+                }
+            }
+        }
+    };
+    let connection = tokio::time::timeout(Duration::from_secs(90), catch_up).await;
+    assert_eq!(device.titles("jobs"), *expected);
+    connection.expect("no checkpoint came")
+}
+
+fn offline(cluster: &Cluster, args: &[&str]) -> Output {
+    Command::new(BINARY).args(args).arg("--config").arg(cluster.config_path()).output().unwrap()
+}
+
+/// How many records name a cluster as their owner.
+async fn owners(app: &Database) -> u64 {
+    app.collection::<Document>("_bucketsync")
+        .count_documents(doc! {"fields": {"$regex": "\"owner\""}})
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_an_operator_can_validate_explain_verify_deploy_and_tear_down() {
+    let (server, app) = filled().await;
+    let unstarted = Cluster::builder(BINARY, &server, &config(MY_JOBS)).voters(1).build().unwrap();
+    assert!(offline(&unstarted, &["validate", "--deny-warnings"]).status.success());
+    let schema = offline(&unstarted, &["generate", "schema", "--output", "dart"]);
+    assert_has(
+        str::from_utf8(&[schema.stdout, schema.stderr].concat()).unwrap(),
+        "Column.text('title'),\n    Column.integer('private'),",
+    );
+    assert_eq!(app.list_collection_names().await.unwrap().len(), 2);
+
+    let cluster = start(&server, MY_JOBS).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let _connection = sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    let status = node.admin(&["status"]).await.unwrap();
+    assert!(!status.contains("Postgres") && !status.contains("WAL"), "{status}");
+    assert_eq!(node.status().await.unwrap()["problems"], json!([]));
+    let about =
+        async |key| node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
+    assert_has(&about("2").await, "Device tablet-1 was sent the row as it is now");
+    assert_has(&about("1").await, r#"the row is under ["south"]"#);
+    assert_has(&about("none").await, "has no row with that key");
+    let columns = json!([["_id", "integer"], ["crew", "text"], ["title", "text"], ["private", "integer"]]);
+    assert_eq!(json(node, &["generate", "schema"]).await["tables"]["jobs"], columns);
+    node.admin(&["verify"]).await.unwrap();
+
+    // The new config reads a collection that the stream has left out so far, while it is being written.
+    let old = app.collection::<Document>("old_jobs");
+    old.insert_many((1000..3000).map(job)).await.unwrap();
+    let edit = async {
+        for id in 1000..1200 {
+            old.update_one(doc! {"_id": id}, doc! {"$set": {"title": "edited"}}).await.unwrap();
+        }
+    };
+    let both = config(MY_JOBS)
+        + "  old:\n    auto_subscribe: true\n    query: SELECT _id AS id, title FROM old_jobs\n";
+    std::fs::write(unstarted.sync_config_path(), &both).unwrap();
+    let preview =
+        node.admin(&["deploy", "--dry-run", unstarted.sync_config_path().to_str().unwrap()]).await.unwrap();
+    assert_has(&preview, "2,000");
+    tokio::join!(node.deploy(&both), edit).0.unwrap();
+    app.collection("jobs").insert_one(job(402)).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    let old = device.titles("old_jobs");
+    assert_eq!((old.len(), old.values().filter(|title| *title == "edited").count()), (2000, 200));
+    node.admin(&["verify"]).await.unwrap();
+
+    assert_has(&failure(offline(&cluster, &["teardown", "--yes"])), "a running cluster reads");
+    node.kill();
+    assert_eq!(owners(&app).await, 1);
+    assert!(offline(&cluster, &["teardown", "--yes"]).status.success());
+    assert_eq!(owners(&app).await, 0);
+    let next = Cluster::builder(BINARY, &server, &both).voters(1).start().await.unwrap();
+    next.node(0).admin(&["teardown", "--yes"]).await.unwrap();
+    assert_eq!(owners(&app).await, 0);
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_another_database_waits_for_adopt_and_then_costs_only_what_differs() {
+    let ((old, app), (new, copy)) = tokio::join!(filled(), filled());
+    let cluster = start(&old, MY_JOBS).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let before = adas_titles(&app).await;
+    sync(&mut device, &cluster, &before).await;
+    copy.collection::<Document>("jobs")
+        .update_one(doc! {"_id": 2}, doc! {"$set": {"title": "moved"}})
+        .await
+        .unwrap();
+    let settings = std::fs::read_to_string(cluster.config_path()).unwrap();
+    std::fs::write(cluster.config_path(), settings.replace(&old.url(), &new.url())).unwrap();
+    node.restart().unwrap();
+    let waits = async || {
+        node.status().await.ok()?["problems"].to_string().contains("is not the database").then_some(())
+    };
+    wait_for("the problem", waits).await.unwrap();
+    node.admin(&["adopt", "--yes"]).await.unwrap();
+    device.tablet.take_counters();
+    sync(&mut device, &cluster, &adas_titles(&copy).await).await;
+    assert_eq!((device.tablet.counters().puts, device.tablet.counters().clears), (1, 0));
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_renamed_field_opens_no_filter_and_a_mask_beside_a_star_is_refused() {
+    let (server, app) = filled().await;
+    let query = "SELECT _id AS id, title FROM jobs WHERE private IS NOT TRUE";
+    let cluster = start(&server, query).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    sync(&mut device, &cluster, &titles(&app, doc! {"private": false}).await).await;
+    let jobs = app.collection::<Document>("jobs");
+    jobs.update_many(doc! {"_id": {"$lte": 8}}, doc! {"$rename": {"private": "hidden"}}).await.unwrap();
+    sync(&mut device, &cluster, &titles(&app, doc! {"private": false}).await).await;
+    let is_shown =
+        async || Some(node.admin(&["status"]).await.ok()?).filter(|it| it.contains("optional-fields"));
+    wait_for("status to say why", is_shown).await.unwrap();
+
+    node.deploy(&format!("# optional-fields: private\n{}", config(query))).await.unwrap();
+    sync(&mut device, &cluster, &titles(&app, doc! {"private": {"$ne": true}}).await).await;
+    let masked = config("SELECT *, _id AS id, '***' AS title FROM jobs");
+    assert_has(&format!("{:#}", node.deploy(&masked).await.unwrap_err()), "unmasked if it were renamed");
+    node.deploy(&format!("# optional-fields: title\n{masked}")).await.unwrap();
+    let hidden = titles(&app, doc! {}).await.into_keys().map(|id| (id, "***".into()));
+    sync(&mut device, &cluster, &hidden.collect()).await;
+}
+
+/// One random change to a synced collection, or to one that may take its place.
+async fn migrate(app: &Database, random: &mut StdRng, step: i32) {
+    let [name, other] = [(); 2].map(|()| *["jobs", "jobs", "members", "spare"].choose(random).unwrap());
+    let (table, id) = (app.collection::<Document>(name), random.random_range(1..400));
+    let retitle = doc! {"$set": {"title": format!("step {step}"), "user_id": "ada"}};
+    let sample = doc! {"$match": {"$expr": {"$ne": [{"$mod": [{"$toHashedIndexKey": "$_id"}, 5]}, i64::from(step % 5)]}}};
+    let rename = async |from, to| {
+        let rename =
+            doc! {"renameCollection": format!("app.{from}"), "to": format!("app.{to}"), "dropTarget": true};
+        _ = app.client().database("admin").run_command(rename).await;
+    };
+    let command = match random.random_range(0..24) {
+        0 => doc! {"drop": name},
+        1 if step % 3 == 0 => doc! {"dropDatabase": 1},
+        1..4 => return rename(name, other).await,
+        4..7 => doc! {"aggregate": name, "pipeline": [sample, retitle, {"$out": other}], "cursor": {}},
+        7..9 => doc! {"aggregate": name, "pipeline": [sample, retitle, {"$merge": other}], "cursor": {}},
+        9 => doc! {"collMod": name, "changeStreamPreAndPostImages": {"enabled": random.random::<bool>()}},
+        // MongoDB 7 cannot copy a capped collection, so it does not stay one.
+        10 => {
+            _ = app.run_command(doc! {"convertToCapped": name, "size": 8192}).await;
+            _ = table.update_many(doc! {}, doc! {"$set": {"private": true}}).await;
+            _ = table.aggregate([doc! {"$out": "uncapped"}]).await;
+            return rename("uncapped", name).await;
+        }
+        11 => doc! {"createIndexes": name, "indexes": [{"key": {"crew": 1}, "name": "crew"}]},
+        12 => {
+            doc! {"update": name, "updates": [{"q": {}, "u": {"$rename": {"crew": "team"}}, "multi": true}]}
+        }
+        13..16 => {
+            doc! {"update": name, "updates": [{"q": {}, "u": {"$rename": {"team": "crew"}}, "multi": true}]}
+        }
+        16..19 => {
+            doc! {"update": name, "updates": [{"q": {"_id": {"$lt": id}}, "u": retitle, "multi": true}]}
+        }
+        _ => {
+            let rows = (id..id + 100)
+                .map(job)
+                .map(|row| Document::from_iter(row.into_iter().chain(doc! {"user_id": "ada"})));
+            return drop(table.insert_many(rows).ordered(false).await);
+        }
+    };
+    // Many are refused, as for a collection that does not exist.
+    _ = app.run_command(command).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_random_migrations_leave_tablets_with_the_sources_rows() {
+    let setting = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
+    let seed = setting("MIGRATION_SEED").unwrap_or_else(rand::random);
+    println!("MIGRATION_SEED={seed}");
+    let (server, app) = filled().await;
+    app.collection::<Document>("members").update_many(doc! {}, doc! {"$set": {"title": ""}}).await.unwrap();
+    let cluster = Cluster::builder(BINARY, &server, &config(MY_JOBS)).start().await.unwrap();
+    let (mut device, mut random) = (Device::new(&cluster), StdRng::seed_from_u64(seed));
+    for step in 0..setting("MIGRATION_STEPS").unwrap_or(40) as i32 {
+        let struck = match random.random_range(0..8) {
+            0 => cluster.nodes(),
+            1 => std::slice::from_ref(cluster.leader().await.unwrap()),
+            _ => &[],
+        };
+        migrate(&app, &mut random, step).await;
+        struck.iter().for_each(|node| node.kill());
+        for _ in 0..random.random_range(0..5) {
+            migrate(&app, &mut random, step).await;
+        }
+        struck.iter().for_each(|node| node.start().unwrap());
+        // Only a checkpoint that has these two rows can match.
+        let last =
+            doc! {"_id": -1 - step, "user_id": "ada", "crew": "north", "title": format!("after {step}")};
+        for name in ["members", "jobs"] {
+            app.collection(name).insert_one(last.clone()).await.unwrap();
+        }
+        sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    }
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+}

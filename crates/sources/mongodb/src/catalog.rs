@@ -1,0 +1,173 @@
+//! Collections as tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bucketsync_source_api::{
+    Catalog, Column, ColumnType, ObjectId, Result, Table, TableName, Unusable, Wanted,
+};
+use mongodb::bson::{Bson, Document, Regex, doc};
+
+use crate::client::{Client, Hello, malformed, raw};
+use crate::control::{OWN_COLLECTION, POWERSYNC_COLLECTION};
+use crate::value::Decoder;
+
+/// Every collection has the same two columns for ever.
+pub const REVISION: &str = "1";
+
+pub fn id(name: &TableName) -> ObjectId {
+    xxhash_rust::xxh3::xxh3_64(name.to_string().as_bytes()) as ObjectId
+}
+
+/// A wildcard matches none of these.
+pub fn is_internal(collection: &str) -> bool {
+    [OWN_COLLECTION, POWERSYNC_COLLECTION].contains(&collection)
+        || ["system.", "enxcol_.", "tmp.agg_out.", "tmp.mr."]
+            .iter()
+            .any(|prefix| collection.starts_with(prefix))
+}
+
+/// Any of them may end in `%`.
+pub fn databases(wanted: &Wanted) -> BTreeSet<&str> {
+    let named = wanted.names.iter().map(|it| &*it.schema);
+    named.chain(wanted.wildcards.iter().map(|it| &*it.schema)).collect()
+}
+
+/// What `$in` takes for a name that may end in `%`.
+pub fn pattern(name: &str) -> Bson {
+    let regex = name.strip_suffix('%').and_then(|prefix| {
+        let escape = |it: char| [it.is_ascii_punctuation().then_some('\\'), Some(it)];
+        let prefix = String::from_iter(prefix.chars().flat_map(escape).flatten());
+        Some(Regex {
+            pattern: format!("^{prefix}").try_into().ok()?,
+            options: String::new().try_into().ok()?,
+        })
+    });
+    regex.map_or_else(|| name.into(), Bson::from)
+}
+
+/// A condition on a collection's name: that it is wanted in one of the [`databases`], or among `more`.
+pub fn name_filter(wanted: &Wanted, database: &str, more: &[&str]) -> Document {
+    let names = wanted.names.iter().filter(|it| it.schema == database).map(|it| &*it.name);
+    let patterns = wanted.wildcards.iter().filter(|it| it.schema == database).map(|it| pattern(&it.table));
+    doc! {"$in": Vec::from_iter(names.chain(more.iter().copied()).map(Bson::from).chain(patterns))}
+}
+
+/// The databases that one of the [`databases`] stands for.
+async fn expand(client: &Client, database: &str) -> Result<Vec<String>> {
+    if !database.ends_with('%') {
+        return Ok(vec![database.into()]);
+    }
+    let command = doc! {"listDatabases": 1, "nameOnly": true, "filter": {"name": pattern(database)}};
+    let reply = client.run("admin", command).await?;
+    let found = reply.get_array("databases").map_err(malformed)?.into_iter().flatten();
+    Ok(found.filter_map(|it| Some(it.as_document()?.get_str("name").ok()?.into())).collect())
+}
+
+pub struct Listed {
+    /// `collection`, `view` or `timeseries`.
+    pub kind: String,
+    pub has_post_images: bool,
+    is_capped: bool,
+}
+
+/// The wanted collections that exist.
+pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<TableName, Listed>> {
+    let mut all = BTreeMap::new();
+    let mut places = Vec::new();
+    for written in databases(wanted) {
+        places.extend(expand(client, written).await?.into_iter().map(|database| (database, written)));
+    }
+    for (database, written) in places.iter().filter(|(it, _)| name_problem(it, "any").is_none()) {
+        let filter = doc! {"name": name_filter(wanted, written, &[])};
+        let command = doc! {"listCollections": 1, "filter": filter};
+        let mut batches = client.read(database, raw(&command)?, 1000);
+        while let Some(batch) = batches.next().await? {
+            for found in batch.documents()? {
+                let found = found?;
+                let (name, kind) =
+                    (found.get_str("name").map_err(malformed)?, found.get_str("type").map_err(malformed)?);
+                let images = found
+                    .get_document("options")
+                    .and_then(|it| it.get_document("changeStreamPreAndPostImages"));
+                let has_post_images = images.and_then(|it| it.get_bool("enabled")).unwrap_or(false);
+                let is_capped =
+                    found.get_document("options").and_then(|it| it.get_bool("capped")).unwrap_or(false);
+                if !is_internal(name) {
+                    let name = TableName { schema: database.into(), name: name.into() };
+                    all.insert(name, Listed { kind: kind.into(), has_post_images, is_capped });
+                }
+            }
+        }
+    }
+    Ok(all)
+}
+
+pub fn name_problem(database: &str, collection: &str) -> Option<&'static str> {
+    if is_internal(collection) || ["admin", "config", "local"].contains(&database) {
+        Some("is internal, and has no change stream to sync from")
+    } else if [database, collection].contains(&"")
+        || database.len() > 63
+        || database.contains(['/', '\\', '.', ' ', '"', '$', '\0'])
+        || collection.contains(['$', '\0'])
+    {
+        Some("is not a name that MongoDB allows")
+    } else {
+        None
+    }
+}
+
+/// A collection that is named and does not exist is empty. A wildcard passes over views.
+pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> Result<Catalog> {
+    let (listed, mut catalog) = (list(client, wanted).await?, Catalog::default());
+    let matched = listed.iter().filter(|(_, it)| it.kind != "view").map(|(name, _)| name);
+    let names = BTreeSet::from_iter(wanted.names.iter().chain(matched));
+    let mut sharing = BTreeMap::new();
+    names.iter().for_each(|name| *sharing.entry(id(name)).or_insert(0) += 1);
+    for name in names {
+        let (problem, fix) = match listed.get(name).map_or("collection", |it| &it.kind) {
+            _ if let Some(problem) = name_problem(&name.schema, &name.name) => {
+                (problem, "query another collection")
+            }
+            _ if sharing[&id(name)] > 1 => {
+                ("has the same hash as another collection's name", "rename one of them")
+            }
+            _ if listed.get(name).is_some_and(|it| it.is_capped) && !hello.has_snapshots_of_capped => (
+                "is capped, and MongoDB 7 has no snapshot of such a collection",
+                "upgrade to MongoDB 8, or use a TTL index",
+            ),
+            "collection" => {
+                catalog.tables.push(table(name));
+                continue;
+            }
+            "view" => ("is a view, which has no change stream", "query the collection under it"),
+            _ => (
+                "is a time series collection, which has no change stream",
+                "copy its data to an ordinary collection",
+            ),
+        };
+        catalog.unusable.push(Unusable { name: name.clone(), problem: problem.into(), fix: fix.into() });
+    }
+    Ok(catalog)
+}
+
+/// The document's column starts with `_`, as some of its fields may: the editions differ in whether `*` gives those.
+fn table(name: &TableName) -> Table {
+    let columns = [(1, "_id", ColumnType::Text), (2, "_document", ColumnType::Document)].map(
+        |(number, name, class)| Column {
+            name: name.into(),
+            number,
+            type_name: "bson".into(),
+            class,
+            not_null: true,
+            may_be_renamed: false,
+        },
+    );
+    let table =
+        Table::new(id(name), name.clone(), REVISION.into(), columns.into(), vec![0], Arc::new(Decoder));
+    Table { has_documents: true, ..table }
+}
+
+pub fn enable_post_images(collection: &str) -> Document {
+    doc! {"collMod": collection, "changeStreamPreAndPostImages": {"enabled": true}}
+}

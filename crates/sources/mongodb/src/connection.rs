@@ -1,0 +1,170 @@
+//! The connector, and which database it has reached.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use bucketsync_source_api::{
+    self as api, Catalog, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position, ReaderLock,
+    Result, Resume, Resumed, Wanted,
+};
+use mongodb::bson::doc;
+use parking_lot::Mutex;
+
+use crate::client::{Client, Hello, malformed};
+use crate::control::{self, Control};
+use crate::lease::{self, Lease};
+use crate::privileges::Privileges;
+use crate::snapshot::Snapshotter;
+use crate::{ConnectOptions, catalog, stream, validate};
+
+pub struct MongoDb(pub ConnectOptions);
+
+#[async_trait]
+impl api::Connector for MongoDb {
+    fn address(&self) -> String {
+        self.0.address()
+    }
+
+    fn default_schema(&self) -> String {
+        self.0.database.clone()
+    }
+
+    async fn check(&self, wanted: &Wanted, _: Option<&Plan>) -> Result<Vec<Finding>> {
+        validate::check(&self.0, wanted).await
+    }
+
+    async fn connect(&self) -> Result<Arc<dyn api::Connection>> {
+        let (client, hello) = Client::connect(&self.0).await?;
+        if let Some((problem, fix)) = hello.refusal {
+            return Err(Error::Lasting(format!("{problem}; {fix}")));
+        }
+        let privileges = Privileges::of(&client).await?;
+        let control = Control::find(client, &privileges).await?;
+        Ok(Arc::new(Connection { control, hello, lease: Mutex::default(), presumed_id: Mutex::default() }))
+    }
+}
+
+struct Connection {
+    control: Control,
+    hello: Hello,
+    lease: Mutex<Option<Lease>>,
+    /// The known id, if the database has none. It may have lost it in a drop, or be another database: only an oplog
+    /// that continues ours tells.
+    presumed_id: Mutex<Option<String>>,
+}
+
+impl Connection {
+    /// Gives a database that could not be recognised an id of its own.
+    async fn disown(&self) -> Error {
+        let named = self.control.name(&new_id()).await;
+        named.err().unwrap_or_else(|| {
+            Error::Transient("nothing shows that this is the database which was synced".into())
+        })
+    }
+}
+
+fn new_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+#[async_trait]
+impl api::Connection for Connection {
+    /// The name is the database's own, and the random id that is kept in it.
+    async fn identify(&self, known: Option<&str>) -> Result<Identity> {
+        let prefix = format!("{}/", self.control.client.options.database);
+        let id = match (self.control.identity().await?, known.and_then(|it| it.strip_prefix(&prefix))) {
+            (Some(id), _) => id,
+            (None, Some(known)) => self.presumed_id.lock().insert(known.into()).clone(),
+            (None, None) => {
+                self.control.name(&new_id()).await?;
+                self.control
+                    .identity()
+                    .await?
+                    .ok_or_else(|| Error::Transient("the database was dropped".into()))?
+            }
+        };
+        Ok(Identity { database: prefix + &id, run: Some(self.hello.run) })
+    }
+
+    async fn instance(&self) -> Result<String> {
+        Ok(format!("run {}", self.hello.run))
+    }
+
+    async fn start(&self) -> Result<(Position, Cursor)> {
+        if self.presumed_id.lock().is_some() {
+            return Err(self.disown().await);
+        }
+        stream::start(&self.control).await
+    }
+
+    async fn resume(&self, from: Resume) -> Result<Resumed> {
+        let resumed = stream::resume(&self.control, from).await?;
+        let presumed_id = self.presumed_id.lock().take();
+        match (presumed_id, matches!(resumed, Resumed::Stream(_))) {
+            (None, _) => {}
+            (Some(id), true) => self.control.name(&id).await?,
+            (Some(_), false) => return Err(self.disown().await),
+        }
+        Ok(resumed)
+    }
+}
+
+#[async_trait]
+impl api::Database for Connection {
+    fn address(&self) -> String {
+        format!("mongodb://{}/{}", self.hello.host, self.control.client.options.database)
+    }
+
+    async fn describe(&self, wanted: &Wanted) -> Result<Catalog> {
+        catalog::describe(&self.control.client, &self.hello, wanted).await
+    }
+
+    async fn snapshotter(&self) -> Result<Box<dyn api::Snapshotter>> {
+        Ok(Box::new(Snapshotter(self.control.clone())))
+    }
+}
+
+#[async_trait]
+impl api::ControlStore for Connection {
+    async fn record(&self) -> Result<ControlRecord> {
+        self.control.record().await
+    }
+
+    async fn update_record(
+        &self,
+        read: &ControlRecord,
+        field: &str,
+        value: serde_json::Value,
+    ) -> Result<bool> {
+        self.control.update_record(read, field, value).await
+    }
+
+    async fn drop_record(&self) -> Result<()> {
+        self.control.drop_record().await
+    }
+
+    async fn lock(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<ReaderLock> {
+        Ok(match Lease::take(&self.control, incarnation, rank, is_owner).await? {
+            Ok(lease) => {
+                *self.lease.lock() = Some(lease);
+                ReaderLock::Held
+            }
+            Err(refusal) => refusal,
+        })
+    }
+
+    async fn lock_holder(&self) -> Result<Option<String>> {
+        lease::live_holder(&self.control).await
+    }
+
+    async fn emit_marker(&self, content: &[u8]) -> Result<()> {
+        self.control.emit(control::MARKER, &String::from_utf8_lossy(content)).await.map(drop)
+    }
+
+    async fn clock(&self) -> Result<Duration> {
+        let reply = self.control.client.run("admin", doc! {"hello": 1}).await?;
+        let now = SystemTime::from(reply.get_datetime("localTime").map_err(malformed)?);
+        Ok(now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+    }
+}

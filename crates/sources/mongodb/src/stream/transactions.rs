@@ -1,0 +1,235 @@
+//! Changes as ingest's events.
+//!
+//! An update may lack its post-image: they are off, or have expired. MongoDB's own lookup would give the document as it is
+//! now, beside others as they were. We read it from a snapshot instead, and end the transaction no earlier than that
+//! snapshot's time. Any later write to the document is then in the same transaction, so each one ends as it was at the end.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use bucketsync_source_api::{
+    CommitId, Contents, Cursor, Error, Event, ObjectId, OldTuple, Result, TableName, Tuple, Wanted,
+};
+use mongodb::bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
+use tokio::sync::mpsc;
+
+use super::change::{Change, Kind};
+use super::reader::Anchor;
+use crate::client::{Failure, Time};
+use crate::control::Control;
+use crate::{catalog, key, snapshot};
+
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// Of the ids in one query.
+const MAX_QUERY_BYTES: usize = 1 << 20;
+
+/// A transaction's id is the second in which it ends, if that is known at its start.
+const END_UNKNOWN: u32 = 0;
+
+fn latest_end(transaction: &CommitId) -> Option<Time> {
+    (transaction.id != END_UNKNOWN).then(|| Time(u64::from(transaction.id) << 32 | u64::from(u32::MAX)))
+}
+
+/// What a snapshot at this time has.
+pub struct ContainedBy(pub Time);
+
+impl Contents for ContainedBy {
+    fn surely_contains(&self, transaction: &CommitId) -> bool {
+        latest_end(transaction).is_some_and(|end| end <= self.0)
+    }
+}
+
+/// The `{_id}` of each document, by its key.
+type Ids = HashMap<String, RawDocumentBuf>;
+
+pub struct Transactions {
+    control: Control,
+    sender: mpsc::Sender<Result<Vec<Event>>>,
+    events: Vec<Event>,
+    bytes: usize,
+    /// The last change of the last whole transaction that has been delivered.
+    anchor: Anchor,
+    is_open: bool,
+    /// What has been delivered is as of times up to this, so there can be no commit before it.
+    horizon: Time,
+    declared: HashMap<ObjectId, Arc<TableName>>,
+}
+
+impl Transactions {
+    /// `now` is the time of an event that is later than all that an earlier leader can have read.
+    pub fn new(
+        control: Control,
+        sender: mpsc::Sender<Result<Vec<Event>>>,
+        anchor: Anchor,
+        unfinished: Option<CommitId>,
+        now: Time,
+    ) -> Self {
+        Self {
+            control,
+            sender,
+            events: Vec::from_iter(unfinished.map(Event::Begin)),
+            bytes: 0,
+            is_open: unfinished.is_some(),
+            horizon: unfinished.map_or(anchor.time, |it| latest_end(&it).unwrap_or(now).min(now)),
+            anchor,
+            declared: HashMap::new(),
+        }
+    }
+
+    pub fn anchor(&self) -> &Anchor {
+        &self.anchor
+    }
+
+    /// No change with the time of the last of these is still to come.
+    pub async fn deliver_whole(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+        let Some(last) = changes.last() else { return Ok(()) };
+        self.anchor = Anchor::of(last);
+        let is_exact =
+            !changes.iter().any(|it| matches!(it.kind, Kind::Updated(..)) && is_synced(&it.name, wanted));
+        let id = if is_exact { (last.time.0 >> 32) as u32 } else { END_UNKNOWN };
+        self.translate(changes, id, wanted).await?;
+        if self.anchor.time >= self.horizon {
+            let (end, cursor) = (self.anchor.time.next().into(), Some(Cursor::new(self.anchor.clone())));
+            self.events.push(match std::mem::take(&mut self.is_open) {
+                true => Event::Commit { end, cursor },
+                false => Event::Idle { position: end, cursor },
+            });
+        }
+        self.flush().await
+    }
+
+    pub async fn deliver_part(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+        self.translate(changes, END_UNKNOWN, wanted).await?;
+        self.flush().await
+    }
+
+    async fn translate(&mut self, changes: Vec<Change>, id: u32, wanted: &Wanted) -> Result<()> {
+        let (Some(first), Some(last)) = (changes.first(), changes.last()) else { return Ok(()) };
+        let begin = CommitId { position: first.time.into(), id, time: last.wall };
+        self.horizon = self.horizon.max(last.time);
+        let (mut lacking, mut current) = (BTreeMap::<_, Ids>::new(), None::<(Arc<TableName>, _)>);
+        for Change { name, kind, wall, bytes, .. } in changes {
+            if !current.as_ref().is_some_and(|(current, _)| Arc::ptr_eq(current, &name)) {
+                current = Some((name.clone(), is_synced(&name, wanted).then(|| catalog::id(&name))));
+            }
+            let table = current.as_ref().and_then(|(_, table)| *table);
+            let target = if let Kind::Renamed(target) = &kind { Some(target) } else { None };
+            let target = target.filter(|it| is_synced(it, wanted)).cloned();
+            let matters = match kind {
+                Kind::Marker(None) | Kind::Harmless | Kind::Invalidated => false,
+                Kind::Marker(Some(_)) => true,
+                Kind::Unknown(_) if name.name.is_empty() => true,
+                _ => table.is_some() || target.is_some(),
+            };
+            if !matters {
+                continue;
+            }
+            if !std::mem::replace(&mut self.is_open, true) {
+                self.events.push(Event::Begin(begin));
+            }
+            table.inspect(|&table| self.declare(table, &name));
+            match (kind, table) {
+                (Kind::Marker(Some(content)), _) => self.events.push(Event::Marker { content, time: wall }),
+                (Kind::Written(new), Some(table)) => {
+                    self.events.push(Event::Update { table, old: None, new })
+                }
+                (Kind::Deleted(key), Some(table)) => self.events.push(deletion(table, &key)),
+                (Kind::Updated(key, id), _) => _ = lacking.entry(name).or_default().insert(key, id),
+                (Kind::Unknown(reason), _) => {
+                    self.events.push(Event::Recopy { tables: table.map(|_| vec![(*name).clone()]), reason });
+                }
+                (Kind::Created, _) => self.events.push(Event::SchemaChanged),
+                // It was dropped or renamed.
+                (_, table) => {
+                    self.events.extend(table.map(|table| Event::Truncate { tables: vec![table] }));
+                    self.events.push(Event::SchemaChanged);
+                    self.events.extend(target.map(|target| Event::Recopy {
+                        reason: format!("{name} was renamed to {target}"),
+                        tables: Some(vec![target]),
+                    }));
+                }
+            }
+            self.count(bytes).await?;
+        }
+        // These are as of a time no earlier than any change above, so they may come last.
+        for (name, ids) in lacking {
+            self.look_up(&name, ids).await?;
+        }
+        Ok(())
+    }
+
+    fn declare(&mut self, table: ObjectId, name: &Arc<TableName>) {
+        if self.declared.get(&table) != Some(name) {
+            self.declared.insert(table, name.clone());
+            self.events.push(Event::Declare {
+                table,
+                name: (**name).clone(),
+                revision: catalog::REVISION.into(),
+            });
+        }
+    }
+
+    /// If the server has forgotten the horizon's time, the transaction must go on until the present.
+    async fn look_up(&mut self, name: &TableName, mut ids: Ids) -> Result<()> {
+        let mut ids_at_renewal = None;
+        while !ids.is_empty() {
+            match self.look_up_some(name, &mut ids).await {
+                Ok(()) => {}
+                Err(failure) if !failure.is_of_snapshot() => return Err(failure.into()),
+                Err(failure) if ids_at_renewal.replace(ids.len()) == Some(ids.len()) => {
+                    let reason = format!("its updated documents cannot be read: {}", Error::from(failure));
+                    self.events.push(Event::Recopy { tables: Some(vec![name.clone()]), reason });
+                    break;
+                }
+                Err(_) => self.horizon = self.control.barrier().await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_up_some(&mut self, name: &TableName, ids: &mut Ids) -> Result<(), Failure> {
+        let (table, mut asked, mut values) = (catalog::id(name), Vec::new(), RawArrayBuf::new());
+        for (key, id) in &*ids {
+            if values.as_bytes().len() < MAX_QUERY_BYTES {
+                asked.push(key.clone());
+                id.get("_id").into_iter().flatten().for_each(|id| values.push(id));
+            }
+        }
+        let mut command = snapshot::find(&name.name, self.horizon);
+        command.append(cstr!("filter"), rawdoc! {"_id": {"$in": values}});
+        let mut batches = self.control.client.read(&name.schema, command, asked.len() as i32);
+        while let Some(batch) = batches.next().await? {
+            for document in batch.documents()? {
+                let document = document?;
+                let (key, bytes) = (key::of(document)?, document.as_bytes());
+                ids.remove(&key);
+                self.events.push(Event::Update { table, old: None, new: Tuple::with_document(&key, bytes) });
+                self.count(bytes.len()).await?;
+            }
+        }
+        let gone = asked.iter().filter(|key| ids.remove(*key).is_some());
+        self.events.extend(gone.map(|key| deletion(table, key)));
+        Ok(())
+    }
+
+    async fn count(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        if self.bytes >= MAX_BATCH_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.bytes = 0;
+        if !self.events.is_empty() && self.sender.send(Ok(std::mem::take(&mut self.events))).await.is_err() {
+            return Err(Error::Transient("the stream was dropped".into()));
+        }
+        Ok(())
+    }
+}
+
+fn is_synced(name: &TableName, wanted: &Wanted) -> bool {
+    !name.name.is_empty() && wanted.contains(name) && !catalog::is_internal(&name.name)
+}
+
+fn deletion(table: ObjectId, key: &str) -> Event {
+    Event::Delete { table, old: OldTuple::Key(Tuple::with_document(key, &[])) }
+}
