@@ -36,7 +36,7 @@ impl ConnectOptions {
         username: Option<&str>,
         password: Option<&str>,
     ) -> Result<Self, String> {
-        let uri = with_login(uri.trim(), username, password)?;
+        let uri = with_login(&without_compression(uri.trim()), username, password)?;
         if uri.to_ascii_uppercase().contains("AUTHMECHANISM=MONGODB-AWS") {
             return Err(unsupported("MONGODB-AWS"));
         }
@@ -91,6 +91,15 @@ fn unsupported(mechanism: &str) -> String {
     )
 }
 
+/// Compression is only ever an offer. The driver is built with none, and would refuse the options.
+fn without_compression(uri: &str) -> String {
+    let Some((start, options)) = uri.rsplit_once('?') else { return uri.into() };
+    let is_kept = |option: &&str| {
+        !option.split('=').next().is_some_and(|key| key.to_ascii_lowercase().contains("compress"))
+    };
+    format!("{start}?{}", Vec::from_iter(options.split('&').filter(is_kept)).join("&"))
+}
+
 /// The driver wants the whole login in the URI before it will read `authSource` or `authMechanism`.
 fn with_login(uri: &str, username: Option<&str>, password: Option<&str>) -> Result<String, String> {
     let parts = uri.split_once("://").filter(|(scheme, _)| ["mongodb", "mongodb+srv"].contains(scheme));
@@ -135,7 +144,8 @@ mod tests {
             "retryWrites=true&w=majority&appName=Cluster0",
             "ssl=true&tlsAllowInvalidCertificates=true&authMechanism=SCRAM-SHA-1&directConnection=true",
             "connectTimeoutMS=1&socketTimeoutMS=1&serverSelectionTimeoutMS=1&maxPoolSize=1&maxIdleTimeMS=1",
-            "compressors=snappy,zlib&readConcernLevel=local&readPreference=nearest&journal=true",
+            "compressors=zstd",
+            "compressors=snappy,zlib&zlibCompressionLevel=1&readConcernLevel=local&readPreference=nearest&journal=true",
         ] {
             ConnectOptions::new(&format!("mongodb://u:p@h/app?{options}"), None, None, None).unwrap();
         }
