@@ -53,6 +53,21 @@ renames, the new traits and the move to a crate each reproduced all 24. That hel
 Three differences are meant, and the simulation meets none. A domain over a fixed-size type no longer has its values kept when every
 value is. `teardown` drops release 0.1's era marks before the slot, and not after. A few reasons for a copy no longer name Postgres.
 
+### Speed
+
+Release builds from just before and just after "Run ingest and the program on any connector" ran alternately, on a busy machine. One node
+copied a million rows of about 270 bytes, and then drained 100,000 transactions of up to five updates, to skewed keys.
+
+| CPU seconds of the node | Before | After |
+| --- | --- | --- |
+| The copy | 4.60, 6.64, 5.31, 5.81 | 6.68, 6.35, 6.98, 5.83 |
+| The backlog | 4.00, 5.18, 4.85, 4.68 | 4.88, 5.05, 5.24, 4.89 |
+
+The medians are 17% and 4% higher, but the old build's own runs differ by 44% and 30%, so these settle nothing. Profiles of four runs at
+once, which shared the same noise, had 5,501 and 5,022 samples in ingest, the rules and Postgres's crates before, and 5,492 and 5,454 after.
+The functions of the boundary itself had about 240 of a run's 26,000, some of which is decoding that used to be inlined. So the cost is
+probably about 1%. It has not been timed on a quiet machine, nor since the move to a crate.
+
 ## The contract
 
 Ten promises run on each source, and on a database in memory at both ends of the API: one that is exact and keeps a record, and one
