@@ -1,0 +1,46 @@
+# The grown load
+
+## The problem
+
+Nothing had been run past 40 million rows, or with less memory than data. [The figures](../docs/performance.md#the-grown-load) are from one run at each size.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| The source | A real Postgres, with enum labels for text: 4 bytes stored, 48 printed | A fake server would skip snapshots and the slot. Rules that widen the rows would time the rules. |
+| The hot set | The company of `share`, with its writer and its judge | A second writer. The price is that hot and cold rows are in different tables, which flatters purges and the page cache. |
+| Less memory | Dropping a node's files from the page cache whenever it has moved as much as would fit | A cgroup is truer, and needs root |
+
+We guessed 75 s to load 150 million rows, and it took 348. So all three runs met their time limits before their last jobs. The largest had 17 GB of disk left, too little for its replica.
+**No wave, deploy or repair has been measured at these sizes and budgets.** Tablets' rows were compared with Postgres's after each job, but a run that is cut off prints no verdict.
+
+## Walls
+
+| Wall | State |
+| --- | --- |
+| Filters and fences were read whole | [Paged](the-row-index-by-the-page.md) |
+| Each row of a later copy read the disk | [Compared in key order](comparing-in-key-order.md) |
+| Past 33 million rows, a first copy looked up every row. Found by reading. | Its filter of arrivals now has 2 bytes for each estimated row. 150 million rows went at 93% of the rate of 40 million. Not timed without it. |
+| **An update of a million cold rows delays everyone 13 to 36 s** | Open. Each row is a random read, so a default cloud volume would take over 5 minutes. The floor for any order is one read of the table's records, which is 80 s of such a volume at 150 million rows. Only looking the records up while the transaction is open can hide that. |
+| **An insert of a million rows, 3 to 19 s** | Open. It came seconds after a cold start, beside the scrub and with few filter pages loaded. And the oldest run's filter matches one new key in 30, which is 33,000 reads. We did not tell these apart. |
+| 6,000 reads a second after a restart | Open. We suspect the scrub of the whole row index that follows each start, which nothing paces. |
+| A first copy writes 2.5 to 3.1 times what it keeps | Open. Plenty of memory gave 1.88, so small buffers mean more merges. The store [copies each byte 1.8 times at 2,000 flushes](writing-a-first-copy-less-often.md), besides the flush, so 2 needs the copy sorted before it is written. |
+| A first copy runs at 540,000 to 700,000 rows a second | Open, and not profiled on a quiet machine. The ordered stage's [floor is 1.3 million](what-limits-a-copy.md), so we know no floor that forbids the target. |
+
+## A large commit with plenty of memory
+
+While lookups come in batches of 512 or more, up to 128 MB of a small row index is cached, and its merges wait until it has 20 runs. Beside an insert and an update of a million rows on four cores,
+another tablet then waited 1.8 and 2.3 s, 1.8 and 2.2 s, and 1.8 and 2.0 s. It had been 1.9 and 2.5 to 3.1 s. That build also [packs rows on the leader](packing-on-the-leader.md), and we did not time the
+changes apart. **The update still misses 2 s.** Four cores give a million rows 8 µs each in that time. A profile before the packing, on a busy machine, had 9 for the two commits on average:
+
+| The store's flush | Workers | The log | Ordered stage | Stream and spool | Applying | Merges and spills | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.2 | 2.1 | 1.5 | 1.2 | 0.7 | 0.5 | 0.5 | 0.4 |
+
+So the cores are the floor, until rules are evaluated and records looked up before the commit.
+
+## Rows of 14 MB
+
+Fifteen of them took a node with a budget of 256 MB to 348 MB, in one run. That is about 20 copies of a row. By reading, the overlay holds up to four, the row index's buffers, spills and merges about five, and the
+stream, the log and the store the rest, so no one stage closes the gap. Nothing was changed.
