@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
 day. [The manual](../docs/README.md) describes today's.
 
-## Reading Postgres
+## Reading the source
 
 | Entry | Status |
 | --- | --- |
@@ -32,6 +32,12 @@ day. [The manual](../docs/README.md) describes today's.
 | [Spooling open transactions](spooling-open-transactions.md) | Current |
 | [What limits a copy](what-limits-a-copy.md) | Current |
 | [The source boundary](the-source-boundary.md) | Current |
+| [Comparing a table in key order](comparing-in-key-order.md) | Current |
+| [MongoDB: whole transactions, with or without post-images](mongodb-transactions-and-lookups.md) | Current |
+| [MySQL: cascades that the binlog leaves out](mysql-cascades.md) | Current |
+| [MySQL: the connection and the values](mysql-connections.md) | Current |
+| [MySQL: following a database that we cannot write, and that names no columns](mysql-without-writing.md) | Current |
+| [The row index by the page, and in segments](the-row-index-by-the-page.md) | Current |
 
 ## Schema changes
 
@@ -72,6 +78,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Nodes end the grants that ingest has filed](deadlines.md) | Current |
 | [More forms are joined](more-joins.md) | Current |
 | [A row that can only leave keeps no draft](rows-that-can-only-leave.md) | Current |
+| [Documents in sync rules, and what an absent field may decide](documents-and-absent-fields.md) | Current |
 
 ## The store and compaction
 
@@ -221,6 +228,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Figures of ad2855b and 5e751ae |
 | [One node's share of the wave](one-nodes-share.md) | Current |
 | [The wave on the fleet, asked again](the-wave-asked-again.md) | Current |
+| [The grown load](the-grown-load.md) | Current |
 
 ## Bugs
 
