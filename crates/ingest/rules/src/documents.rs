@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::expr::{ABSENT, Expr, Function, is_true};
 use crate::masks::{find_masks, kind_of};
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Diagnostic, MaskKind, Plan, Severity};
+use crate::{Diagnostic, Fault, MaskKind, Plan, Severity};
 
 /// Whether it can make a value of a NULL.
 fn absorbs_null(function: Function) -> bool {
@@ -124,44 +124,56 @@ fn is_absorbed(expr: &Expr<Field>, field: &Expr<Field>) -> bool {
     }
 }
 
+/// `fix` leads up to the comment that lists the field.
+fn diagnostic(
+    severity: Severity,
+    selection: &Selection,
+    name: &str,
+    message: String,
+    fix: &str,
+) -> Diagnostic {
+    let fix = format!("{fix}, put the comment `# optional-fields: {name}` above the stream");
+    Diagnostic { severity, message, fix, place: selection.place_of(name) }
+}
+
 impl Plan {
-    /// What is wrong or surprising in the queries, given that they read documents.
-    pub(crate) fn review_for_documents(&self) -> Vec<Diagnostic> {
-        let (mut found, accepted) = (Vec::new(), self.accepted_warnings());
-        for selection in self.definitions.iter().flat_map(|definition| &definition.selections) {
-            let mut report = |severity, name: &str, message: String, fix: &str| {
-                let fix = format!("{fix}, put the comment `# optional-fields: {name}` above the stream");
-                let diagnostic = Diagnostic { severity, message, fix, place: selection.place_of(name) };
-                let is_accepted = severity == Severity::Warning
-                    && accepted.covers(diagnostic.place.line, &diagnostic.message);
-                if !is_accepted && !found.contains(&diagnostic) {
-                    found.push(diagnostic);
-                }
-            };
-            for name in selection.masks_beside_star() {
-                let message =
-                    format!("`*` would send the field `{name}` unmasked if it were renamed in the documents");
-                report(
-                    Severity::Error,
-                    name,
-                    message,
-                    "name the fields in place of `*`; if it hides nothing",
-                );
+    /// The errors in the queries, given that they read documents.
+    pub(crate) fn document_faults(&self) -> Vec<Fault> {
+        let mut faults = Vec::new();
+        for (definition, selections) in self.definitions.iter().map(|it| &it.selections).enumerate() {
+            for selection in selections {
+                faults.extend(selection.masks_beside_star().map(|name| {
+                    let message = format!(
+                        "`*` would send the field `{name}` unmasked if it were renamed in the documents"
+                    );
+                    let fix = "name the fields in place of `*`; if it hides nothing";
+                    let error = diagnostic(Severity::Error, selection, name, message, fix);
+                    Fault { definition, tables: vec![selection.table.clone()], error }
+                }));
             }
-            for name in selection.missed_fields() {
+        }
+        faults
+    }
+
+    /// Those errors, and then the warnings.
+    pub(crate) fn review_for_documents(&self) -> Vec<Diagnostic> {
+        let mut found = Vec::from_iter(self.document_faults().into_iter().map(|it| it.error));
+        let accepted = self.accepted_warnings();
+        for selection in self.definitions.iter().flat_map(|definition| &definition.selections) {
+            let warnings = selection.missed_fields().into_iter().map(|name| {
                 let message = format!(
                     "a document that lacks the field `{name}` is not read as if it were null here, and so gives less: \
                      the field may have been renamed"
                 );
-                report(
-                    Severity::Warning,
-                    name,
-                    message,
-                    "give every document the field; if its absence is meant",
-                );
-            }
+                let fix = "give every document the field; if its absence is meant";
+                diagnostic(Severity::Warning, selection, name, message, fix)
+            });
+            found.extend(warnings.filter(|it| !accepted.covers(it.place.line, &it.message)));
         }
-        found.sort_by_key(|it| (it.severity == Severity::Warning, it.place.bytes.start));
+        found.sort_by_cached_key(|it| {
+            (it.severity == Severity::Warning, it.place.bytes.start, it.message.clone())
+        });
+        found.dedup();
         found
     }
 }

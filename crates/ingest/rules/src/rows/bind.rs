@@ -351,7 +351,7 @@ impl<'a> Binder<'a> {
         Expr::Leaf(Cell::Column(index))
     }
 
-    pub(super) fn note_missing(&mut self, name: &str, remedy: Remedy) {
+    fn note_missing(&mut self, name: &str, remedy: Remedy) {
         let (place, missing) = (self.selection.place_of(name), &mut self.into.missing);
         match missing.iter_mut().find(|it| it.name == name && it.place == place) {
             Some(noted) if remedy == Remedy::None => noted.remedy = remedy,

@@ -3,7 +3,7 @@
 use indexmap::IndexMap;
 
 use super::bind::Binder;
-use super::{Bound, Cell, Entry, Object, OtherFields, Remedy};
+use super::{Bound, Cell, Entry, Object, OtherFields};
 use crate::documents::may_absorb_null;
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
@@ -59,15 +59,15 @@ impl Binder<'_> {
     pub(super) fn document_object(&mut self, object_type: &str, members: &[Member], column: usize) -> Object {
         use Function as F;
         let (mut values, mut skips_private) = (IndexMap::<&str, Bound>::new(), None);
-        let masks = Vec::from_iter(self.selection.masks_beside_star());
-        masks.iter().for_each(|name| self.note_missing(name, Remedy::None));
+        // The review refuses such a query, and has a stored one held.
+        let has_mask = self.selection.masks_beside_star().next().is_some();
         for member in members {
             let is_classic = match member {
                 Member::Named(name, value) => {
                     values.insert(name, self.document_member(name, value));
                     continue;
                 }
-                _ if !masks.is_empty() => continue,
+                _ if has_mask => continue,
                 Member::AllColumns => false,
                 Member::OtherColumns => true,
             };

@@ -33,7 +33,10 @@ fn sent(config: &str, document: Json) -> (String, Json) {
 fn review(config: &str) -> Vec<(Severity, String)> {
     let (name, type_name) = ("document".into(), "document".into());
     let columns = vec![SourceColumn { name, class: ColumnType::Document, type_name, is_nullable: false }];
-    let found = compile(config).review(&[SourceTable { schema: "public".into(), name: "t".into(), columns }]);
+    let (plan, tables) =
+        (compile(config), [SourceTable { schema: "public".into(), name: "t".into(), columns }]);
+    let found = plan.review(&tables);
+    assert_eq!(plan.faults(&tables).len(), found.iter().filter(|it| it.severity == Severity::Error).count());
     found.into_iter().map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
 }
 

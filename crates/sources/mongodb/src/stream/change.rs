@@ -9,7 +9,7 @@ use mongodb::bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Time, malformed};
-use crate::control::{BARRIER, Control, MARKER};
+use crate::control::{BARRIER, Control, LEASE, MARKER};
 use crate::key;
 
 /// These change no document.
@@ -43,7 +43,7 @@ pub enum Kind {
     Created,
     Dropped,
     Renamed(TableName),
-    /// One of our own writes, which is alone at its time. A barrier has no content.
+    /// One of our own writes, which is alone at its time. A barrier, or a renewal of the lease, has no content.
     Marker(Option<Bytes>),
     /// The server ends the stream after it.
     Invalidated,
@@ -113,6 +113,9 @@ impl<'a> Fields<'a> {
                 Ok(BARRIER) => Kind::Marker(None),
                 _ => Kind::Harmless,
             },
+            ("update", _) if is_control && id()?.get_str("_id").is_ok_and(|id| id == LEASE) => {
+                Kind::Marker(None)
+            }
             ("insert" | "replace" | "update", Some(document)) => Kind::Written(key::tuple(document)?),
             // An id that is not valid UTF-8 cannot be asked for.
             ("insert" | "replace" | "update", None) if id()?.get("_id").is_ok() => {

@@ -22,7 +22,10 @@ impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
-        let all = Vec::from_iter(tables.iter().filter(|table| !table.has_documents()));
+        if tables.iter().any(SourceTable::has_documents) {
+            return self.document_faults();
+        }
+        let all = Vec::from_iter(tables);
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {
