@@ -2,11 +2,11 @@
 
 use bucketsync_wire::{Body, Line};
 
-use crate::Backend;
 use crate::link::Link;
 use crate::referral::{self, LAST_PATIENCE, PATIENCE};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
+use crate::{Backend, revocation};
 
 /// Without a `body`, no further line can be sent. `failure` is why the session failed, if it did.
 pub async fn say(
@@ -44,9 +44,7 @@ fn explain(end: End) -> Option<Refusal> {
         End::ProtocolError => Reason::BadRequest.because("A frame is malformed or out of place"),
         End::TokenExpired => Reason::TokenExpired.because("The token has expired"),
         End::KeysChanged => Reason::KeyUnknown.because("The keys have changed, so connect again"),
-        End::RevocationChanged => {
-            Reason::TokenRevoked.because("This device's access has changed, so connect again")
-        }
+        End::RevocationChanged => revocation::refusal_of_change(),
         End::Drained | End::NotReady => Reason::NotReady.because("This node stopped serving"),
         End::OverQuota => Reason::OverQuota.because("This node needs the memory of this user's streams"),
         End::OutOfFiles => Reason::Overloaded.because("This node is short of open files"),

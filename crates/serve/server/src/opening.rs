@@ -197,11 +197,12 @@ impl Applicant {
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
         let stage = shared.overload.stage_of_opening(&request);
+        let revocations = revocation::Watch::new(hub.store().clone(), record.clone());
         let open = move || {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;
-            SessionOutput::begin(charged, body, stage)
+            SessionOutput::begin(charged, body, revocations, stage)
         };
         let session = Box::pin(async move {
             let _place = place;

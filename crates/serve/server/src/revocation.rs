@@ -54,21 +54,60 @@ pub fn strip(request: &mut StreamRequest) {
 pub fn dismiss_changed(store: &Store, registry: &Registry) {
     let revocations = store.snapshot().revocations().cloned();
     for record in registry.open() {
-        if judge(revocations.as_ref(), record.client(), record.token_issued_unix_ms)
-            != Ok(record.is_revoked())
-        {
-            record.dismiss(End::RevocationChanged);
-        }
+        dismiss_if_changed(revocations.as_ref(), &record);
     }
+}
+
+/// Returns whether it has changed.
+fn dismiss_if_changed(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> bool {
+    let has_changed =
+        judge(revocations, record.client(), record.token_issued_unix_ms) != Ok(record.is_revoked());
+    if has_changed {
+        record.dismiss(End::RevocationChanged);
+    }
+    has_changed
+}
+
+/// Keeps a session from what follows its revocation in the log. A node that is behind applies both at once, before
+/// [`enforce`] has looked.
+pub struct Watch {
+    store: Arc<Store>,
+    record: Arc<StreamInfo>,
+    /// The store's count of changes, when the stream's standing was last found the same.
+    seen: u64,
+}
+
+impl Watch {
+    /// For a stream that has been [checked](check).
+    pub fn new(store: Arc<Store>, record: Arc<StreamInfo>) -> Self {
+        Self { store, record, seen: 0 }
+    }
+
+    /// Whether the stream's standing has changed. It is then dismissed.
+    pub fn has_changed(&mut self) -> bool {
+        let changes = self.store.revocation_changes();
+        if changes != self.seen {
+            let revocations = self.store.snapshot().revocations().cloned();
+            if dismiss_if_changed(revocations.as_ref(), &self.record) {
+                return true;
+            }
+            self.seen = changes;
+        }
+        false
+    }
+}
+
+pub fn refusal_of_change() -> Refusal {
+    Reason::TokenRevoked.because("This device's access has changed, so connect again")
 }
 
 /// Never returns.
 pub async fn enforce(store: &Store, registry: &Registry) {
-    let mut enforced = None;
+    let mut enforced = 0;
     loop {
-        let now = store.snapshot().revocations().cloned();
-        if now.as_ref().map(Arc::as_ptr) != enforced.as_ref().map(Arc::as_ptr) {
-            enforced = now;
+        let changes = store.revocation_changes();
+        if changes != enforced {
+            enforced = changes;
             dismiss_changed(store, registry);
         }
         sleep(POLL).await;

@@ -435,6 +435,11 @@ impl Store {
         self.rewinds.load(SeqCst)
     }
 
+    /// Rises whenever the revocations may have changed, before anything later in the log can be read. It takes no lock.
+    pub fn revocation_changes(&self) -> u64 {
+        self.tree.revocation_changes.load(SeqCst)
+    }
+
     /// Why the store has stopped, if it has. Its node must then serve nobody.
     pub fn failure(&self) -> Option<Failure> {
         let mut failure = self.failure.lock();

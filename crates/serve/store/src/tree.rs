@@ -3,9 +3,11 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Batch, Catalog, Holds, Op, OpId, WireId, WriteFloor, bucket_prefix};
+use bucketsync_model::{Batch, Catalog, Event, Holds, Op, OpId, WireId, WriteFloor, bucket_prefix};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use smallvec::SmallVec;
@@ -29,6 +31,8 @@ pub(crate) struct Tree {
     pub readings: Mutex<Readings>,
     /// Rings when a new memtable has been begun.
     pub frozen: Bell,
+    /// See [`Store::revocation_changes`](crate::Store::revocation_changes). It rises only while the state is locked.
+    pub revocation_changes: AtomicU64,
 }
 
 pub(crate) struct State {
@@ -112,6 +116,7 @@ impl Tree {
             followers: Followers::default(),
             readings: Mutex::default(),
             frozen: Bell::default(),
+            revocation_changes: 0.into(),
         }
     }
 
@@ -164,6 +169,9 @@ impl Tree {
             return Err(reason);
         }
         let concerns_all = state.timeline.advance(index, &batch);
+        if batch.events.iter().any(|event| matches!(event, Event::Revoke(_))) {
+            self.revocation_changes.fetch_add(1, SeqCst);
+        }
         let mut woken = if batch.publishes { self.followers.announce() } else { Vec::new() };
         if concerns_all {
             woken.extend(self.broadcast(&mut state));
@@ -318,6 +326,7 @@ impl Tree {
         if published != OpId::ZERO && !(is_same_start && timeline.contains(published)) {
             rewound();
         }
+        self.revocation_changes.fetch_add(1, SeqCst);
         let layers = Layers::new(version, state.layers.imports + 1);
         let reloaded =
             self.followers.reload(timeline.published, |key| layers.heads(key, timeline.published).map(Some));

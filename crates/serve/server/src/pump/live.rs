@@ -110,6 +110,7 @@ impl Resting for Pump {
         prefetch(&**self.stream.info());
         prefetch(&output.charged);
         prefetch(&output.body);
+        prefetch(&output.revocations);
     }
 
     fn write_all(node: &Streaming, is_for_crowd: bool) {

@@ -7,6 +7,7 @@ use crate::budget::Reservation;
 use crate::charged::ChargedSession;
 use crate::overload::Stage;
 use crate::refusal::Refusal;
+use crate::revocation::{self, Watch};
 
 const STEP_BYTES: usize = 256 << 10;
 /// For an opening that [starts short](Stage::starts_short), and the most that the last update of a tablet in [`Stage::Update`] may have had.
@@ -25,6 +26,7 @@ pub struct FirstStep {
 pub struct SessionOutput {
     pub(super) charged: ChargedSession,
     pub(super) body: Body,
+    pub(super) revocations: Watch,
 }
 
 /// What one step may do.
@@ -49,11 +51,12 @@ impl SessionOutput {
     pub fn begin(
         charged: ChargedSession,
         body: Body,
+        revocations: Watch,
         stage: Stage,
     ) -> Result<(Box<Self>, FirstStep), Refusal> {
         let mut reservation = Reservation::new(charged.charge.user().clone());
         let follows_others = body.plain_total() > 0;
-        let mut output = Box::new(Self { charged, body });
+        let mut output = Box::new(Self { charged, body, revocations });
         let bytes = if stage.starts_short() { SHORT_STEP_BYTES } else { STEP_BYTES };
         let progress = output.step(&mut reservation, Step { bytes, ..Step::DOWNLOAD })?;
         Ok((output, FirstStep { outcome: Box::new((progress, reservation)), follows_others, stage }))
@@ -70,10 +73,17 @@ impl SessionOutput {
 
     /// Afterwards the reservation covers just the body.
     pub(super) fn step(&mut self, reservation: &mut Reservation, step: Step) -> Result<Progress, Refusal> {
+        if self.revocations.has_changed() {
+            return Ok(Progress::Idle);
+        }
         let Step { bytes, may_block, long_line_bytes, may_make_long_line } = step;
         let reserve = &mut |bytes| (may_block || bytes <= LIVE_STEP_BYTES) && reservation.try_grow(bytes);
         let allowance = Allowance { bytes, long_line_bytes, may_make_long_line, may_block, reserve };
         let progress = self.charged.session.advance(&mut self.body, allowance);
+        // A step that fails has its lines withheld.
+        if self.revocations.has_changed() {
+            return Err(revocation::refusal_of_change());
+        }
         self.body.compress_pending();
         self.body.effort = Effort::Quick;
         reservation.shrink_to(self.body.len());
