@@ -53,6 +53,8 @@ pub struct Listed {
     pub sdk: String,
     pub app_metadata: BTreeMap<String, String>,
     pub is_revoked: bool,
+    /// Whether its latest connection was told to delete every synced row.
+    pub is_told_to_delete: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +83,7 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
     let (Page { devices, next }, revocations) = (find(&node, query).await?, revocations(&node));
     let describe = |device: Device| Listed {
         is_revoked: revocations.covers(&device.user_id, &device.client_id),
+        is_told_to_delete: device.is_told_to_delete(),
         is_connected: device.ended.is_none() && device.last_contact_unix_ms >= open_since_unix_ms,
         user_id: device.user_id,
         client_id: device.client_id,

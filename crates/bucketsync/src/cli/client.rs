@@ -79,7 +79,7 @@ impl Remote {
 
     /// Prints a result as JSON if that was asked for, and otherwise as `text` words it.
     pub fn print<T: Serialize>(&self, result: &T, text: impl FnOnce(&T) -> String) -> Result<()> {
-        output::print(if self.json { serde_json::to_string_pretty(result)? } else { text(result) })
+        if self.json { output::print_json(result) } else { output::print(text(result)) }
     }
 }
 

@@ -114,7 +114,7 @@ fn describe_listing(Listing { devices, next }: &Listing) -> String {
 }
 
 fn state(device: &Listed) -> String {
-    match (device.is_revoked, device.last_checkpoint.is_some_and(|sent| sent.is_empty), &device.ended) {
+    match (device.is_revoked, device.is_told_to_delete, &device.ended) {
         (true, true, _) => "revoked, told to delete its rows".into(),
         (true, false, _) => "revoked, not told yet".into(),
         _ if device.is_connected => "connected".into(),

@@ -9,16 +9,26 @@ use bucketsync_ingest::CopyStatus;
 use comfy_table::Table;
 use comfy_table::presets::NOTHING;
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
 
 pub const POLL: Duration = Duration::from_millis(200);
 
 /// Prints a line. Control characters are shown escaped, since user agents and row ids come from strangers.
 pub fn print(text: impl Display) -> Result<()> {
+    print_escaped(&text.to_string(), |control| control.escape_default().to_string())
+}
+
+/// The same, with JSON's escapes. serde leaves the control characters from DEL on as they are.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_escaped(&serde_json::to_string_pretty(value)?, |control| format!("\\u{:04x}", control as u32))
+}
+
+fn print_escaped(text: &str, escape: impl Fn(char) -> String) -> Result<()> {
     let mut shown = String::new();
-    for character in text.to_string().trim_end().chars() {
+    for character in text.trim_end().chars() {
         match character {
             '\n' | '\t' => shown.push(character),
-            _ if character.is_control() => shown.extend(character.escape_default()),
+            _ if character.is_control() => shown += &escape(character),
             _ => shown.push(character),
         }
     }

@@ -95,7 +95,7 @@ impl Validate {
         let count = |severity| findings.0.iter().filter(|finding| finding.severity == severity).count();
         let (errors, warnings) = (count("error"), count("warning"));
         if self.json {
-            output::print(serde_json::to_string_pretty(&findings.0)?)?;
+            output::print_json(&findings.0)?;
         } else {
             let mut parts: Vec<_> = findings.0.into_iter().map(|finding| finding.rendered).collect();
             parts.extend((errors == 0).then(|| format!("No errors in {}.", checked.join(", "))));

@@ -24,7 +24,8 @@ const TICK: Duration = Duration::from_secs(1);
 const REFRESH: Duration = Duration::from_secs(600);
 /// One that was last seen open longer ago has lost its node.
 pub const CONNECTED_FOR: Duration = Duration::from_secs(900);
-/// A node reports this many open streams in a tick, and as many ended ones. That spreads a wave over minutes.
+/// A node reports this many open streams in a tick, and as many ended ones, or more if it has very many. That spreads a
+/// wave over minutes.
 const NEWS_PER_TICK: usize = 100;
 /// While this many streams start in a tick, or the node is overloaded, it reports nothing, up to a limit.
 const WAVE_ARRIVALS: u64 = 50;

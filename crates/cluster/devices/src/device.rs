@@ -37,6 +37,12 @@ impl<S: AsRef<str>> Device<S> {
         (self.user_id.as_ref(), self.client_id.as_ref())
     }
 
+    /// Whether its latest connection was sent an empty checkpoint. One that was sent no whole checkpoint may have been
+    /// sent rows.
+    pub fn is_told_to_delete(&self) -> bool {
+        self.last_checkpoint.is_some_and(|sent| sent.is_empty && sent.unix_ms >= self.connected_unix_ms)
+    }
+
     /// The newer connection stands, since a node may take minutes to notice that an older one is dead. The older one
     /// stands only if it was open after the newer one had ended.
     #[must_use]

@@ -229,9 +229,10 @@ impl Server {
     }
 
     /// The streams that have opened, had their first checkpoint or ended since they were last returned, and those that
-    /// have been open for `refresh` since. At most `count` open and `count` ended ones; the rest wait for the next call.
-    pub fn take_news(&self, count: usize, refresh: Duration) -> Vec<Connection> {
-        self.0.registry.take_news(count, refresh)
+    /// have been open for `refresh` since. It gives up to `least` open and `least` ended ones, or a share of
+    /// them if they are very many. The rest take their turns in later calls.
+    pub fn take_news(&self, least: usize, refresh: Duration) -> Vec<Connection> {
+        self.0.registry.take_news(least, refresh)
     }
 
     /// A user's open and recently ended streams on this node, newest first.

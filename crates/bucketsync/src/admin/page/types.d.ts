@@ -112,6 +112,7 @@ export interface Device {
   sdk: string;
   app_metadata: Record<string, string>;
   is_revoked: boolean;
+  is_told_to_delete: boolean;
 }
 
 export interface DeviceListing {

@@ -21,6 +21,11 @@ use crate::Connection;
 use crate::auth::Principal;
 use crate::refusal::Refusal;
 
+/// Every open stream has had its turn at [`Registry::take_news`] after this many calls.
+const OPEN_SHARE: usize = 180;
+/// A call gives one in this many of the ended streams that wait, so that they are not forgotten first.
+const ENDED_SHARE: usize = 30;
+
 #[derive(Default)]
 struct Records {
     open: Slab<Arc<StreamInfo>>,
@@ -28,6 +33,8 @@ struct Records {
     ended: VecDeque<(Arc<StreamInfo>, Outcome)>,
     /// How many of the newest of those [`Registry::take_news`] has yet to give.
     untold: usize,
+    /// The key from which it next looks at the open ones.
+    turn: usize,
 }
 
 pub struct Registry {
@@ -113,16 +120,22 @@ impl Registry {
     }
 
     /// As [`Server::take_news`](crate::Server::take_news).
-    pub fn take_news(&self, count: usize, refresh: Duration) -> Vec<Connection> {
-        let ended: Vec<_> = {
-            let Records { ended, untold, .. } = &mut *self.records.lock();
-            let first = ended.len() - *untold;
-            *untold -= count.min(*untold);
-            ended.range(first..).take(count).cloned().collect()
+    pub fn take_news(&self, least: usize, refresh: Duration) -> Vec<Connection> {
+        let (ended, mut open, turn) = {
+            let Records { open, ended, untold, turn } = &mut *self.records.lock();
+            let (first, count) = (ended.len() - *untold, least.max(*untold / ENDED_SHARE).min(*untold));
+            *untold -= count;
+            let open = Vec::from_iter(open.iter().map(|(key, record)| (key, record.clone())));
+            (Vec::from_iter(ended.range(first..first + count).cloned()), open, *turn)
         };
-        let open = self.open().into_iter().filter(|record| record.take_news(refresh)).take(count);
+        let (passed, count) = (open.partition_point(|(key, _)| *key < turn), open.len().div_ceil(OPEN_SHARE));
+        open.rotate_left(passed);
+        let open = Vec::from_iter(open.iter().filter(|(_, it)| it.take_news(refresh)).take(count.max(least)));
+        if let Some((last, _)) = open.last() {
+            self.records.lock().turn = last + 1;
+        }
         let ended = ended.iter().map(|(record, outcome)| record.report(Some(outcome)));
-        ended.chain(open.map(|record| record.report(None))).collect()
+        ended.chain(open.iter().map(|(_, record)| record.report(None))).collect()
     }
 
     pub fn connections(&self, user_id: &str) -> Vec<Connection> {

@@ -275,6 +275,45 @@ async fn stalled_readers_are_dropped_early_only_when_memory_is_short() {
     while !lines.next_line().await.unwrap().expect("the download goes on").contains("checkpoint_complete") {}
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_user_is_sent_nothing_that_comes_after_the_revocation_in_the_log() {
+    let node = Node::start(options()).await;
+    for (number, transport) in every_transport().enumerate() {
+        let user = number.to_string();
+        node.write(&user, 0..3, 100);
+        let mut device = node.connect(&user, transport).await;
+        node.assert_catches_up(&mut device, &user).await;
+        node.cluster.revoke(&user);
+        node.write(&user, 3..6, 100);
+        while let Ok(Some(line)) = device.connection.next_line().await {
+            if let Event::TokenExpiresIn(..=20) = device.tablet.receive(transport.format(), line).unwrap() {
+                break;
+            }
+        }
+        assert_eq!(device.tablet.counters().puts, 3);
+    }
+}
+
+#[tokio::test]
+async fn news_keeps_up_with_many_streams_and_gives_each_its_turn() {
+    let (node, mut open) = (Node::start(options()).await, Vec::new());
+    for number in 0..360 {
+        open.push(node.open(&token(&number.to_string()), b"{}", Transport::default()).await.unwrap());
+    }
+    // Each is due again at once, as the first of very many are before the last have had their turn.
+    let users_in = |calls| {
+        let news = (0..calls).flat_map(|_| node.server.take_news(1, Duration::ZERO));
+        std::collections::BTreeSet::from_iter(news.map(|stream| stream.user_id)).len()
+    };
+    assert_eq!(users_in(180), 360);
+
+    drop(open);
+    for number in 0..360 {
+        node.end_of(&number.to_string()).await;
+    }
+    assert_eq!(users_in(180), 360);
+}
+
 #[tokio::test]
 async fn only_the_latest_connections_are_remembered() {
     let mut options = options();

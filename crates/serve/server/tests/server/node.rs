@@ -206,6 +206,19 @@ impl Cluster {
         self.publish(batch);
     }
 
+    pub fn revoke(&self, user: &str) {
+        let (user_id, mut batch) = (user.into(), BatchBuilder::new(self.store.published()));
+        let order = bucketsync_model::Revocation {
+            user_id,
+            client_id: None,
+            unix_ms: 1,
+            is_in_force: true,
+            tokens_until_unix_ms: None,
+        };
+        batch.event(Event::Revoke(vec![order].into()));
+        self.publish(batch);
+    }
+
     fn raise_write_floor(&self, floor: WriteFloor) {
         let mut batch = BatchBuilder::new(self.store.published());
         batch.event(Event::RaiseWriteFloor(floor));
