@@ -3,10 +3,11 @@
 import { expect, onTestFinished, test } from 'vitest';
 import type { Sample } from '../../crates/bucketsync/src/admin/page/types.js';
 import { launchChromium } from './support/chromium.ts';
+import { NODE_OVER_HTTP } from './support/clients.ts';
 import { BUCKET_DEFINITIONS } from './support/source.ts';
 import { useCluster } from './support/world.ts';
 
-const { testbed, source } = useCluster(BUCKET_DEFINITIONS);
+const { testbed, source, newDevice } = useCluster(BUCKET_DEFINITIONS);
 
 async function open(fragment: string, address = testbed.nodes[0]) {
   const browser = await launchChromium();
@@ -165,6 +166,74 @@ test('on a phone, health, the leader and the nodes come first, and charts have a
   expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(375);
   await text('figure:has-text("Behind the source") .scale').toMatch(/^[\d.]+ m?s\n[\d.]+ m?s\n0$/);
   await text('#facts').toMatch(/Checkpoint\s+\d+\.\d{9}\b/);
+});
+
+test("the support desk finds a user's devices, and their text stays text, also on a phone", async () => {
+  const [{ user }, markup] = [await source.user(0), '<img src=x onerror=alert(1)>'];
+  const [here, away] = [await newDevice(NODE_OVER_HTTP, user), await newDevice(NODE_OVER_HTTP, user, 1)];
+  await here.connect({ appMetadata: { version: markup, model: 'W'.repeat(200) } });
+  await away.connect({ appMetadata: { version: '4.1' } });
+  await Promise.all([here.expectSynced(), away.expectSynced()]);
+  await away.app.disconnect();
+
+  const { page, surprises } = await open('#token=support', testbed.nodes[2]);
+  const list = async () => {
+    await page.getByRole('button', { name: 'List' }).click();
+    await page.locator('#device-list :is(table, .bad)').waitFor();
+    return page.innerText('#device-list');
+  };
+  await page.getByLabel('Of user').fill(user);
+  await expect.poll(list).toMatch(/(?=[^]*\baway\b)(?=[^]*\bconnected\b)/);
+  expect(await page.innerText('#device-list')).toContain(`version=${markup}`);
+  expect(await page.locator('img').count()).toBe(0);
+  for (const width of [1280, 375]) {
+    await page.setViewportSize({ width, height: 800 });
+    const edges = await page
+      .locator('#device-list td')
+      .evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+    expect(Math.max(...edges)).toBeLessThan(width);
+  }
+
+  await page.getByLabel('Hours away').fill('0');
+  expect(await page.innerText('#device-list')).toBe('');
+  expect(await list()).toContain('version=4.1');
+  expect(await page.locator('#device-list tr').count()).toBe(2);
+  await testbed.admin(0, 'devices', 'revoke', '--user', user);
+  expect(await list()).toContain('revoked, not told yet');
+  await page.getByRole('button', { name: 'Sign out' }).click();
+  expect(await page.innerHTML('#device-list')).toBe('');
+  expect(surprises).toEqual([]);
+});
+
+test('a long list of devices comes in pages, and not to a read-only token', async () => {
+  const { user } = await source.user(0);
+  const headers = {
+    Authorization: `Bearer ${await testbed.token(user)}`,
+    'Content-Type': 'application/json',
+  };
+  for (let n = 100; n <= 200; n++) {
+    const body = JSON.stringify({ client_id: `tablet-${n}`, raw_data: true });
+    const response = await fetch(`http://${testbed.nodes[n % 3]}/sync/stream`, {
+      method: 'POST',
+      headers,
+      body,
+    });
+    await response.body?.cancel();
+  }
+  const listed = () => testbed.admin(0, 'devices', 'list', '--user', user);
+  await expect.poll(async () => (await listed()).match(/tablet-/g)?.length).toBe(101);
+
+  const { page, text } = await open('#token=support');
+  await page.getByLabel('Of user').fill(user);
+  await page.getByRole('button', { name: 'List' }).click();
+  await text('#device-list').toMatch(/tablet-100[^]*tablet-199/);
+  await page.getByRole('button', { name: 'Next page' }).click();
+  await text('#device-list').toContain('tablet-200');
+  expect(await page.locator('#device-list :is(tr, button)').count()).toBe(2);
+
+  const reader = await open('#token=read-only');
+  await reader.page.getByRole('button', { name: 'List' }).click();
+  await reader.text('#device-list').toContain('this token is read-only');
 });
 
 test('a hung node shows how old its figures are, and recovers', async () => {

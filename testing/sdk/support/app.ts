@@ -24,6 +24,7 @@ export interface ConnectOptions {
   transport: 'http' | 'web-socket';
   checkpointMode?: 'requests';
   includeDefaultStreams?: boolean;
+  appMetadata?: Record<string, string>;
 }
 
 /** One of the statuses that the SDK reported. */

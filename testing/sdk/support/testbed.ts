@@ -52,7 +52,9 @@ export class Testbed {
   mysql = (sql: string) => this.ask<string>('mysql', { sql });
   token = (user: string, seconds = 3600) => this.ask<string>('token', { user, seconds });
   deploy = (node: number, syncConfig: string) => this.ask('deploy', { node, syncConfig });
-  compact = (node: number, ...flags: string[]) => this.ask('admin', { node, args: ['compact', ...flags] });
+  /** Runs a command, and returns what it printed. */
+  admin = (node: number, ...args: string[]) => this.ask<string>('admin', { node, args });
+  compact = (node: number, ...flags: string[]) => this.admin(node, 'compact', ...flags);
   certificates = () => this.ask<Certificates>('certificates');
   adminToken = () => this.ask<string>('adminToken');
   leader = () => this.ask<number>('leader');

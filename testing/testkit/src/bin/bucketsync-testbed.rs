@@ -122,6 +122,7 @@ impl Testbed {
                 };
                 let cluster = builder
                     .configure(|config| config["api"]["read_only_tokens"] = json!(["read-only"]))
+                    .configure(|config| config["api"]["support_tokens"] = json!(["support"]))
                     .start()
                     .await?;
                 self.cluster.insert(cluster).nodes().iter().map(|node| node.address().to_string()).collect()

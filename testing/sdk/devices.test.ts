@@ -1,0 +1,178 @@
+// What the list of devices shows of a stock SDK, and what a revocation does to its app.
+
+import { describe, expect, test } from 'vitest';
+import type { DeviceListing } from '../../crates/bucketsync/src/admin/page/types.js';
+import { CLIENTS, NODE_OVER_HTTP } from './support/clients.ts';
+import type { Device } from './support/device.ts';
+import { useCluster } from './support/world.ts';
+
+const { testbed, source, newDevice, syncedDevice, moveTo } = useCluster(`
+config:
+  edition: 3
+with:
+  my_lists: SELECT list_id FROM members WHERE user_id = auth.user_id()
+streams:
+  lists:
+    auto_subscribe: true
+    priority: 1
+    query: SELECT * FROM lists WHERE id IN my_lists
+  todos:
+    query: SELECT * FROM todos WHERE list_id = subscription.parameter('list') AND list_id IN my_lists
+`);
+
+const revoke = (user: string, ...flags: string[]) =>
+  testbed.admin(2, 'devices', 'revoke', '--user', user, ...flags);
+
+async function listed(user: string) {
+  const text = await testbed.admin(2, 'devices', 'list', '--json', '--user', user);
+  return (JSON.parse(text) as DeviceListing).devices;
+}
+
+async function clientId({ app }: Device) {
+  return String((await app.query('SELECT powersync_client_id() AS id'))[0].id);
+}
+
+async function expectEmptied({ app }: Device) {
+  await expect.poll(() => app.tables()).toEqual({ lists: [], todos: [], notices: [] });
+  expect(await app.query('SELECT * FROM ps_oplog')).toEqual([]);
+}
+
+async function subscribe(device: Device, list: string) {
+  await device.app.subscribe('todos', { list });
+  await device.connect();
+  await device.expectSynced();
+  return device;
+}
+
+describe.each(CLIENTS)('$name', (client) => {
+  test('loses its rows when it is revoked, also after it has written, and gets them back', async () => {
+    const { user, list } = await source.user(30);
+    const device = await subscribe(await newDevice(client, user), list);
+    const other = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
+    await device.addTodo(`${list}-before`, list, ' before ');
+    await device.expectSynced();
+
+    const id = await clientId(device);
+    await revoke(user, '--client', id);
+    await expectEmptied(device);
+    await device.addTodo(`${list}-during`, list, ' during ');
+    await expect.poll(() => device.app.queuedWrites()).toBe(0);
+    await expectEmptied(device);
+    await source.churn(list, 5);
+    await other.expectSynced();
+    await expect
+      .poll(async () => (await listed(user)).find((it) => it.client_id === id))
+      .toMatchObject({ is_revoked: true, is_told_to_delete: true });
+
+    await revoke(user, '--client', id, '--undo');
+    await device.expectSynced();
+    await device.addTodo(`${list}-after`, list, ' after ');
+    await device.expectSynced();
+  });
+
+  test('is emptied at its next contact, with a write waiting and a token that is refused', async () => {
+    const { user, list } = await source.user(30);
+    const device = await subscribe(await newDevice(client, user), list);
+    await device.link.goOffline();
+    await moveTo(device, 1);
+    await revoke(user, '--client', await clientId(device), '--refuse-tokens');
+    await device.addTodo(`${list}-offline`, list, ' offline ');
+    await device.link.goOnline();
+    await expectEmptied(device);
+  });
+
+  test("keeps its rows and fetches a new token when its user's old ones are refused", async () => {
+    const { user, list } = await source.user(30);
+    const device = await subscribe(await newDevice(client, user), list);
+    const before = await device.app.tables();
+    await revoke(user, '--client', 'stolen', '--refuse-tokens');
+    const refusedAt = Date.now();
+    await source.churn(list, 5);
+    await expect.poll(async () => (await listed(user)).map((it) => it.ended)).toEqual(['token_revoked']);
+    expect(await device.app.tables()).toEqual(before);
+
+    // `iat` counts whole seconds.
+    await expect.poll(() => Date.now()).toBeGreaterThan(refusedAt + 1000);
+    device.token = await testbed.token(user);
+    await device.addTodo(`${list}-after`, list, ' after ');
+    await device.expectSynced();
+  });
+});
+
+test.for(CLIENTS.filter((it) => it.hasCheckpointRequests))(
+  '$name is listed with its metadata',
+  async (client) => {
+    const [{ user }, app_metadata] = [await source.user(0), { version: '4.2 "β"\u007f\u009b' }];
+    const device = await newDevice(client, user);
+    await device.connect({ appMetadata: app_metadata });
+    await device.expectSynced();
+    const sdk = expect.stringMatching(/powersync-(node|web)/) as string;
+    await expect
+      .poll(() => listed(user))
+      .toMatchObject([{ client_id: await clientId(device), is_connected: true, sdk, app_metadata }]);
+    await device.app.disconnect();
+    await expect.poll(() => listed(user)).toMatchObject([{ is_connected: false, ended: 'client_left' }]);
+  },
+);
+
+test('a device that has had rows since an earlier revocation is not listed as told', async () => {
+  const { user, list } = await source.user(1);
+  const device = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
+  const state = () => testbed.admin(2, 'devices', 'list', '--user', user);
+  await revoke(user);
+  await expect.poll(state).toContain('told to delete its rows');
+  await device.app.disconnect();
+  await revoke(user, '--undo');
+
+  await source.addTodos(list, 50_000);
+  await device.link.degrade({ bytesPerSecond: 10_000 });
+  const lists = [{ id: await source.list(user, 0) }];
+  await syncedDevice(NODE_OVER_HTTP, (await source.user(0)).user);
+  const returned = Date.now();
+  await device.connect();
+  await expect.poll(() => device.app.query('SELECT id FROM lists WHERE id != ?', list)).toEqual(lists);
+  await device.app.disconnect();
+  await expect.poll(async () => (await listed(user))[0].last_contact_unix_ms).toBeGreaterThan(returned);
+
+  await revoke(user);
+  expect(await state()).toContain('revoked, not told yet');
+});
+
+test('a revoked user gets no snapshot, and loses the rows of one that has never connected', async () => {
+  const { user, list } = await source.user(30);
+  await syncedDevice(NODE_OVER_HTTP, (await source.user(0)).user);
+  const [early, late] = [await newDevice(NODE_OVER_HTTP, user), await newDevice(NODE_OVER_HTTP, user, 1)];
+  const options = { subscriptions: [{ stream: 'todos', parameters: { list } }] };
+  expect(await early.app.downloadSnapshot(options)).toBe('saved');
+  await early.expectSynced();
+
+  await revoke(user);
+  expect(await late.app.downloadSnapshot(options)).toContain('revoked');
+  await early.connect();
+  await expectEmptied(early);
+
+  await revoke(user, '--undo');
+  expect(await late.app.downloadSnapshot(options)).toBe('saved');
+  await late.expectSynced();
+  await subscribe(early, list);
+});
+
+test('a revocation holds when the leader dies, and on a node that was paused meanwhile', async () => {
+  const [{ user, list }, leader] = [await source.user(30), await testbed.leader()];
+  const [paused, third] = [(leader + 1) % 3, (leader + 2) % 3];
+  const device = await subscribe(await newDevice(NODE_OVER_HTTP, user, paused), list);
+  await device.app.execute(`CREATE TABLE seen (title TEXT)`);
+  await device.app.execute(
+    `CREATE TRIGGER seen AFTER INSERT ON ps_oplog BEGIN INSERT INTO seen VALUES (NEW.data); END`,
+  );
+  await testbed.pause(paused);
+  expect(await testbed.admin(third, 'devices', 'revoke', '--user', user)).toContain('Not confirmed by');
+  await source.addTodos(list, 5);
+  const { user: bystander } = await source.user(0);
+  await syncedDevice(NODE_OVER_HTTP, bystander, third);
+  await testbed.kill(leader);
+  await testbed.resume(paused);
+  await expectEmptied(device);
+  expect(await device.app.query('SELECT * FROM seen')).toEqual([]);
+  await testbed.restart(leader);
+});
