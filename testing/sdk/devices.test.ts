@@ -4,21 +4,10 @@ import { describe, expect, test } from 'vitest';
 import type { DeviceListing } from '../../crates/bucketsync/src/admin/page/types.js';
 import { CLIENTS, NODE_OVER_HTTP } from './support/clients.ts';
 import type { Device } from './support/device.ts';
+import { STREAMS } from './support/source.ts';
 import { useCluster } from './support/world.ts';
 
-const { testbed, source, newDevice, syncedDevice, moveTo } = useCluster(`
-config:
-  edition: 3
-with:
-  my_lists: SELECT list_id FROM members WHERE user_id = auth.user_id()
-streams:
-  lists:
-    auto_subscribe: true
-    priority: 1
-    query: SELECT * FROM lists WHERE id IN my_lists
-  todos:
-    query: SELECT * FROM todos WHERE list_id = subscription.parameter('list') AND list_id IN my_lists
-`);
+const { testbed, source, newDevice, syncedDevice, moveTo } = useCluster(STREAMS);
 
 const revoke = (user: string, ...flags: string[]) =>
   testbed.admin(2, 'devices', 'revoke', '--user', user, ...flags);

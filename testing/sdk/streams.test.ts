@@ -1,21 +1,10 @@
 import { randomUUID } from 'node:crypto';
 import { describe, expect, test } from 'vitest';
 import { CLIENTS } from './support/clients.ts';
+import { STREAMS } from './support/source.ts';
 import { useCluster } from './support/world.ts';
 
-const { source, newDevice } = useCluster(`
-config:
-  edition: 3
-with:
-  my_lists: SELECT list_id FROM members WHERE user_id = auth.user_id()
-streams:
-  lists:
-    auto_subscribe: true
-    priority: 1
-    query: SELECT * FROM lists WHERE id IN my_lists
-  todos:
-    query: SELECT * FROM todos WHERE list_id = subscription.parameter('list') AND list_id IN my_lists
-`);
+const { source, newDevice } = useCluster(STREAMS);
 
 describe.each(CLIENTS)('$name', (client) => {
   const priority = (priority: number) => (client.hasFullStatus ? { priority } : {});

@@ -31,6 +31,20 @@ bucket_definitions:
       - SELECT * FROM todos WHERE list_id = bucket.list_id
 `;
 
+export const STREAMS = `
+config:
+  edition: 3
+with:
+  my_lists: SELECT list_id FROM members WHERE user_id = auth.user_id()
+streams:
+  lists:
+    auto_subscribe: true
+    priority: 1
+    query: SELECT * FROM lists WHERE id IN my_lists
+  todos:
+    query: SELECT * FROM todos WHERE list_id = subscription.parameter('list') AND list_id IN my_lists
+`;
+
 export class Source {
   constructor(private readonly testbed: Testbed) {}
 
