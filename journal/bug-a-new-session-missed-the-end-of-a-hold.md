@@ -10,3 +10,8 @@ would have, but its lookup was held, so it followed only its write checkpoint. A
 would also close the gap, but needs a second view of the store for each connection. Waking every new session would cost each an aim.
 
 **Test.** `a_session_that_opens_just_as_a_hold_ends_is_woken` opens sessions without pause while a hold ends.
+
+**Later.** That fix repeated the store's list of the events that wake everyone, so a new kind of event would have brought the bug back. The store now counts those broadcasts, and a new session
+compares the count before and after its first aim.
+
+A new stream also fetches the history twice, and that stays. It may queue for seconds between the read barrier and its opening, and must be judged by the history of its opening. Both fetches hit one cached value.
