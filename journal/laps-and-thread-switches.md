@@ -47,8 +47,7 @@ Deflate's times are the best of 60 over 53 made-up downloads of 95 kB, which too
 | Huge pages | Page faults took 40 µs a tablet, against 17 | The same |
 | Cold reads with `RWF_DONTCACHE` | 38 to 45 µs a read, against 44 to 55 | A crew's second tablet would read its block again |
 
-## An open question for the fleet
+## A wrong guess about the fleet
 
-On the fleet, catching up is a larger share of the work than here. A cold tablet fills about 25 pages of the page cache. On our virtual machines a new page takes 2 µs while the host backs it, and 10 once the process has used up those.
-The fleet's hosts take idle memory back, so each of those pages may cost a fault in the host, which would be 6% of a node. We could not make reads show that on one machine. A profile of a fleet's replica would: look under `pread` for
-`_copy_to_iter`. If it is large, reading around the page cache while tablets queue is the remedy.
+On our virtual machines a new page takes 2 µs while the host backs it, and 10 once the process has used those up. A cold tablet fills about 25 pages of the page cache, so we reckoned that faults in the host took 6% of a fleet's node, and
+meant to read around the cache. A profile of a fleet's replica then showed 4% for all of its reads, and 1.5% for the copy in which such faults would fall. We left the reads alone.
