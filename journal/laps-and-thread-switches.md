@@ -31,7 +31,44 @@ read that never blocks, and a submitted read would save only the sleep: a cold r
 - **TLS records are sealed in a thread's own memory,** and only what the socket refuses is kept.
 - **A tablet's buckets are followed in one pass,** under one lock, and its lines are read from one set of layers. The table of followed buckets keeps their hashes, for 12 bytes more each. Lines are counted in memory that threads do not share.
 
-RESULTS
+## What it gained
+
+`share --voters 1 --only live --seconds 4 --seed 21 --replica-builds`, in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. *Before* is the same tree without these changes, on the same data. No run found a wrong answer.
+
+| | fd7b372 | Before | After | After, with laps not spaced | After, with preemption |
+| --- | --- | --- | --- | --- | --- |
+| Cold tablets a second | 1,273; 1,310; 1,365 | 1,266; 1,407; 1,399 | 1,501; 1,425; 1,541 | 1,295 | 1,481 |
+| µs for each | 1,510; 1,454; 1,419 | 1,488; 1,356; 1,370 | 1,279; 1,356; 1,262 | 1,495 | 1,311 |
+| Thread switches for each | 4.1; 4.0; 4.0 | 4.0; 3.8; 3.8 | 2.0; 1.8; 1.8 | 2.0 | 3.5 |
+| Packets for each, with the herd's live updates | 19.3; 18.4; 19.4 | 20.2; 18.8; 19.1 | 18.1; 18.5; 18.1 | 19.5 | 19.3 |
+| A live update, µs | 41.1; 42.7; 36.4 | 29.6; 29.9; 31.1 | 31.1; 35.8; 29.1 | 29.9 | 36.4 |
+| Thread switches for each | 0.25; 0.27; 0.23 | 0.15; 0.22; 0.23 | 0.19; 0.13; 0.13 | 0.14 | 0.20 |
+| Commit to tablet p99, ms | 83; 82; 83 | 113; 93; 90 | 102; 107; 102 | 91 | 99 |
+| Cold tablets a second, on eight cores | | | 4,158; 4,443; 4,316 | | |
+
+**All three targets are still missed:** 1.15 times fd7b372, 31 µs, and 2.9 times on eight cores.
+
+- Together the changes gain 7% in the herd. The last two columns are one run each, so they cannot divide that. Only the halved switches are plainly `SCHED_BATCH`'s. On a busy machine that alone took a tablet from 1,335 to 1,073 µs, and from 1,209 to 1,146.
+- **Laps gain nothing that we could measure for a live update,** and add about 10 ms to its p99. We had blamed wakes from idle and lost batching for the quiet machine's figure, but an update had only 0.2 switches to begin with. It is two packets, as it was.
+  The busy machine's 20 µs is not explained. The same loop of deflate took 110 or 165 µs on one core from one minute to the next, so comparing machines says little. Laps stay because they took over from the busy node's timed batches, which the fleet had shown to pay.
+- In the profiles, the TLS buffers took 4 µs of zeroing off a tablet, and one pass took a fifth off following, which is 7 µs. A tablet on eight cores still takes 28% longer on the catch-up threads, so the shared locks and counters that we removed were not the main cause.
+- On 20 two-core nodes, one run each, the wave's p99 went from 0.70 to 0.60 s, and commits' from 0.38 to 0.39. **The serving threads' CPU did not change:** 0.67 cores, and then 0.66.
+
+## The floors
+
+In thousandths of a core of that machine, at the wave's end: 250 arrivals, 6,750 live updates and 25,000 changes a second. Floors are [`share`'s loops](one-nodes-share.md#the-floors), with warm caches. A tablet's time is the herd's, divided by the first table's profile.
+
+| Work | Floor, µs each | Floor | Takes | Times |
+| --- | --- | --- | --- | --- |
+| Live updates | 7.1 | 48 | 210 | 4.4 |
+| Handshakes and tokens | 110 + 62 | 43 | about 55 | 1.3 |
+| Log, apply, flush and merge | 0.95 | 24 | 160 | 6.7 |
+| Finding, reading and following buckets | 108 | 27 | about 95 | 3.5 |
+| Sessions, allocation and sending | 42 + 4 | 12 | about 80 | 7 |
+| Unpacking, encoding and deflate | 223, for deflate alone | 56 | about 75 | 1.3 |
+| All | | 210 | 675 | 3.2 |
+
+No line is within a quarter of its floor. The kernel's write to a cold socket took 11 µs in our profiles, so an update of 18 leaves 7 for all that takes 20 now.
 
 ## What we tried and did not keep
 
