@@ -29,3 +29,13 @@ The first draft dropped both snapshots at every fallback. Under steady deletes t
 fallback. A delete can only leave an old snapshot with too many children, so the next one is kept.
 
 9.6 marks the rows events whose cascades it has logged. We go by that flag and not by the version, since `innodb_native_foreign_keys` turns it off.
+
+## A bug: the snapshot could read another table
+
+The old snapshot holds no lock, and finds tables by today's names. If a child was swapped for another table after the cascade, and the leader was a little behind,
+the lookup found that table's rows. The deleted children then stayed on tablets until the stream reached the swap. Rereading the code found it, and
+`a_cascade_is_not_looked_up_in_a_table_that_is_swapped_in_later` showed it.
+
+Holding the lock would stall the application behind any DDL. `CREATE_TIME` has only seconds. Reading ahead in the binlog needs a buffer as large as the lag. But the server
+prepares a statement again whenever one of its tables has been replaced, and counts that. So each snapshot prepares one over all child tables, and a lookup
+counts only if running it afterwards leaves the count alone.

@@ -30,7 +30,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// A page aims at half of this many chunks. It then fits in the queue, and its lock does not wait for ingest.
 const CHUNKS_AHEAD: usize = 16;
 const KEYS_AT_ONCE: usize = 500;
-const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
+pub const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 
 /// Starts a snapshot that has at least the transactions in `applied`, and returns those that it surely has.
 pub async fn begin(server: &mut Server, applied: &GtidSet) -> Result<GtidSet> {

@@ -15,12 +15,13 @@ use tokio::time::Instant;
 use super::rows::Tuples;
 use super::tables::{Child, Tables};
 use crate::binlog::{Cell, Offset};
-use crate::catalog::{Action, Definition};
+use crate::catalog::{Action, Definition, quoted};
 use crate::column::Type;
 use crate::gtid::{Gtid, GtidSet};
 use crate::progress::Progress;
 use crate::server::Server;
 use crate::snapshot::{self, Scan};
+use crate::wire::literal;
 use crate::{ConnectOptions, Result};
 
 /// The age at which a snapshot gets a successor. While it lives, the server keeps the rows that it sees.
@@ -54,6 +55,7 @@ struct Past {
     taken: Instant,
     executed: GtidSet,
     end: Offset,
+    preparations: u64,
     /// By table and foreign key's columns.
     noted: HashMap<(TableName, Vec<String>), ByFold>,
     count: usize,
@@ -131,23 +133,24 @@ impl Cascades {
         (self.current, self.next) = (None, None);
     }
 
-    /// Between transactions. It is no error if a snapshot cannot be had, since a copy does as well.
+    /// Between transactions. It is no error if a snapshot cannot be had, since a copy does as well. There are no
+    /// `tables` if none is needed.
     pub async fn tend(
         &mut self,
         options: &ConnectOptions,
         progress: &Progress,
         passed: Offset,
-        is_needed: bool,
+        tables: Option<&Tables>,
     ) {
-        if !is_needed {
+        let Some(tables) = tables else {
             *self = Self::default();
             return;
-        }
+        };
         let now = Instant::now();
         let is_due = self.current.as_ref().is_none_or(|it| now > it.taken + RENEWAL);
         if self.next.is_none() && is_due && self.not_before.is_none_or(|it| now > it) {
             self.not_before = Some(now + RENEWAL / 10);
-            self.next = Past::take(self.spare.take(), options, progress).await.inspect_err(log).ok();
+            self.next = Past::take(self.spare.take(), options, progress, tables).await.inspect_err(log).ok();
         }
         if let Some(next) = self.next.take_if(|it| it.end <= passed)
             && let Some(Past { mut server, .. }) = self.current.replace(next)
@@ -220,6 +223,10 @@ impl Cascades {
     }
 }
 
+async fn preparations(server: &mut Server) -> Result<u64> {
+    server.client.query_one("SHOW SESSION STATUS LIKE 'Com_stmt_reprepare'").await?.parse(1)
+}
+
 fn log(error: &crate::Error) {
     tracing::debug!(%error, "the rows of a cascade cannot be looked up");
 }
@@ -246,16 +253,34 @@ fn has_chained_columns(table: &Definition, tables: &Tables) -> bool {
 }
 
 impl Past {
-    async fn take(spare: Option<Server>, options: &ConnectOptions, progress: &Progress) -> Result<Self> {
+    async fn take(
+        spare: Option<Server>,
+        options: &ConnectOptions,
+        progress: &Progress,
+        tables: &Tables,
+    ) -> Result<Self> {
         let mut server = match spare {
             Some(server) => server,
             None => Server::connect_to(options, &progress.uuid).await?,
         };
         server.client.query(&format!("SET wait_timeout = {IDLE_SECONDS}")).await?;
+        let children = tables.all().filter(|name| tables.has_parents(name)).unique();
+        let all =
+            children.map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
+        server.client.query(&format!("PREPARE children FROM {}", literal(&all))).await?;
+        let preparations = preparations(&mut server).await?;
         let applied = progress.state().applied.clone();
         let executed = snapshot::begin(&mut server, &applied).await?;
         let end = server.log_status().await?.end;
-        Ok(Self { server, taken: Instant::now(), executed, end, noted: HashMap::new(), count: 0 })
+        Ok(Self {
+            server,
+            taken: Instant::now(),
+            executed,
+            end,
+            preparations,
+            noted: HashMap::new(),
+            count: 0,
+        })
     }
 
     /// `None` if it is of no further use.
@@ -323,7 +348,11 @@ impl Past {
             room -= rows.len();
             found.entry(table.name.clone()).or_default().extend(rows);
         }
-        Ok(Some(found))
+        // The stream has yet to show any DDL that has put another table in a child's place. The server prepares a statement
+        // again after that.
+        self.server.client.query("EXECUTE children").await?;
+        self.server.client.query(snapshot::UNLOCK).await?;
+        Ok((preparations(&mut self.server).await? == self.preparations).then_some(found))
     }
 
     /// At least the rows that refer to one of these values, unless there are more than `room`.

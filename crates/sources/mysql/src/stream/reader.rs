@@ -122,7 +122,9 @@ impl Reader {
         }
         if is_pause || self.cascades.has_passed_next(passed) {
             let is_needed = self.tables.has_foreign_keys() && !self.server.logs_cascades();
-            self.cascades.tend(&self.options, &self.progress, passed, is_needed).await;
+            self.cascades
+                .tend(&self.options, &self.progress, passed, is_needed.then_some(&self.tables))
+                .await;
         }
         if self.output.awaits_unfinished() {
             let why = "MySQL no longer has the transaction that we were partway through";

@@ -452,3 +452,16 @@ async fn a_copy_gives_no_row_under_swapped_names_on_mysql() -> Result<()> {
     assert!(snapshot.read(&selection, 1).await?.next().await.unwrap().is_err());
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_cascade_is_not_looked_up_in_a_table_that_is_swapped_in_later_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    mysql.sql(&format!("{FAMILY}; CREATE TABLE ghost LIKE t; CREATE TABLE wide (id serial, v longtext)"))?;
+    let mut follower = Follower::start(&mysql, &["t", "wide"]).await?;
+    // The stream cannot get past the wide rows until they are read.
+    let wide = "INSERT INTO wide (v) VALUES (REPEAT('x', 2000000));".repeat(3);
+    let script = format!("{wide} DELETE FROM middle WHERE id = 4; RENAME TABLE t TO old, ghost TO t");
+    assert_eq!(story(&mysql, &mut follower, &script).await?.rsplit("x; ").next(), Some("copy(t); copy(t);"));
+    Ok(())
+}
