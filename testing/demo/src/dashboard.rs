@@ -29,7 +29,12 @@ impl Dashboard {
     }
 
     pub async fn refresh(&mut self, cluster: &Cluster, fleet: &Fleet, writer: &Writer) {
-        let mut lines = vec![self.describe_writes(writer), describe_fleet(fleet)];
+        let lines = vec![self.describe_writes(writer), describe_fleet(fleet)];
+        self.show(lines, cluster).await;
+    }
+
+    /// These lines, and one for each node.
+    pub async fn show(&mut self, mut lines: Vec<String>, cluster: &Cluster) {
         lines.extend(join_all(cluster.nodes().iter().map(describe_node)).await);
         let text = lines.join("\n");
         if !self.display.is_hidden() {

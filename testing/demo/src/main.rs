@@ -1,10 +1,11 @@
-//! The whole system on one machine. It ends by comparing every tablet's rows with Postgres, and
+//! The whole system on one machine. It ends by comparing every tablet's rows with the source, and
 //! leaves nothing behind.
 
 mod dashboard;
+mod other_source;
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -12,8 +13,8 @@ use bucketsync_client::{Encoding, Format, Transport};
 use bucketsync_fleet::{
     Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer, technician_id,
 };
-use bucketsync_testkit::{Cluster, Postgres};
-use clap::Parser;
+use bucketsync_testkit::{Cluster, MongoDb, MySql, Postgres};
+use clap::{Parser, ValueEnum};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -23,14 +24,17 @@ const WRITER_CONNECTIONS: u64 = 8;
 const ARRIVAL: Duration = Duration::from_secs(3);
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
 
-/// Runs a private Postgres, three nodes, a write load and a fleet of tablets, until Ctrl-C
+/// Runs a private database, three nodes, a write load and a fleet of tablets, until Ctrl-C
 #[derive(Parser)]
 #[command(name = "scripts/demo")]
 struct Options {
+    /// The database to sync from. MySQL and MongoDB get a smaller load, and 30 roaming tablets at most
+    #[arg(long, value_enum, default_value_t = Source::Postgres)]
+    source: Source,
     /// How many tablets sync
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     tablets: u64,
-    /// Row changes a second in Postgres
+    /// Row changes a second in the source
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// End by itself after this long
@@ -44,26 +48,36 @@ struct Options {
     binary: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Source {
+    Postgres,
+    Mysql,
+    Mongodb,
+}
+
+impl Options {
+    /// For work that ends only with an error.
+    async fn limit(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let limit = self.seconds.map_or(Duration::MAX, Duration::from_secs);
+        tokio::time::timeout(limit, work).await.unwrap_or(Ok(()))
+    }
+}
+
 struct Demo {
     // In the order in which they must end.
     fleet: Fleet,
     cluster: Cluster,
     database: Database,
     postgres: Postgres,
-    binary: PathBuf,
 }
 
 impl Demo {
-    async fn start(options: &Options) -> Result<Self> {
-        let binary = match &options.binary {
-            Some(binary) => binary.clone(),
-            None => std::env::current_exe()?.with_file_name("bucketsync"),
-        };
+    async fn start(options: &Options, binary: &Path) -> Result<Self> {
         let postgres = step("Starting Postgres", async { Postgres::start() }).await?;
         let layout = Layout::fieldline(options.tablets);
         let loading = format!("Loading {} rows", HumanCount(layout.slots() + layout.lookup_rows()));
         let database = step(&loading, Database::load(&postgres.url(), layout)).await?;
-        let cluster = Cluster::builder(&binary, &postgres, database.layout().rules(Rules::Buckets));
+        let cluster = Cluster::builder(binary, &postgres, database.layout().rules(Rules::Buckets));
         let cluster = step("Starting three nodes, and copying the rows", cluster.start()).await?;
 
         let mut service = Service::new(&cluster.urls(), cluster.signer().clone())?;
@@ -79,30 +93,7 @@ impl Demo {
             ..Habits::default()
         };
         let fleet = Fleet::start(Device::all(database.layout()), &service, habits, Arrival::now(ARRIVAL));
-        Ok(Self { fleet, cluster, database, postgres, binary })
-    }
-
-    fn status_page(&self) -> String {
-        format!("{}/status#token={}", self.cluster.node(0).url(), self.cluster.admin_token())
-    }
-
-    async fn print_things_to_try(&self) -> Result<()> {
-        let url = self.cluster.node(0).url();
-        let user = technician_id(0);
-        let (token, admin_token) = (self.cluster.token(&user), self.cluster.admin_token());
-        let leader = self.cluster.leader().await?;
-        println!("\nStatus page  {}", self.status_page());
-        println!("Sync URLs    {}", self.cluster.urls().join("  "));
-        println!("Postgres     {}", self.postgres.url());
-        println!("\nSync as the user {user}:");
-        println!("  curl -N {url}/sync/stream --json '{{}}' -H 'Authorization: Token {token}'");
-        println!("Run an admin command (status, verify, compact, ...):");
-        println!("  BUCKETSYNC_ADMIN_TOKEN={admin_token} {} status --url {url}", self.binary.display());
-        if let Some(id) = leader.process_id() {
-            println!("Crash the leader, node {} (it is restarted):\n  kill -9 {id}", leader.index());
-        }
-        println!("\nCtrl-C checks every tablet against Postgres, and cleans up.\n");
-        Ok(())
+        Ok(Self { fleet, cluster, database, postgres })
     }
 
     /// Ends only with an error.
@@ -111,12 +102,7 @@ impl Demo {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             dashboard.refresh(&self.cluster, &self.fleet, writer).await;
-            for node in self.cluster.nodes() {
-                if let Some(status) = node.exit_status() {
-                    dashboard.note(&format!("Node {} ended ({status}). Restarting it.", node.index()));
-                    node.restart()?;
-                }
-            }
+            restart_ended_nodes(&self.cluster, &dashboard)?;
         }
     }
 
@@ -138,6 +124,44 @@ impl Demo {
         );
         Ok(())
     }
+}
+
+/// `source` is its name and its URL.
+async fn print_things_to_try(
+    cluster: &Cluster,
+    binary: &Path,
+    (source, source_url): (&str, &str),
+    user: &str,
+    options: &Options,
+) -> Result<()> {
+    let (url, token, admin_token) = (cluster.node(0).url(), cluster.token(user), cluster.admin_token());
+    let (leader, status_page) = (cluster.leader().await?, format!("{url}/status#token={admin_token}"));
+    println!("\nStatus page  {status_page}");
+    println!("Sync URLs    {}", cluster.urls().join("  "));
+    println!("{source:<12} {source_url}");
+    println!("\nSync as the user {user}:");
+    println!("  curl -N {url}/sync/stream --json '{{}}' -H 'Authorization: Token {token}'");
+    println!("Run an admin command (status, verify, compact, ...):");
+    println!("  BUCKETSYNC_ADMIN_TOKEN={admin_token} {} status --url {url}", binary.display());
+    if let Some(id) = leader.process_id() {
+        println!("Crash the leader, node {} (it is restarted):\n  kill -9 {id}", leader.index());
+    }
+    println!("\nCtrl-C checks every tablet against {source}, and cleans up.\n");
+    if !options.no_open && std::io::stdout().is_terminal() {
+        // With no browser, the printed address is enough.
+        let _ = open::that_detached(status_page);
+    }
+    Ok(())
+}
+
+fn restart_ended_nodes(cluster: &Cluster, dashboard: &Dashboard) -> Result<()> {
+    for node in cluster.nodes() {
+        if let Some(status) = node.exit_status() {
+            dashboard.note(&format!("Node {} ended ({status}). Restarting it.", node.index()));
+            node.restart()?;
+        }
+    }
+    Ok(())
 }
 
 /// Shows a spinner during `work`, and then how long it took.
@@ -166,17 +190,29 @@ async fn main() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let ctrl_c = &mut signal(SignalKind::interrupt())?;
 
-    let Some(demo) = interruptible(ctrl_c, Demo::start(&options)).await? else { bail!("interrupted") };
-    let writer = Writer::start(&demo.database, Pace::steady(options.rate.into()), WRITER_CONNECTIONS).await?;
-    demo.print_things_to_try().await?;
-    if !options.no_open && std::io::stdout().is_terminal() {
-        // With no browser, the printed address is enough.
-        let _ = open::that_detached(demo.status_page());
+    let binary = &match &options.binary {
+        Some(binary) => binary.clone(),
+        None => std::env::current_exe()?.with_file_name("bucketsync"),
+    };
+    match options.source {
+        Source::Mysql => return other_source::run::<MySql>("MySQL", binary, &options, ctrl_c).await,
+        Source::Mongodb => return other_source::run::<MongoDb>("MongoDB", binary, &options, ctrl_c).await,
+        Source::Postgres => {}
     }
 
-    let limit = options.seconds.map_or(Duration::MAX, Duration::from_secs);
-    let watch = async { tokio::time::timeout(limit, demo.watch(&writer)).await.unwrap_or(Ok(())) };
-    interruptible(ctrl_c, watch).await?;
+    let Some(demo) = interruptible(ctrl_c, Demo::start(&options, binary)).await? else {
+        bail!("interrupted")
+    };
+    let writer = Writer::start(&demo.database, Pace::steady(options.rate.into()), WRITER_CONNECTIONS).await?;
+    print_things_to_try(
+        &demo.cluster,
+        binary,
+        ("Postgres", &demo.postgres.url()),
+        &technician_id(0),
+        &options,
+    )
+    .await?;
+    interruptible(ctrl_c, options.limit(demo.watch(&writer))).await?;
     println!();
     let verdict = interruptible(ctrl_c, demo.judge(writer)).await;
     if verdict.is_err() {

@@ -2,7 +2,7 @@
 
 use bucketsync_checker::Fault::*;
 use bucketsync_checker::Victims::{All, Leader};
-use bucketsync_testkit::MongoDb;
+use bucketsync_testkit::{MongoDb, MySql};
 
 use super::migrations::migrate_under;
 use super::*;
@@ -33,4 +33,22 @@ async fn on_mongodb_migrations_and_deploys_are_followed_while_nodes_fail() {
 #[ignore = "needs MongoDB"]
 async fn on_mongodb_migrations_and_deploys_are_followed_while_the_source_fails() {
     migrate_under::<MongoDb>(&[CrashSource, LosePosition, FailOverSource]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn on_mysql_tablets_keep_their_buckets_through_every_fault_of_the_source() {
+    withstand::<MySql>(&OF_THE_SOURCE).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn on_mysql_migrations_and_deploys_are_followed_while_nodes_fail() {
+    migrate_under::<MySql>(&OF_NODES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn on_mysql_migrations_and_deploys_are_followed_while_the_source_fails() {
+    migrate_under::<MySql>(&[CrashSource, LosePosition, FailOverSource]).await;
 }

@@ -1,7 +1,7 @@
 //! The faults of each kind of source.
 
 use anyhow::Result;
-use bucketsync_testkit::{MongoDb, MongoDbBackup, Postgres, Source, wait_for};
+use bucketsync_testkit::{MongoDb, MongoDbBackup, MySql, Postgres, Source, wait_for};
 
 use super::Fault;
 
@@ -93,5 +93,58 @@ impl Server for MongoDb {
     async fn end(&mut self, fault: Fault) -> Result<()> {
         self.thaw();
         if fault == Fault::FreezeSource { Ok(()) } else { self.restart().await }
+    }
+}
+
+impl Server for MySql {
+    type Past = Self;
+
+    async fn launch() -> Result<Self> {
+        let server = Self::start()?;
+        server.add_record_table()?;
+        Ok(server)
+    }
+
+    async fn prepare(&mut self, fault: Fault) -> Result<Option<Self>> {
+        let mut successor = None;
+        match fault {
+            Fault::FailOverSource => {
+                let replica = successor.insert(self.replica()?);
+                replica.catch_up_with(self)?;
+                replica.promote()?;
+            }
+            Fault::RestoreSource => successor = Some(self.snapshot()?),
+            _ => {}
+        }
+        Ok(successor)
+    }
+
+    async fn strike(&mut self, fault: Fault, successor: Option<Self>) -> Result<()> {
+        if let Some(successor) = successor {
+            self.crash()?;
+            let old = std::mem::replace(self, successor);
+            return self.take_address_of(old);
+        }
+        match fault {
+            Fault::CrashSource => self.crash(),
+            Fault::FreezeSource => self.freeze(),
+            // The service is kept out until a transaction that it has not read is gone.
+            Fault::LosePosition => {
+                self.sql("ALTER USER sync ACCOUNT LOCK")?;
+                for id in
+                    self.sql("SELECT id FROM information_schema.processlist WHERE user = 'sync'")?.lines()
+                {
+                    _ = self.sql(&format!("KILL {id}"));
+                }
+                self.sql("CREATE TABLE unread (id int); DROP TABLE unread")?;
+                self.lose_log()?;
+                self.sql("ALTER USER sync ACCOUNT UNLOCK").map(drop)
+            }
+            _ => self.restart(),
+        }
+    }
+
+    async fn end(&mut self, fault: Fault) -> Result<()> {
+        if fault == Fault::FreezeSource { self.thaw() } else { self.restart() }
     }
 }

@@ -6,7 +6,9 @@
 //! identical ones. Users of any other load on the same database get no bucket of ours.
 
 mod mongodb;
+mod mysql;
 mod postgres;
+mod sql;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -235,6 +237,7 @@ pub async fn connect(uri: &str) -> Result<Box<dyn Session>> {
     Ok(match uri.split_once("://").map(|(scheme, _)| scheme) {
         None | Some("postgres" | "postgresql") => Box::new(postgres::connect(uri).await?),
         Some("mongodb" | "mongodb+srv") => Box::new(mongodb::connect(uri).await?),
+        Some("mysql") => Box::new(mysql::connect(uri).await?),
         Some(scheme) => bail!("`{scheme}` is no kind of source"),
     })
 }

@@ -5,12 +5,9 @@ use async_trait::async_trait;
 use tokio_postgres::{Client, NoTls};
 
 use super::{
-    Change, Item, ItemId, Session, State, TEAMS, TOASTED_NOTE_BYTES, Tick, Transaction, USERS, User, user_id,
+    Change, Item, ItemId, Session, State, TEAMS, TOASTED_NOTE_BYTES, Tick, Transaction, USERS, user_id,
 };
 use crate::migration::Migration;
-
-const UNDONE: &str =
-    "SAVEPOINT undone; UPDATE checker_items SET note = 'undone' WHERE id < 9; ROLLBACK TO undone;";
 
 pub async fn connect(uri: &str) -> Result<Client> {
     let (client, connection) =
@@ -75,55 +72,13 @@ impl Session for Client {
         Ok(state)
     }
 
-    async fn commit(&mut self, Transaction { clock, tick, changes, undoes }: &Transaction) -> Result<()> {
-        let undone = if *undoes { UNDONE } else { "" };
-        let changes: String = changes.iter().map(|change| change.sql(*tick)).collect();
-        let sql = format!(
-            "BEGIN; UPDATE checker_clock SET tick = CASE tick WHEN {clock} THEN {tick} END; {undone}{changes} COMMIT"
-        );
-        Ok(self.batch_execute(&sql).await?)
-    }
-}
-
-impl Change {
-    /// Notes are made of letters and digits, so they need no escaping.
-    fn sql(&self, tick: Tick) -> String {
-        let or_null = |owner: &Option<User>| owner.map_or("NULL".into(), |owner| owner.to_string());
-        let update = format!("UPDATE checker_items SET stamp = {tick}");
-        match self {
-            Self::Insert(Item { id, team, owner, stamp, note, .. }) => {
-                format!(
-                    "INSERT INTO checker_items VALUES ({id}, {team}, {}, {stamp}, '{note}');",
-                    or_null(owner)
-                )
-            }
-            Self::Update { id, team, owner, note } => {
-                let note = note.as_ref().map_or_else(String::new, |note| format!(", note = '{note}'"));
-                format!("{update}, team = {team}, owner = {}{note} WHERE id = {id};", or_null(owner))
-            }
-            Self::Rekey { id, to } => format!("{update}, id = {to} WHERE id = {id};"),
-            Self::Delete(id) => format!("DELETE FROM checker_items WHERE id = {id};"),
-            Self::Sweep(last) => format!("{update} WHERE id <= {last};"),
-            Self::Flicker(last) => {
-                format!("UPDATE checker_items SET stamp = -1 - stamp WHERE id <= {last};").repeat(2)
-            }
-            Self::Join(user, team) => {
-                format!("INSERT INTO checker_members VALUES ('{}', {team});", user_id(*user))
-            }
-            Self::Leave(user, team) => {
-                format!("DELETE FROM checker_members WHERE (user_id, team) = ('{}', {team});", user_id(*user))
-            }
-            Self::AddTally(id) => format!("INSERT INTO checker_tallies VALUES ({id}, {});", id % TEAMS),
-            Self::RemoveTally(id) => format!(
-                "DELETE FROM checker_tallies WHERE ctid = (SELECT min(ctid) FROM checker_tallies WHERE id = {id});"
-            ),
-            Self::Migrate(migration) => migration.sql(tick),
-        }
+    async fn commit(&mut self, transaction: &Transaction) -> Result<()> {
+        Ok(self.batch_execute(&transaction.sql(Change::sql)).await?)
     }
 }
 
 impl Migration {
-    fn sql(self, tick: Tick) -> String {
+    pub(super) fn sql(self, tick: Tick) -> String {
         let alter = "ALTER TABLE checker_items";
         let stamp = |last| format!("UPDATE checker_items SET stamp = {tick} WHERE id <= {last};");
         match self {
