@@ -69,7 +69,7 @@ pub fn sync_config(other_definitions: &str, variant: u32) -> String {
     format!(
         "config: {{edition: 2}}\n{other_definitions}{fixed}{head}
       - SELECT * FROM checker_items WHERE {in_team} AND id > -1 - {variant}
-      - SELECT * FROM checker_tallies WHERE {in_team}\n"
+      - SELECT id, team FROM checker_tallies WHERE {in_team}\n"
     )
 }
 

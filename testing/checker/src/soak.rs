@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bucketsync_checker::{Fault, Server, Setup, Workload};
-use bucketsync_testkit::{ClusterBuilder, MongoDb, Postgres};
+use bucketsync_testkit::{ClusterBuilder, MongoDb, MySql, Postgres};
 use clap::{Args, ValueEnum, value_parser};
 use rand::prelude::*;
 use tokio::process::Command;
@@ -16,6 +16,7 @@ use tokio::time::sleep;
 #[derive(Clone, Copy, ValueEnum)]
 enum Kind {
     Postgres,
+    Mysql,
     Mongodb,
 }
 
@@ -67,6 +68,7 @@ impl Soak {
                 }
                 self.run_on(beside, load).await
             }
+            Kind::Mysql => self.run_on::<MySql>(None, JoinSet::new()).await,
             Kind::Mongodb => self.run_on::<MongoDb>(None, JoinSet::new()).await,
         }
     }

@@ -267,7 +267,8 @@ impl Past {
         let children = tables.all().filter(|name| tables.has_parents(name)).unique();
         let all =
             children.map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
-        server.client.query(&format!("PREPARE children FROM {}", literal(&all))).await?;
+        server.client.query(&format!("SET @children = {}", literal(&all))).await?;
+        server.client.query("PREPARE children FROM @children").await?;
         let preparations = preparations(&mut server).await?;
         let applied = progress.state().applied.clone();
         let executed = snapshot::begin(&mut server, &applied).await?;
