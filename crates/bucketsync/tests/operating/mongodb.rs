@@ -38,10 +38,13 @@ async fn start(server: &MongoDb, query: &str) -> Cluster {
     Cluster::builder(BINARY, server, &config(query)).voters(1).start().await.unwrap()
 }
 
+fn id_of(document: &Document) -> String {
+    document.get_object_id("_id").map_or_else(|_| document.get("_id").unwrap().to_string(), |id| id.to_hex())
+}
+
 async fn titles(app: &Database, filter: Document) -> BTreeMap<String, String> {
     let jobs = app.collection::<Document>("jobs").find(filter).await.unwrap();
-    let title =
-        |job: Document| (job.get("_id").unwrap().to_string(), job.get_str("title").unwrap().to_owned());
+    let title = |job: Document| (id_of(&job), job.get_str("title").unwrap().to_owned());
     jobs.map_ok(title).try_collect().await.unwrap()
 }
 
