@@ -16,6 +16,7 @@ mod planted;
 mod postgres;
 mod processes;
 mod together;
+mod upgrade;
 mod voters;
 mod wide_rows;
 

@@ -1,5 +1,8 @@
 //! Restores under new names, and who uploads the images.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use bucketsync_cluster::Tuning;
 
 use super::*;
@@ -21,6 +24,25 @@ fn archived_with(voters: usize, replicas: usize, tune: fn(&mut Tuning)) -> impl 
     })
 }
 
+/// Whether what that node waits for has these words.
+fn says(world: &World, at: usize, words: &str) -> bool {
+    let reason = world.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
+    reason.is_some_and(|it| it.contains(words))
+}
+
+#[test]
+fn a_restore_on_demand_whose_import_fails_is_tried_again() {
+    for mut world in archived_with(1, 0, |it| it.cache_bytes = 0) {
+        world.replace_disks(0, Disks::empty());
+        time_until(&mut world, |world| world.nodes[0].process.is_some());
+        let machine = world.nodes[0].process.as_ref().unwrap().workload.machine.clone();
+        machine.spoil_import.store(true, Ordering::Relaxed);
+        time_until(&mut world, |world| says(world, 0, "cannot be restored"));
+        time_until(&mut world, World::is_serving);
+        assert!(Arc::ptr_eq(&machine, &world.nodes[0].process.as_ref().unwrap().workload.machine));
+    }
+}
+
 #[test]
 fn voters_under_new_names_restore_although_their_power_fails_at_any_moment() {
     for delay in (0..1200).step_by(60) {
@@ -30,13 +52,12 @@ fn voters_under_new_names_restore_although_their_power_fails_at_any_moment() {
             world.around.peers = Some([1, 2].map(|at| address(at).to_string()).into());
             [1, 2].into_iter().for_each(|at| world.replace_disks(at, Disks::empty()));
             world.excuses.note_request(Request::Found);
-            let asks = |world: &World| {
-                let reason = world.nodes[2].process.as_ref().and_then(|it| it.status().waiting_for);
-                reason.is_some_and(|it| it.contains("voters recover"))
-            };
-            time_until(&mut world, asks);
+            time_until(&mut world, |world| says(world, 2, "voters recover"));
             world.nodes[2].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
-            time_until(&mut world, |world| world.excuses.voters.len() == 2);
+            // If the record changed only after the restore, no cut from then on could do harm.
+            let has_begun =
+                |world: &World| world.excuses.voters.len() == 2 || says(world, 2, "the data from");
+            time_until(&mut world, has_begun);
 
             let cut_at = world.now + delay;
             time_until(&mut world, |world| world.now >= cut_at);

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bucketsync_cluster::Export;
 use bucketsync_cluster::host::Host;
-use bucketsync_cluster::{Cluster, Entry, Leader, Machine, MemoryWitness, Options, Peering, Role, Tuning};
+use bucketsync_cluster::{
+    Cluster, Entry, Error, Leader, Machine, MemoryWitness, Options, Peering, Role, Tuning,
+};
 use bucketsync_disk::{Dir, Staging};
 use bucketsync_log::{Threads, Workers};
 use bucketsync_transport::Tcp;
@@ -373,12 +375,22 @@ impl Nodes {
         [leader, (leader + 1) % 3, (leader + 2) % 3]
     }
 
-    /// Appends `count` entries at once.
+    /// Appends `count` entries at once. A busy machine may starve a leader until it is replaced, so one successor may finish.
     pub async fn write(&mut self, count: usize) {
         let entries: Vec<_> = (0..count).map(|_| entry(rand::random::<u32>() as usize)).collect();
+        let append = |leader: &Leader, entries: &[Entry]| {
+            futures::future::try_join_all(entries.iter().map(|entry| leader.append(entry.clone())))
+        };
         let (_, leader) = self.leader().await;
-        let appends: Vec<_> = entries.iter().map(|entry| leader.append(entry.clone())).collect();
-        assert!(futures::future::try_join_all(appends).await.unwrap().is_sorted());
+        let mut indexes = append(&leader, &entries).await;
+        if indexes == Err(Error::NotLeader) {
+            let successor = || self.leading().filter(|(_, it)| it.term() > leader.term());
+            let (at, successor) = eventually("a successor", successor).await;
+            let held = self.nodes[at].list.entries();
+            let landed = entries.iter().take_while(|entry| held.contains(entry)).count();
+            indexes = append(&successor, &entries[landed..]).await;
+        }
+        assert!(indexes.unwrap().is_sorted());
         self.written.extend(entries);
     }
 
