@@ -14,7 +14,7 @@ which were not tried for the third row.
 
 ## A leader that was lost for no fault
 
-`the_log_enters_a_far_region_once…` once failed with `NotLeader`. Eight copies at the lowest priority, on two busy cores, repeated that in 2 of about 80 runs. Its zones
-had nothing to do with it, since no replica had started yet. The leader's tasks stood still for over a second while a follower's ran, and the follower rightly stood for election.
+`the_log_enters_a_far_region_once…` once failed with `NotLeader`. Eight copies at the lowest priority, on two busy cores, repeated that in 3 of 80 runs. Its zones
+had nothing to do with it, since no replica had started yet. The leader's tasks stood still while a follower's ran, and the follower rightly stood for election.
 The harness's `write` took any change of leader for a failure. It now lets one successor append what had not landed, and `agree` still demands each entry once and in order.
 That a leader stays when nothing is wrong, or when it only grows slow, is tested in the simulation, where the machine's load does not matter.

@@ -389,8 +389,9 @@ impl World {
         let is_archived = self.audit.has_cluster_of(self.around.witness.record.record().as_ref());
         // The archive then has what is missing, and the node must fetch that by itself.
         let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
-        let wants_teardown =
-            |reason: &str| reason.contains("it is empty") || reason.contains("it has no log");
+        let wants_teardown = |reason: &str| {
+            ["it is empty", "it has no log", "but the learner"].iter().any(|it| reason.contains(it))
+        };
         let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
         let asks = |reason: &str| {
             reason.starts_with("an operator") && !is_needless(reason)

@@ -9,6 +9,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::cold_starts::{back_up, hide_restart, restore, rows_sent, start_again};
+use crate::erasure::{is_under, secret};
+use crate::standby_region::add_learner;
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -495,6 +497,45 @@ async fn an_erasure_leaves_no_object_from_before_it() {
     bucket.assert_sound(&cluster);
 }
 
+/// Text that many rows share ends up in dictionaries, in pieces, and packed entries carry those from node to node.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_covers_packed_entries_a_learner_and_another_voters_image() {
+    let (bucket, postgres, secret) = (Bucket::folder(), postgres(), secret());
+    let cluster = bucket.builder(&postgres, 3).replicas(2).start().await.unwrap();
+    let learner = cluster.node(3);
+    add_learner(learner, &postgres).await;
+    let insert = |first: u32, text: &str| {
+        let ids = format!("generate_series({first}, {first} + 2999)");
+        postgres.sql(&format!("INSERT INTO jobs SELECT n, 'north', '{text} ' || n FROM {ids} n")).unwrap()
+    };
+    let mut device = Device::new(&cluster);
+    for first in [10_000, 20_000] {
+        insert(first, &secret);
+        device.sync(learner, &postgres).await;
+        // This flushes the leader's store, which then has symbols to pack with, and has it make an image.
+        learner.admin(&["archive", "reset", "--yes"]).await.unwrap();
+    }
+    let imager = cluster.leader().await.unwrap();
+    imager.stop().await.unwrap();
+    start_again(imager).await;
+    insert(30_000, &secret);
+    device.sync(learner, &postgres).await;
+
+    let letters = Vec::from_iter(secret.chars());
+    let pieces = Vec::from_iter(letters.windows(2).map(String::from_iter));
+    let folders = Vec::from_iter(cluster.nodes().iter().map(Node::data_dir).chain([bucket.path("objects")]));
+    let holders = || folders.iter().filter(|folder| pieces.iter().any(|piece| is_under(folder, piece)));
+    assert_eq!(holders().count(), folders.len());
+    postgres.sql("DELETE FROM jobs WHERE id >= 10000").unwrap();
+    insert(40_000, "kept");
+    learner.admin(&["erase"]).await.unwrap();
+    insert(50_000, "later");
+    device.sync(learner, &postgres).await;
+    await_archive(&cluster).await;
+    assert_eq!(Vec::from_iter(holders()), Vec::<&PathBuf>::new());
+    bucket.assert_sound(&cluster);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_node_with_no_peer_repairs_itself() {
     let bucket = Bucket::folder();
@@ -702,4 +743,24 @@ fn validate_checks_each_providers_variables_with_no_connection() {
     assert!(validate("az://sync/a", &azure).status.success());
     assert_has(&failure(validate("az://sync/a", &azure[..2])), "error: archive");
     assert!(validate("gs://sync/a", &[("GOOGLE_SERVICE_ACCOUNT_KEY", &key.to_string())]).status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_voters_restore_unasked_beside_a_learner_and_keep_it() {
+    let (bucket, postgres) = (Bucket::folder(), postgres());
+    let cluster = bucket.builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (voters, learner) = (&cluster.nodes()[..3], cluster.node(3));
+    add_learner(learner, &postgres).await;
+    let mut device = Device::new(&cluster);
+    let before = rows_sent(&mut device, learner, &postgres).await;
+    await_archive(&cluster).await;
+    voters.iter().for_each(Node::kill);
+    voters.iter().try_for_each(Node::wipe).unwrap();
+    voters.iter().try_for_each(Node::start).unwrap();
+    for node in cluster.nodes() {
+        node.wait_ready().await.unwrap();
+    }
+    postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 2").unwrap();
+    assert_eq!(rows_sent(&mut device, learner, &postgres).await, before + 1);
+    assert_eq!(learner.status().await.unwrap()["cluster"]["role"], "learner");
 }

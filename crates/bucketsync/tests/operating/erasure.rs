@@ -12,7 +12,7 @@ use crate::trees_and_denials::{Follower, config, expected, snapshot};
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
 /// Random letters from outside ASCII, in which a compressor finds nothing to shorten.
-fn secret() -> String {
+pub fn secret() -> String {
     (0..12).map(|_| rand::random_range('\u{4e00}'..'\u{9fff}')).collect()
 }
 
@@ -27,7 +27,7 @@ fn holds(bytes: &[u8], secret: &str) -> bool {
     has_it(bytes) || frames.filter_map(unpacked).any(|plain| has_it(&plain))
 }
 
-fn is_under(path: &Path, secret: &str) -> bool {
+pub fn is_under(path: &Path, secret: &str) -> bool {
     match fs::read_dir(path) {
         Ok(items) => items.flatten().any(|item| is_under(&item.path(), secret)),
         Err(_) => fs::read(path).is_ok_and(|bytes| holds(&bytes, secret)),

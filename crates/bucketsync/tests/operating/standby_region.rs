@@ -1,6 +1,6 @@
 //! The manual's drill for a standby region that has read replicas, and no archive.
 
-use bucketsync_testkit::{Node, wait_for};
+use bucketsync_testkit::{Node, Postgres, wait_for};
 use serde_json::json;
 
 use crate::cold_starts::rows_sent;
@@ -85,4 +85,48 @@ async fn a_far_learner_and_a_standby_that_lost_nothing_cost_no_download() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_far_learner_and_a_standby_that_lost_commits_take_them_off_the_tablets() {
     lose_the_region(true).await;
+}
+
+/// Also waits until Postgres's record names it.
+pub async fn add_learner(learner: &Node, postgres: &Postgres) {
+    let name = learner.peer_address().to_string();
+    learner.admin(&["voters", "add-learner", &name]).await.unwrap();
+    let query = format!("SELECT 1 FROM pg_largeobject WHERE encode(data, 'escape') LIKE '%\"{name}\"%'");
+    wait_for("the record", async || postgres.sql(&query).ok().filter(|it| !it.is_empty())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_voters_wait_for_the_learner_that_has_their_data() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (voters, learner) = (&cluster.nodes()[..3], cluster.node(3));
+    add_learner(learner, &postgres).await;
+    let mut device = Device::new(&cluster);
+    let before = rows_sent(&mut device, learner, &postgres).await;
+
+    cluster.nodes().iter().for_each(Node::kill);
+    voters.iter().try_for_each(Node::wipe).unwrap();
+    voters.iter().try_for_each(Node::start).unwrap();
+    let waits = async || {
+        let waits = voters[0].status().await.ok()?["problems"].to_string().contains("the learner");
+        (waits || voters[0].is_ready().await).then_some(waits)
+    };
+    assert!(wait_for("the voters to wait or serve", waits).await.unwrap(), "they have started afresh");
+
+    learner.start().unwrap();
+    wait_for("the recovery", async || learner.admin(&["voters", "recover"]).await.ok()).await.unwrap();
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, &voters[0], &postgres).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the previous release, which RELEASE names"]
+async fn a_leader_that_would_ignore_it_is_not_asked_for_a_learner() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(1).build().unwrap();
+    cluster.node(0).set_binary(std::env::var("RELEASE").unwrap().into());
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    cluster.wait_ready().await.unwrap();
+    let (node, name) = (cluster.node(1), cluster.node(1).peer_address().to_string());
+    assert_has(&refused(node, &["voters", "add-learner", &name]).await, "upgrade it first");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use bucketsync_disk::Dir;
 use bucketsync_log::Workers;
 use bucketsync_log::types::{self, LogEntry, Payload};
-use bucketsync_recovery::{Lineage, LogId};
+use bucketsync_recovery::{Lineage, LogId, Membership, Owner, Report, State};
 use bucketsync_transfer::Export;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::format::CHUNK_BYTES;
-use crate::ownership::{Claimant, Right};
+use crate::ownership::{Choice, Claimant, Right, choose};
 use crate::*;
 
 struct Inline;
@@ -173,6 +173,33 @@ fn only_the_source_tells_a_clone_from_the_original() {
     assert_eq!(right(from(5), 2, "db", Some("second")), Some(Right::OnceQuiet));
     assert_eq!(right(from(4), 2, "db", Some("second")), None);
     assert_eq!(right(from(5), 2, "clone", Some("second")), None);
+}
+
+#[test]
+fn a_later_branch_in_the_archive_replaces_the_disks_unless_the_record_names_theirs() {
+    let mut head = first_segment(5, Chunk { generation: 0, checksum: [0; 2] }).header;
+    let (fork, end) = (Some(LogId { term: 1, index: 2 }), Some(LogId { term: 2, index: 5 }));
+    let own = Report {
+        process: 1,
+        state: State::Preparing(None),
+        lineage: head.lineage.extended(8, 2, fork),
+        last: end,
+        machine_end: 6,
+        is_whole: true,
+        membership: Membership::default(),
+    };
+    (head.lineage, head.last) = (head.lineage.extended(9, 3, fork), end);
+    let choice = |incarnation, may_be_copy, address| {
+        let (voters, learners) = Default::default();
+        let record =
+            Owner { history: 7, incarnation, generation: 3, voters, learners, as_of: end, may_be_copy };
+        choose(&head, &own, Some(&record), address)
+    };
+    assert_eq!(choice(9, false, "db"), Choice::Archive);
+    assert_eq!(choice(7, true, "db"), Choice::Archive);
+    assert_eq!(choice(8, false, "db"), Choice::Disk);
+    assert_eq!(choice(8, true, "db"), Choice::Disputed);
+    assert_eq!(choice(8, true, "clone"), Choice::Disk);
 }
 
 #[test]

@@ -356,6 +356,12 @@ impl Cluster {
 
     /// Gives the read replica at `name` a voter's data, and no vote. It can then [recover](Cluster::recover) the cluster.
     pub async fn add_learner(&self, name: &str) -> Result<(), Error> {
+        // As leader it would ignore this request, and drop every learner at the next change of voters.
+        if let Some(earlier) = self.earlier_node().await {
+            return Err(Error::refused(format!(
+                "{earlier} runs a release that keeps no learner; upgrade it first"
+            )));
+        }
         self.request_change(MembershipChange { add: None, remove: None, learner: Some(name.to_owned()) })
             .await
     }

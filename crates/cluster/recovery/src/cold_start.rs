@@ -68,6 +68,7 @@ impl<N: Name> ColdStart<N> {
             incarnation: id,
             generation: self.generation,
             voters: recorded.filter(|voters| configs.contains(voters)).unwrap_or(&configs[0]).clone(),
+            learners: self.membership.learners.clone(),
             as_of: Some(entry),
             may_be_copy: false,
         };
@@ -233,6 +234,11 @@ impl<N: Name> View<'_, N> {
             );
             let silent = self.survey.first_silent(&voters);
             return Err(silent.map_or(Obstacle::NoUsableLog(Some(holder.clone())), Obstacle::NotEveryVoter));
+        }
+        // Only the record can tell of a learner, which may be far away or down.
+        let own_record = self.record.ok().flatten().filter(|it| membership.configs.contains(&it.voters));
+        if let Some(learner) = own_record.and_then(|it| it.learners.first()).filter(|_| !is_forced) {
+            return Err(Obstacle::Learner(learner.clone()));
         }
         if seeds.contains(name) && founder.is_whole {
             return Ok(membership);

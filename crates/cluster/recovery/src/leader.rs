@@ -36,7 +36,9 @@ pub fn review_record<N: Name>(
     let voters = recorded.or(membership.configs.last()).expect("a leader has voters");
     match record {
         Some(record)
-            if record.incarnation == incarnation && record.voters == *voters && !record.may_be_copy =>
+            if record.incarnation == incarnation
+                && (&record.voters, &record.learners) == (voters, &membership.learners)
+                && !record.may_be_copy =>
         {
             Review::Current
         }
@@ -51,6 +53,7 @@ pub fn review_record<N: Name>(
             incarnation,
             generation,
             voters: voters.clone(),
+            learners: membership.learners.clone(),
             as_of: Some(as_of),
             may_be_copy: false,
         }),

@@ -38,8 +38,21 @@ pub enum Obstacle<N = String> {
     Branches(N, N, Option<String>),
     /// No voter could lead, and perhaps this one still holds data.
     NoUsableLog(Option<N>),
+    /// The voters are empty, and the witness names this learner.
+    Learner(N),
     /// The archive holds more than any voter, or may, and cannot be restored. Says where it is, and why not.
     Archive(String, String),
+}
+
+impl<N> Obstacle<N> {
+    /// The node that may hold data, when no voter could lead.
+    pub fn holder(&self) -> Option<&N> {
+        match self {
+            Self::NoUsableLog(holder) => holder.as_ref(),
+            Self::Learner(learner) => Some(learner),
+            _ => None,
+        }
+    }
 }
 
 fn list<N: Name>(names: &BTreeSet<N>) -> String {
@@ -98,6 +111,11 @@ impl<N: Name> fmt::Display for Obstacle<N> {
                 f,
                 "the archive {url}, which cannot be restored: {why}. To start without it, take `archive` out of \
                  service.yaml; tablets may then download everything, and a later deploy may be undone"
+            ),
+            Self::Learner(learner) => write!(
+                f,
+                "an operator: no voter has a usable log, but the learner {learner} may; run `bucketsync voters recover` \
+                 against it. If its data is gone too, run that against a voter, and tablets will download everything"
             ),
             Self::NoUsableLog(None) => write!(f, "an operator: no voter has a usable log"),
             Self::NoUsableLog(Some(holder)) => write!(

@@ -17,6 +17,9 @@ pub struct Owner<N: Ord = String> {
     pub generation: u64,
     /// The cluster can commit nothing without a majority of these.
     pub voters: BTreeSet<N>,
+    /// These may hold the cluster's data when no voter does.
+    #[serde(default = "BTreeSet::new", skip_serializing_if = "BTreeSet::is_empty")]
+    pub learners: BTreeSet<N>,
     /// An entry of that incarnation's log as of which `voters` held.
     pub as_of: Option<LogId>,
     /// The witness has not held this since it was written, as far as it can tell. It may be a copy in some other

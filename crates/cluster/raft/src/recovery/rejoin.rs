@@ -118,10 +118,12 @@ impl Rejoiner {
                 {
                     (None, false)
                 }
-                Step::Wait { obstacle: Obstacle::NoUsableLog(holder), is_candidate } => {
-                    let salvaged = self.coordinator.salvage(&view, holder.as_ref()).await?;
-                    let obstacle = salvaged.err().unwrap_or(Obstacle::NoUsableLog(holder));
-                    (Some(obstacle.to_string()), is_candidate)
+                Step::Wait {
+                    obstacle: obstacle @ (Obstacle::NoUsableLog(_) | Obstacle::Learner(_)),
+                    is_candidate,
+                } => {
+                    let salvaged = self.coordinator.salvage(&view, obstacle.holder()).await?;
+                    (Some(salvaged.err().unwrap_or(obstacle).to_string()), is_candidate)
                 }
                 Step::Wait { obstacle, is_candidate } => (Some(obstacle.to_string()), is_candidate),
             };

@@ -38,6 +38,7 @@ impl Scene {
             incarnation: 1,
             generation: 1,
             voters: names("abc"),
+            learners: names(""),
             as_of: Some(at(0)),
             may_be_copy: false,
         };
@@ -100,6 +101,17 @@ fn founding_needs_every_voter() {
     scene.expect("a", "start");
     scene.expect("b", "a to start");
     Scene::new(&[0, 0]).expect("a", "a leader, or else every voter (c)");
+}
+
+#[test]
+fn emptied_voters_start_afresh_beside_a_learner_only_if_they_are_told_to() {
+    let scene = Scene::new(&[0, 0, 0]).record(|it| it.learners = names("l"));
+    for name in ["a", "b"] {
+        scene.expect(name, "an operator: no voter has a usable log, but the learner l may");
+    }
+    assert_eq!(check_forced_start(&scene.view("a")), Ok(()));
+    let Step::Coordinate(start) = next_step(&View { is_forced: true, ..scene.view("a") }) else { panic!() };
+    assert_eq!(start.membership, Membership::of(names("abc")));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A starting point and a budget, and the steps that are possible from there.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bucketsync_recovery::{Admission, Lineage, Membership, Owner};
@@ -99,8 +100,9 @@ impl Scenario {
     /// A cluster that `a` leads, with one committed entry. Nodes that are not `voters` are learners.
     pub fn running(voters: &str, seeds: &[&'static str], budget: Budget) -> Self {
         let mut scenario = Self::empty(seeds, budget);
-        let learners = scenario.nodes().filter(|id| !ids(voters).contains(id)).collect();
-        let membership = Some(Arc::new(Membership { learners, ..Membership::of(ids(voters)) }));
+        let learners = BTreeSet::from_iter(scenario.nodes().filter(|id| !ids(voters).contains(id)));
+        let membership =
+            Some(Arc::new(Membership { learners: learners.clone(), ..Membership::of(ids(voters)) }));
         let (lineage, log) = (
             Lineage::default().extended(1, 1, None),
             vec![Entry { incarnation: 1, term: 1, membership, is_late: false }],
@@ -118,6 +120,7 @@ impl Scenario {
             incarnation: 1,
             generation: 1,
             voters: ids(voters),
+            learners,
             as_of: disk.last(),
             may_be_copy: false,
         };
