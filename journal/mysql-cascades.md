@@ -39,3 +39,9 @@ the lookup found that table's rows. The deleted children then stayed on tablets 
 Holding the lock would stall the application behind any DDL. `CREATE_TIME` has only seconds. Reading ahead in the binlog needs a buffer as large as the lag. But the server
 prepares a statement again whenever one of its tables has been replaced, and counts that. So each snapshot prepares one over all child tables, and a lookup
 counts only if running it afterwards leaves the count alone.
+
+## Under steady cascades
+
+One node, 500,000 children, and about 200 parents deleted a second, each with five children, on a machine with three to five times as much work as cores. A commit reached a
+tablet that reads the child table in 0.4 to 0.6 s at the median and 2.8 s at worst, in two runs of 50 commits, before and after the node was killed. The rows were exact. So nobody is
+starved, but the wait is far above a plain change's. We guess that most of it is ingest's, which lets several fetches be outrun before it pauses the stream for one. That was not profiled.
