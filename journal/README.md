@@ -155,6 +155,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Live updates in batches](live-updates-in-batches.md) | Current |
 | [Passages: lines that a crowd shares](passages.md) | Current |
 | [Profile-guided builds](profile-guided-builds.md) | Current |
+| [Laps, and fewer thread switches](laps-and-thread-switches.md) | Current |
 
 ## The wire and the device
 

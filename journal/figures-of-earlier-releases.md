@@ -390,3 +390,61 @@ migration. [The journal](proving-ddl-harmless.md#waits) has three earlier runs, 
 | To start, with a stream for each table | 0.85 (0.79–0.90) | 8.34 (8.16–9.00) | 9.8 |
 | To follow a new column in each, with one wildcard | 0.20 (0.19–0.30) | 1.02 (0.90–1.32) | 5.1 |
 | The same, with a stream for each table | 0.22 (0.20–0.26) | 1.26 (1.19–1.31) | 5.7 |
+
+## A fleet on 0.2.0
+
+300,000 tablets return a night behind, to 2 million buckets under 25,000 changes/s, by the
+[sharded commands](../docs/benchmark.md#a-fleet-on-many-machines). **Each figure here is one run.**
+[The journal](the-wave-on-two-cores.md) says which build each ran on.
+
+| | |
+| --- | --- |
+| Nodes | AMD EPYC virtual machines, with disks capped at 3,000 IOPS and 125 MiB/s. Their speeds differ by up to 2.8 times. |
+| Network | Tunnelled. A busy two-core node loses 0.6 cores to the tunnel and the rest of the kernel, and 0.25 to its host. |
+| Wire | TLS 1.3, ES256 tokens, BSON and gzip. Keys are random UUIDs. |
+| Tablets | Simulated, on 40 machines. 1% are fresh, and 5% are from before a fold, though only a little further behind than the rest. Each run reuses the same saved tablets, so later runs are up to 1.8 nights behind. |
+| Source | Postgres 15 on eight cores |
+| Cold | Each read replica's page cache is dropped two seconds before the wave. Otherwise it is left alone, though these machines reclaim it when it is idle. |
+| Checks | Every checksum, and 3 million rows of 7,464 tablets against Postgres |
+
+These runs have three two-core voters that take no tablets, and **17 four-core replicas.**
+
+| Run | Wave p50, ms | Wave p99, ms | Commit to tablet p99, ms | Target |
+| --- | --- | --- | --- | --- |
+| Cold, over 60 s | 78 | **385** | 178 | 2,000 and 500, but on [two-core nodes](#on-twenty-two-core-nodes) |
+| Over 30 s | 105 | 553 | 336 | |
+| Within 5 s | 8,900 | 19,500 | 1,600 | 12,000: **missed**; and 2,000 |
+
+| What | Figure | Target |
+| --- | --- | --- |
+| The stock Node SDK in the cold wave, 60 devices, from `connect` until the rows are in its tables | p50 186 ms, p90 275 ms, the slowest 2.6 s | |
+| Commit to tablet p99 with all connected | 101 ms | 150 |
+| Download amplification | 1.07 | 1.3 |
+| A replica's CPU in the cold wave, with 17,600 tablets | 0.8 to 1.4 cores | 0.6: **missed** |
+| 100,000 changes/s for 30 s, with all connected | Commits are 15 s late at p99, and catch up in about 25 s. No connection fails. | 3 s: **missed** |
+| Sustained ingest, on a two-core leader | 78,000 changes/s | 100,000: **missed** |
+| First copy of 22.7 million rows, on two-core voters | 147 s | 90 s: **missed** |
+| Six of the 17 replicas are killed while 180,000 tablets return | The last that was connected is back in 10.1 s | 10 s: **missed** |
+| Ready after `kill -9`, with no load | Replicas 1.2 to 2.7 s. Voters 2.7 to 6.3 s. | 3 s: **missed** by voters |
+| New replicas take whole copies of 3.6 GB each at once, with no load; fills have not been measured here | 17 from 20 nodes: 28 to 59 s. 57 from three voters: 42 to 118 s. | The disk allows 27 s |
+
+- The herd finishes 16,500 tablets a second. Each replica's cores are then nearly full, and its disk makes up to 2,450 reads a second.
+- Bursts, sustained ingest and the first copy are limited by the two-core leader.
+
+### On twenty two-core nodes
+
+The same fleet on **20 two-core nodes,** all in the balancer, which does not probe. They finish about 4,600 tablets a second in the wave over 60 s,
+which brings 5,000. No run here had a refusal, a node that left readiness, or an election without a fault.
+
+| Over 60 s | Wave p50, s | Wave p99, s | Commit to tablet p99, s | Referrals a tablet |
+| --- | --- | --- | --- | --- |
+| Cold, three runs | 0.57; 0.89; 0.82 | **9.9; 8.5; 10.2** | 1.6; 1.6; 1.6 | 0.15; 0.16; 0.15 |
+| Target | | 2: **missed** | 0.5: **missed**. Past capacity, 2. | 0.1: **missed** |
+| The leader is killed at 35 s | 0.61 | 12.3 | 1.8 | 0.12 |
+| Target | | 2: **missed** | 1.5: **missed** | |
+| Cold, 900,000 tablets on 60 nodes | 1.3 | 14.7 | 1.7 | 0.10 |
+| Target | | Within a quarter of 20 nodes': **missed** | | |
+| Cold, with each replica kept to two cores of four, so that the tunnel has others | 0.13 | 2.4 | 0.55 | 0.13 |
+
+In the last row the three voters still have only two cores, and the replicas' live updates all take under 0.25 s. In the first cold run, the stock Node SDK
+took 0.5 s at p50 and 3.1 s at p90. Waits were back to normal within 0.2 s of the queue's end, against a target of 5.
