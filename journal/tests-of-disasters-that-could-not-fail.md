@@ -16,5 +16,6 @@ which were not tried for the third row.
 
 `the_log_enters_a_far_region_once…` once failed with `NotLeader`. Eight copies at the lowest priority, on two busy cores, repeated that in 3 of 80 runs. Its zones
 had nothing to do with it, since no replica had started yet. The leader's tasks stood still while a follower's ran, and the follower rightly stood for election.
-The harness's `write` took any change of leader for a failure. It now lets one successor append what had not landed, and `agree` still demands each entry once and in order.
+The harness's `write` took any change of leader for a failure. It now has the successor append what had not landed, and `agree` still demands each entry once and in order.
+Allowing only one successor was not enough: in 2 of 120 runs that lost the lead too.
 That a leader stays when nothing is wrong, or when it only grows slow, is tested in the simulation, where the machine's load does not matter.

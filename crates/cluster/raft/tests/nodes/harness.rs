@@ -375,20 +375,21 @@ impl Nodes {
         [leader, (leader + 1) % 3, (leader + 2) % 3]
     }
 
-    /// Appends `count` entries at once. A busy machine may starve a leader until it is replaced, so one successor may finish.
+    /// Appends `count` entries at once. A busy machine may starve a leader until it is replaced, and its successor then finishes.
     pub async fn write(&mut self, count: usize) {
         let entries: Vec<_> = (0..count).map(|_| entry(rand::random::<u32>() as usize)).collect();
         let append = |leader: &Leader, entries: &[Entry]| {
             futures::future::try_join_all(entries.iter().map(|entry| leader.append(entry.clone())))
         };
-        let (_, leader) = self.leader().await;
+        let ((_, mut leader), deadline) = (self.leader().await, Instant::now() + Duration::from_secs(40));
         let mut indexes = append(&leader, &entries).await;
-        if indexes == Err(Error::NotLeader) {
+        while indexes == Err(Error::NotLeader) && Instant::now() < deadline {
             let successor = || self.leading().filter(|(_, it)| it.term() > leader.term());
             let (at, successor) = eventually("a successor", successor).await;
             let held = self.nodes[at].list.entries();
             let landed = entries.iter().take_while(|entry| held.contains(entry)).count();
             indexes = append(&successor, &entries[landed..]).await;
+            leader = successor;
         }
         assert!(indexes.unwrap().is_sorted());
         self.written.extend(entries);
