@@ -211,9 +211,10 @@ fn leads_on(value: &Scalar) -> bool {
     value.any_leaf(|term| term.source().is_some())
 }
 
-/// Has the denials read the bucket's parameters in place of the joined table. None if they read more of it than those.
+/// Has the denials read the bucket's parameters in place of the joined table and its arrays. None if they read more of it than those.
 fn untie_denials(part: &Part, branch: &mut Branch, sources: &mut Sources) -> Option<()> {
-    let is_of_the_table = |term: &Term| term.source() == Some(part.table);
+    let is_of_the_table =
+        |term: &Term| term.source().is_some_and(|id| id == part.table || part.expansions.contains(&id));
     let parameter = |value: &Scalar| {
         part.keys.iter().find(|key| key.row == *value).map_or(value, |key| &key.other.value).clone()
     };

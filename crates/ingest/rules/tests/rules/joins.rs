@@ -6,6 +6,8 @@ use bucketsync_model::Catalog;
 use bucketsync_rules::{Plan, Revision, Role};
 use serde_json::{Value as Json, json};
 
+use crate::world::{World, stream, user};
+
 const MY_CREWS: &str = "(SELECT crew FROM members WHERE who = auth.user_id())";
 const MY_DOCS: &str = "(SELECT doc FROM shares WHERE who = auth.user_id())";
 const CHILDREN: &str =
@@ -82,6 +84,20 @@ fn parents_and_single_shares_are_joined_and_memberships_are_not() {
     let (crews, orders) =
         ("SELECT * FROM crews WHERE id IN CREWS", "SELECT * FROM orders WHERE crew IN CREWS");
     assert_eq!([joined(&[crews, orders]), joined(&[orders, crews])], ["", ""]);
+}
+
+#[test]
+fn a_denial_of_the_rows_that_an_array_lists_is_obeyed() {
+    let query = "SELECT * FROM docs WHERE EXISTS (SELECT 1 FROM shares WHERE docs.id = ANY(items) AND who = auth.user_id()) \
+                 AND NOT EXISTS (SELECT 1 FROM blocks WHERE doc = docs.id AND who = auth.user_id())";
+    let mut world = World::new(Plan::compile_joined(&stream(query)).unwrap());
+    world.fill(json!({
+        "docs": [{"id": 1}, {"id": 2}, {"id": 3}],
+        "shares": [{"who": "ada", "items": "[1,2]"}],
+        "blocks": [{"who": "ada", "doc": 2}],
+    }));
+    world.join(|| false);
+    assert_eq!(Vec::from_iter(world.rows(&user("ada")).into_iter().map(|it| it.id)), ["1"]);
 }
 
 #[test]
