@@ -139,7 +139,7 @@ async fn so_it_is_for_children_of_shares_and_chains_through_other_columns() {
         "EXISTS (SELECT 1 FROM visits v JOIN orders o ON o.serial = v.ord JOIN members m ON m.crew = o.crew \
          WHERE v.id = jobs.visit AND o.open AND m.who = auth.user_id())",
     ];
-    compare_at_random(&conditions, 400, 100).await;
+    compare_at_random(&conditions, 400, 20).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -149,7 +149,7 @@ async fn so_it_is_for_parents_that_list_their_users_or_their_children() {
         "visit IN (SELECT id FROM visits WHERE ord IN (SELECT id FROM orders WHERE auth.user_id() = ANY(watchers)))",
         &format!("EXISTS (SELECT 1 FROM orders WHERE jobs.id = ANY(items) AND crew IN ({MY_CREWS}))"),
     ];
-    compare_at_random(&conditions, 200, 100).await;
+    compare_at_random(&conditions, 200, 20).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,8 +171,8 @@ async fn status_says_when_memberships_are_many_and_they_can_be_joined_too() {
     assert!(!node.admin(&["status"]).await.unwrap().contains("join_at_ingest"));
 }
 
-/// Up to `last_changes` are made during a `verify`, whether or not the leader keeps up.
-async fn compare_at_random(conditions: &[&str], most_buckets: usize, last_changes: usize) {
+/// Changes go on throughout a `verify`. After each `burst` of them the leader may catch up, since a `verify` yields to the stream.
+async fn compare_at_random(conditions: &[&str], most_buckets: usize, burst: usize) {
     let postgres = Postgres::start().unwrap();
     postgres.sql(&format!("{ORDERS} {ARRAYS}")).unwrap();
     let cluster = Cluster::builder(BINARY, &postgres, &config(conditions)).voters(3).start().await.unwrap();
@@ -207,11 +207,14 @@ async fn compare_at_random(conditions: &[&str], most_buckets: usize, last_change
     assert!(buckets(&connected).len() < most_buckets, "{:?}", buckets(&connected));
 
     let keep_changing = async {
-        for _ in 0..last_changes {
-            client.batch_execute(&random_change(&mut random)).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        for commit in 91.. {
+            for _ in 0..burst {
+                client.batch_execute(&random_change(&mut random)).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            client.batch_execute(&format!("UPDATE commits SET title = {commit}")).await.unwrap();
+            assert_eq!(*connected.reach(&cluster, commit).await, expected(&postgres, conditions).await);
         }
-        std::future::pending().await
     };
     tokio::select! {
         verdict = cluster.node(0).admin(&["verify"]) => drop(verdict.unwrap()),
@@ -435,4 +438,82 @@ async fn a_new_chain_beyond_a_share_finds_the_rows_that_were_too_many_to_copy() 
         assert_has(&answer, "was sent the row as it is now");
     }
     node.admin(&["verify"]).await.unwrap();
+}
+
+/// Each list names 50 jobs, whose visits have the same numbers.
+async fn start_with_lists(condition: &str, more: &str) -> (Cluster, Postgres) {
+    let postgres = Postgres::start().unwrap();
+    let lists = "CREATE TABLE list_shares (id int PRIMARY KEY, who text, crew int, visits int[]);
+        INSERT INTO list_shares SELECT n, 'ada', 1, ARRAY(SELECT generate_series(50 * n, 50 * n + 49)) FROM generate_series(0, 19) n;";
+    postgres.sql(&format!("{ORDERS} {lists} {more}")).unwrap();
+    (Cluster::builder(BINARY, &postgres, &config(&[condition])).voters(1).start().await.unwrap(), postgres)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_users_first_shares_take_no_bucket_for_each_row_that_they_list() {
+    let condition = "EXISTS (SELECT 1 FROM list_shares WHERE jobs.id = ANY(visits) AND who = auth.user_id())";
+    let (cluster, postgres) =
+        start_with_lists(condition, "UPDATE list_shares SET visits = visits[:1] WHERE id < 10").await;
+    let mut tablet = Follower::new(&cluster);
+    for number in 1..=2 {
+        commit(
+            &postgres,
+            number,
+            "UPDATE list_shares SET visits = visits || ARRAY(SELECT generate_series(50 * id, 50 * id + 20))",
+        );
+        assert_eq!(*tablet.reach(&cluster, number).await, expected(&postgres, &[condition]).await);
+        assert!(buckets(&tablet).len() <= 66, "{}", buckets(&tablet).len());
+    }
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listed_parent_with_too_many_rows_leaves_the_rest_of_its_list_as_it_is() {
+    let condition =
+        format!("EXISTS (SELECT 1 FROM list_shares WHERE jobs.visit = ANY(visits) AND crew IN ({MY_CREWS}))");
+    let (cluster, postgres) = start_with_lists(&condition, "").await;
+    let mut tablet = Follower::new(&cluster);
+    for (change, number) in ["UPDATE jobs SET visit = 7 WHERE id > 1000", "UPDATE list_shares SET who = 'bo'"]
+        .into_iter()
+        .zip(1..)
+    {
+        commit(&postgres, number, change);
+        assert_eq!(*tablet.reach(&cluster, number).await, expected(&postgres, &[&condition]).await);
+        cluster.node(0).admin(&["verify"]).await.unwrap();
+        assert!(buckets(&tablet).len() < 10, "{}", buckets(&tablet).len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timed_parent_with_many_users_is_verified_after_they_have_gained_other_shares() {
+    let condition = "ord IN (SELECT id FROM orders WHERE auth.user_id() = ANY(watchers) AND until > now())";
+    let schema =
+        "ALTER TABLE orders ADD watchers text[], ADD until timestamptz DEFAULT now() + interval '1 day';
+        UPDATE orders SET watchers = ARRAY(SELECT generate_series(1, 130)::text) || '{ada}' WHERE id = 0";
+    let (cluster, postgres) = start_with_lists(condition, schema).await;
+    let mut tablet = Follower::new(&cluster);
+    tablet.reach(&cluster, 0).await;
+    commit(&postgres, 1, "UPDATE orders SET watchers = '{ada}' WHERE id > 0");
+    assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &[condition]).await);
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_null_among_a_parents_users_is_no_share() {
+    let condition = "ord IN (SELECT id FROM orders WHERE auth.user_id() = ANY(watchers))";
+    let (cluster, postgres) = start_with_lists(condition, "ALTER TABLE orders ADD watchers text[]").await;
+    let mut tablet = Follower::new(&cluster);
+    // Order 599 is copied for Ada, and gains the NULL while she has few other shares.
+    let changes = [
+        "'{ada}' WHERE id < 99",
+        "'{ada}' WHERE id = 599",
+        "NULL WHERE id < 99",
+        "'{ada,NULL}' WHERE id = 599",
+        "'{ada}' WHERE id < 99",
+    ];
+    for (change, number) in changes.into_iter().zip(1..) {
+        commit(&postgres, number, &format!("UPDATE orders SET watchers = {change}"));
+        assert_eq!(*tablet.reach(&cluster, number).await, expected(&postgres, &[condition]).await);
+    }
+    cluster.node(0).admin(&["verify"]).await.unwrap();
 }

@@ -15,7 +15,7 @@ pub enum Mark {
     Member(Key, DefinitionId, u64),
     /// It is to be placed again if this link is closed.
     Copied(Key),
-    /// It is among this user's direct grants.
+    /// It is among this user's direct grants, or serves this element of its list directly.
     Counted(Key),
     /// It is to be placed again at this time.
     Due(i64),

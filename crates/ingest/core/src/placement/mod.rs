@@ -154,12 +154,18 @@ impl Placer<'_> {
             Some(Role::Direct { share, .. }) => {
                 let share = self.twin(draft, share, drafts);
                 let direct = share.and_then(|it| self.direct_of(it, drafts));
-                let is_direct = !self.is_copied(share, direct, placement)?;
-                placement.marks.extend(direct.filter(|_| is_direct).map(|it| Mark::Counted(self.key_of(it))));
+                let is_direct = !self.is_copied(share, direct, drafts, placement)?;
+                placement
+                    .marks
+                    .extend(direct.filter(|_| is_direct).map(|it| Mark::Counted(self.counter(it, drafts))));
                 return Ok(is_direct);
             }
             Some(Role::Share { .. }) => {
-                let is_copied = self.is_copied(Some(draft), self.direct_of(draft, drafts), placement)?;
+                // A share may have more drafts than its reverse, and so be the only one of the two that has too many.
+                let direct = self
+                    .direct_of(draft, drafts)
+                    .filter(|it| self.twin(it, draft.definition, drafts).is_some());
+                let is_copied = self.is_copied(Some(draft), direct, drafts, placement)?;
                 placement.marks.extend(is_copied.then(|| Mark::Copied(self.key_of(draft))));
                 is_copied
             }
@@ -189,14 +195,17 @@ impl Placer<'_> {
         definition: DefinitionId,
         drafts: &'d [Draft],
     ) -> Option<&'d Draft<'d>> {
-        let [start, end] = [false, true].map(|is_past| {
-            drafts.partition_point(|it| it.definition < definition || is_past && it.definition == definition)
-        });
+        let of = |definition| {
+            let rest = &drafts[drafts.partition_point(|it| it.definition < definition)..];
+            &rest[..rest.partition_point(|it| it.definition == definition)]
+        };
         let is_twin = |it: &Draft| {
             starts_with_key(it.data, draft.parameters) && starts_with_key(draft.data, it.parameters)
         };
-        let candidates = Some(&drafts[start..end]).filter(|it| it.len() <= MAX_SHARES)?;
-        candidates.iter().find(|it| it.period.contains(self.clock) && (candidates.len() == 1 || is_twin(it)))
+        let candidates = Some(of(definition)).filter(|it| it.len() <= MAX_SHARES)?;
+        // An element that is NULL has a draft on one side only.
+        let is_only_pair = candidates.len() == 1 && of(draft.definition).len() == 1;
+        candidates.iter().find(|it| it.period.contains(self.clock) && (is_only_pair || is_twin(it)))
     }
 
     fn direct_of<'d>(&self, share: &Draft, drafts: &'d [Draft]) -> Option<&'d Draft<'d>> {
@@ -210,21 +219,38 @@ impl Placer<'_> {
         &self,
         share: Option<&Draft>,
         direct: Option<&Draft>,
+        drafts: &[Draft],
         placement: &mut Placement,
     ) -> Result<bool> {
         let (Some(share), Some(direct)) = (share, direct) else { return Ok(false) };
-        let holder = self.key_of(direct);
+        let (holder, counter) = (self.key_of(direct), self.counter(direct, drafts));
         let was_copied = self.marks.has(self.membership(share));
         let is_personal =
             matches!(self.rules.joins().role(share.definition), Some(Role::Share { is_personal: true, .. }));
-        if self.marks.has(Mark::Counted(holder))
-            || !was_copied && is_personal && self.link(holder, &mut placement.links)?.count < DIRECT_GRANTS
+        if !was_copied
+            && (self.marks.has(Mark::Counted(counter))
+                || is_personal
+                    && counter == holder
+                    && self.link(holder, &mut placement.links)?.count < DIRECT_GRANTS)
         {
             return Ok(false);
         }
         let link = self.link(self.key_of(share), &mut placement.links)?;
         Ok(!link.is_closed
             && (was_copied || link.has_room(share.data, MAX_SHARES) && link.count <= MAX_SHARED_ROWS))
+    }
+
+    /// Where a grant that is served directly is counted. That is under its holder, unless the row gives the holder several things. Each of
+    /// those then goes its own way, and none is among the holder's first.
+    fn counter(&self, direct: &Draft, drafts: &[Draft]) -> Key {
+        let place = (direct.definition, direct.parameters);
+        let from = &drafts[drafts.partition_point(|it| (it.definition, it.parameters) < place)..];
+        let mut alike = from.iter().take_while(|it| (it.definition, it.parameters) == place);
+        if alike.any(|it| it.data != direct.data && it.period.contains(self.clock)) {
+            Key::link(self.seed, direct.definition, &[direct.parameters, direct.data].concat())
+        } else {
+            self.key_of(direct)
+        }
     }
 
     fn key_of(&self, draft: &Draft) -> Key {
