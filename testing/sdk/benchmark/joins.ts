@@ -14,13 +14,29 @@ const CONDITIONS = {
   copied: `crew IN (${CREWS})`,
   parent: `list_id IN (SELECT id FROM orders WHERE open AND crew IN (${CREWS}))`,
   shared: 'id IN (SELECT todo FROM shares WHERE who = auth.user_id())',
+  childOfShare: 'list_id IN (SELECT list FROM list_shares WHERE who = auth.user_id())',
+  timedShare: 'id IN (SELECT todo FROM shares WHERE who = auth.user_id() AND until > now())',
+  timedParent: `list_id IN (SELECT id FROM orders WHERE until > now() AND crew IN (${CREWS}))`,
+  hourlyParent: `list_id IN (SELECT id FROM orders WHERE hour > now() AND crew IN (${CREWS}))`,
+  chain: `list_id IN (SELECT ref FROM visits WHERE ord IN (SELECT ref FROM orders WHERE crew IN (${CREWS})))`,
+  array: 'list_id IN (SELECT id FROM orders WHERE auth.user_id() = ANY(watchers))',
 };
+/** What the forms after `shared` read. */
+const MORE = `
+  ALTER TABLE orders ADD ref uuid, ADD until timestamptz, ADD hour timestamptz, ADD watchers text[];
+  UPDATE orders SET ref = id, until = now() + interval '1 hour' + random() * interval '90 days',
+    hour = date_trunc('hour', now() + interval '2 hours' + random() * interval '2 days'), watchers = ARRAY['boss', crew::text];
+  ALTER TABLE shares ADD until timestamptz DEFAULT now() + interval '1 hour' + random() * interval '90 days';
+  CREATE TABLE list_shares AS SELECT 'boss' AS who, id AS list FROM orders;
+  CREATE TABLE visits AS SELECT id, id AS ref, id AS ord FROM orders;
+  ALTER TABLE list_shares ADD PRIMARY KEY (who, list); ALTER TABLE visits ADD PRIMARY KEY (id);`;
 const FORMS = [
   ['copied', false],
   ['parent', true],
   ['shared', true],
 ] as const;
 type Form = keyof typeof CONDITIONS;
+const MORE_FORMS = (Object.keys(CONDITIONS) as Form[]).slice(FORMS.length);
 type Position = { name: string; after: string };
 
 const lines: string[] = [];
@@ -42,6 +58,7 @@ async function start(form: Form, isJoined: boolean, parents: number, rows: numbe
     INSERT INTO todos SELECT gen_random_uuid(), md5((n % ${parents})::text)::uuid, n % 10,
       md5(random()::text) || repeat(' checked and signed', 9) FROM generate_series(1, ${rows}) n;
     INSERT INTO shares SELECT 'boss', id FROM todos;
+    ${MORE_FORMS.includes(form) ? MORE : ''}
     CREATE PUBLICATION powersync FOR ALL TABLES; ANALYZE`);
   const query = `SELECT * FROM todos WHERE ${CONDITIONS[form]}`;
   const stream = { auto_subscribe: true, join_at_ingest: isJoined, query };
@@ -82,7 +99,7 @@ async function sync(node: string, token: string, buckets: Position[]) {
   return { puts, bytes: socket.bytesRead, buckets: [...positions].map(([name, after]) => ({ name, after })) };
 }
 
-test.for([...FORMS, ['parent', false] as const])(
+test.for([...FORMS, ...MORE_FORMS.map((form) => [form, true] as const), ['parent', false] as const])(
   'the first sync of 6,000 rows: %s, %s',
   async ([form, isJoined]) => {
     const testbed = await start(form, isJoined, 6000, 6000);
