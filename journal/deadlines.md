@@ -40,3 +40,18 @@ anything and ends at `now()` itself. Late windows and masks show a user nothing 
 
 `time::a_node_ends_filed_grants_on_time_and_takes_others_only_after_minutes` tries six forms at every pair of about 60 times for the two clocks.
 `time::filed_grants_end_while_the_source_is_away_and_the_other_rows_stay` stops Postgres under real nodes, and the random test of time has four more forms.
+
+`explain` at first gave a reason for the route to the near buckets too, such as that `about_now(…)` is not true, for a row that was merely another crew's.
+It now leaves that route out for a row that is in no near bucket.
+
+## On real nodes, for 11 minutes
+
+Each of three forms had a row that ended after 40 s, one after 625 s, and one after a year.
+
+| Meanwhile | The first left at | The others |
+| --- | --- | --- |
+| The leader was killed three times, twice just before an end | 40.3 s | The second at 625.3 s, and the third stayed |
+| Postgres was down, and the leader was restarted | 46.5 s | Both at 610.6 s. The third came back with Postgres. |
+| Another table was held, or the rows' own | 40.4 to 46.6 s | The joined ones left at 26 s, when the second moved. The synced row's own left at about 422 s. |
+
+So the row with a year to go left in every long outage. That follows from the choice above, and is now among the known issues.

@@ -63,6 +63,8 @@ fn a_test_sees_claims_subscriptions_its_own_rows_and_the_time() {
         "claims: {crew: se}, subscriptions: [{stream: one_job, parameters: {job: 2}}], sees: {jobs: [1, 2]}",
         "rows: {members: [{user_id: ada, crew: se}]}, sees: {jobs: all}",
         "rows: {notices: [{id: 2, until: infinity}]}, claims: {level: 2}, sees: {notices: all}",
+        "rows: {notices: [{id: 2, until: '12000-02-29T00:00:00Z'}, {id: 3, until: '0045-02-29T00:00:00Z BC'}]}, \
+         claims: {level: 2}, sees: {notices: [2]}, never_sees: {notices: [3]}",
         "rows: {wages: [{id: 1}]}, never_sees: {wages: all}",
     ] {
         assert_has(&success(test(keys)), "1 passed");

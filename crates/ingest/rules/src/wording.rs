@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Value;
 
+use crate::compile::near_ends;
 use crate::encode::{push_keys, read_tuple};
 use crate::expr::{Expr, Outcome, is_true, json};
 use crate::plan::{Denial, Document, Grant, Route, Slot, Step, Stream, Tree};
@@ -111,9 +112,13 @@ impl Querier {
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Vec<String> {
         let (mut denials, clock) = (BTreeSet::new(), self.clock());
+        // The way to the buckets of near ends says nothing of a row that is in none.
+        let is_far_off = |at| wanted.iter().all(|key| part_of_key(key, at).is_some_and(|end| end == "[0]"));
+        let is_for_it =
+            |grant: &&Grant| grant.definition == definition && !near_ends(&grant.route).any(is_far_off);
         for (name, stream) in &plan.streams {
             let active = self.active(plan).find(|active| active.name == name);
-            for grant in stream.grants.iter().filter(|grant| grant.definition == definition) {
+            for grant in stream.grants.iter().filter(is_for_it) {
                 let mut deny =
                     |why: &str| denials.insert(format!("`{name}`, line {}: {why}", grant.origin.line));
                 if active.is_none() {

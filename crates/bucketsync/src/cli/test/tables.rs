@@ -120,6 +120,20 @@ fn is_infinite(text: &str) -> bool {
 }
 
 fn time(text: &str, ty: &Type) -> Option<String> {
+    let (text, era) = text.strip_suffix(" BC").map_or((text, ""), |text| (text, " BC"));
+    let (year, rest) =
+        text.split_at(text.find(|it: char| !it.is_ascii_digit()).filter(|digits| *digits >= 4)?);
+    // The calendar repeats every 400 years, so a year that is BC or after 9999 is read as an ordinary one.
+    let number = i64::from(year.parse::<u32>().ok()?);
+    let number = if era.is_empty() { number } else { 1 - number };
+    let shift = number - (2000 + number.rem_euclid(400));
+    let ordinary = ordinary_time(&format!("{}{rest}", number - shift), ty)?;
+    let (year, rest) = ordinary.split_once('-')?;
+    let year = year.parse::<i64>().ok()? + shift;
+    Some(if year < 1 { format!("{:04}-{rest} BC", 1 - year) } else { format!("{year:04}-{rest}") })
+}
+
+fn ordinary_time(text: &str, ty: &Type) -> Option<String> {
     let is_day = text.len() == "2027-01-08".len();
     let local = match ty {
         _ if text.as_bytes().get("2027".len()) != Some(&b'-') => return None,

@@ -99,6 +99,11 @@ pub fn routes(route: Route, deadlines: usize, keys: usize, at: usize) -> [Route;
     [common, near]
 }
 
+/// Which parameters of a route are near ends that it has looked up.
+pub fn near_ends(route: &Route) -> impl Iterator<Item = usize> {
+    (0..route.parameters.len()).filter(|&at| route.steps.contains(&lasts_until(route.parameters[at].clone())))
+}
+
 /// Goes on until the node's clock has passed these seconds since 1970.
 pub fn lasts_until(end: Expr<Slot>) -> Step {
     Step::Require(vec![Expr::Call(F::AboutNow, vec![clock_is("<", end)])])

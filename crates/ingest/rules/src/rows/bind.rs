@@ -249,11 +249,7 @@ impl<'a> Binder<'a> {
         if let (F::CastReal | F::CastNumeric, [value]) = (function, &mut arguments[..]) {
             *value = Expr::Call(F::NonFinite, vec![std::mem::replace(value, Expr::NULL)]);
         }
-        // Such a constant is the text that tablets get for an infinity.
-        let is_extreme = |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(text)) if text.starts_with("9999") || text.starts_with("0000"));
-        let reads_as_synced = (function.is_comparison()
-            || matches!(function, F::InList | F::Nullif | F::Like))
-            && arguments.iter().any(is_extreme);
+        let reads_as_synced = tests_synced_text(function, &arguments);
         for argument in &mut arguments {
             if let Expr::Call(F::Finite, constant) = argument {
                 *argument = constant.remove(0);
@@ -272,13 +268,8 @@ impl<'a> Binder<'a> {
                 *time = Expr::Call(F::Rtrim, vec![std::mem::replace(time, Expr::NULL), Expr::text("Z")]);
             }
         }
-        let call =
-            Expr::Call(function, arguments.into_iter().map(|argument| self.tested(argument)).collect());
-        if reads_as_synced {
-            call.map_leaves(&mut |cell| Expr::Call(F::AsSynced, vec![Expr::Leaf(*cell)]))
-        } else {
-            call
-        }
+        let arguments = arguments.into_iter().map(|argument| self.tested(argument));
+        Expr::Call(function, arguments.map(|it| if reads_as_synced { as_synced(it) } else { it }).collect())
     }
 
     /// If a value may be a timestamp column's, whether it may have a zone.
@@ -358,5 +349,34 @@ impl<'a> Binder<'a> {
             Some(_) => {}
             None => missing.push(MissingColumn { name: name.to_owned(), place, remedy }),
         }
+    }
+}
+
+/// Whether a comparison has a constant that is meant for the text which tablets get for an infinity.
+fn tests_synced_text(function: Function, arguments: &[Expr<Cell>]) -> bool {
+    use Function as F;
+    let is_of_a_part = |it: &Expr<Cell>| matches!(it, Expr::Call(function, _) if *function != F::Finite && !function.knows_far_times());
+    let starts = match function {
+        // These have other operands, or pass one on, so a day that no infinity can equal must leave those as they are.
+        F::InList | F::Nullif if !arguments.iter().any(is_of_a_part) => ["9999-12-31", "0000-01-01"],
+        F::InList | F::Nullif | F::Like => ["9999", "0000"],
+        _ if function.is_comparison() => ["9999", "0000"],
+        _ => return false,
+    };
+    arguments.iter().any(
+        |it| matches!(it.as_literal(), Some(Value::Text(text)) if starts.iter().any(|it| text.starts_with(it))),
+    )
+}
+
+/// Has an operand see infinities as tablets do. The conditions within it still decide for themselves.
+fn as_synced(value: Expr<Cell>) -> Expr<Cell> {
+    match value {
+        Expr::Literal(_) => value,
+        Expr::Call(function, arguments)
+            if function == Function::Rtrim || !function.knows_far_times() && !function.is_of_time() =>
+        {
+            Expr::Call(function, arguments.into_iter().map(as_synced).collect())
+        }
+        _ => Expr::Call(Function::AsSynced, vec![value]),
     }
 }

@@ -153,6 +153,46 @@ fn a_node_ends_filed_grants_on_time_and_takes_others_only_after_minutes() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a grant that lasts has gone")]
+fn known_issue_a_long_outage_takes_grants_that_last_with_one_that_ends() {
+    let mut world = World::new(compile(&stream(
+        "SELECT * FROM docs WHERE who = auth.user_id() AND to_timestamp(until) > now()",
+    )));
+    world.scratch = Scratch::at(0);
+    world.fill(json!({"docs": [{"id": 1, "who": "ada", "until": 700}, {"id": 2, "who": "ada", "until": 30_000_000}]}));
+    let rows_at = |node: i64| {
+        let mut querier = world.querier(&user("ada"));
+        querier.set_time(node * SECOND);
+        let buckets = querier.resolve(&world.plan, Limits::default(), world.lookup()).unwrap().into_iter();
+        let rows = buckets.filter_map(|it| world.buckets.get(&(it.definition, it.parameters))).flatten();
+        Vec::from_iter(rows.map(|row| &*row.id))
+    };
+    assert_eq!(rows_at(300), ["1", "2"]);
+    assert_eq!(rows_at(710), ["2"], "known issue: a grant that lasts has gone");
+}
+
+#[test]
+fn why_a_row_is_not_granted_says_nothing_of_the_buckets_of_near_ends() {
+    let query = "SELECT * FROM docs WHERE to_timestamp(until) > now() AND crew IN (SELECT crew FROM members WHERE who = auth.user_id())";
+    let mut world = World::new(compile(&stream(query)));
+    world.scratch = Scratch::at(0);
+    world.fill(json!({
+        "docs": [{"id": 1, "crew": 1, "until": 100_000}, {"id": 2, "crew": 2, "until": 100_000}],
+        "members": [{"who": "ada", "crew": 1}],
+    }));
+    let definition = world.plan.definitions().iter().position(|it| it.kind == DefinitionKind::Data).unwrap();
+    let mut querier = world.querier(&user("ada"));
+    querier.set_time(0);
+    let why = querier.denials(
+        &world.plan,
+        Limits::default(),
+        (definition, &["[0,2]".into()].into()),
+        |definition, key, visit| world.lookup()(definition, key, visit),
+    );
+    assert!(matches!(&why[..], [why] if why.contains("members")), "{why:?}");
+}
+
+#[test]
 fn without_a_time_nothing_is_granted() {
     for condition in [GRANTED, UNBLOCKED, "NOT at > now()"] {
         let world = World::of(&stream(&format!("SELECT * FROM docs WHERE {condition}")), tables());
@@ -268,6 +308,25 @@ fn what_cannot_be_indexed_is_refused_with_what_to_write() {
     ] {
         let error = &Plan::compile(&stream(query)).err().unwrap_or_else(|| panic!("accepted: {query}")).0[0];
         assert!(error.message.contains(message) && error.fix.contains(fix), "{query}: {error:?}");
+    }
+}
+
+#[test]
+fn a_constant_near_the_end_of_9999_does_not_change_what_its_neighbours_match() {
+    let infinity = [FarTime { text: "infinity", synced: "9999-12-31" }.value()];
+    for (condition, holds) in [
+        ("day IN ('9999-12-30', '9999-12-31')", false),
+        ("day NOT IN ('9999-12-30', 'infinity')", false),
+        ("nullif(day, '9999-12-30') = 'infinity'", true),
+        ("nullif(day, '9999-12-31') > '9999-01-01'", true),
+        ("CASE WHEN day = 'infinity' THEN '0000' END = '0000'", true),
+        ("substring(day, 1, 4) IN ('9999', '0000')", true),
+    ] {
+        let (plan, mut is_found) =
+            (compile(&stream(&format!("SELECT 1 AS id FROM t WHERE {condition}"))), false);
+        let table = plan.bind("public", "t", &["day"]);
+        table.evaluate(&infinity, &mut Scratch::default(), |_| is_found = true).unwrap();
+        assert_eq!(is_found, holds, "{condition}");
     }
 }
 
