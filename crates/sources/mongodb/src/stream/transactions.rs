@@ -52,6 +52,8 @@ pub struct Transactions {
     is_open: bool,
     /// What has been delivered is as of times up to this, so there can be no commit before it.
     horizon: Time,
+    /// The open transaction is a resumed one, whose id says that it has no change after this.
+    limit: Option<Time>,
     declared: HashMap<ObjectId, Arc<TableName>>,
 }
 
@@ -71,6 +73,7 @@ impl Transactions {
             bytes: 0,
             is_open: unfinished.is_some(),
             horizon: unfinished.map_or(anchor.time, |it| latest_end(&it).unwrap_or(now).min(now)),
+            limit: unfinished.as_ref().and_then(latest_end),
             anchor,
             declared: HashMap::new(),
         }
@@ -82,6 +85,7 @@ impl Transactions {
 
     /// No change with the time of the last of these is still to come.
     pub async fn deliver_whole(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+        let changes = self.end_at_limit(changes, wanted).await?;
         let Some(last) = changes.last() else { return Ok(()) };
         self.anchor = Anchor::of(last);
         let is_exact =
@@ -89,18 +93,37 @@ impl Transactions {
         let id = if is_exact { (last.time.0 >> 32) as u32 } else { END_UNKNOWN };
         self.translate(changes, id, wanted).await?;
         if self.anchor.time >= self.horizon {
-            let (end, cursor) = (self.anchor.time.next().into(), Some(Cursor::new(self.anchor.clone())));
-            self.events.push(match std::mem::take(&mut self.is_open) {
-                true => Event::Commit { end, cursor },
-                false => Event::Idle { position: end, cursor },
-            });
+            self.close();
         }
         self.flush().await
     }
 
     pub async fn deliver_part(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+        let changes = self.end_at_limit(changes, wanted).await?;
         self.translate(changes, END_UNKNOWN, wanted).await?;
         self.flush().await
+    }
+
+    /// If these changes pass the limit, commits those before it. Returns the rest.
+    async fn end_at_limit(&mut self, mut changes: Vec<Change>, wanted: &Wanted) -> Result<Vec<Change>> {
+        let past = self.limit.and_then(|limit| changes.iter().position(|it| it.time > limit));
+        let Some(past) = past else { return Ok(changes) };
+        let rest = changes.split_off(past);
+        if let Some(last) = changes.last() {
+            self.anchor = Anchor::of(last);
+        }
+        self.translate(changes, END_UNKNOWN, wanted).await?;
+        self.close();
+        Ok(rest)
+    }
+
+    fn close(&mut self) {
+        let (end, cursor) = (self.anchor.time.next().into(), Some(Cursor::new(self.anchor.clone())));
+        self.limit = None;
+        self.events.push(match std::mem::take(&mut self.is_open) {
+            true => Event::Commit { end, cursor },
+            false => Event::Idle { position: end, cursor },
+        });
     }
 
     async fn translate(&mut self, changes: Vec<Change>, id: u32, wanted: &Wanted) -> Result<()> {
@@ -169,14 +192,17 @@ impl Transactions {
         }
     }
 
-    /// If the server has forgotten the horizon's time, the transaction must go on until the present.
+    /// If the server has forgotten the horizon's time, the transaction must go on until the present. One with a limit
+    /// cannot, and has the collection copied.
     async fn look_up(&mut self, name: &TableName, mut ids: Ids) -> Result<()> {
         let mut ids_at_renewal = None;
         while !ids.is_empty() {
             match self.look_up_some(name, &mut ids).await {
                 Ok(()) => {}
                 Err(failure) if !failure.is_of_snapshot() => return Err(failure.into()),
-                Err(failure) if ids_at_renewal.replace(ids.len()) == Some(ids.len()) => {
+                Err(failure)
+                    if self.limit.is_some() || ids_at_renewal.replace(ids.len()) == Some(ids.len()) =>
+                {
                     let reason = format!("its updated documents cannot be read: {}", Error::from(failure));
                     self.events.push(Event::Recopy { tables: Some(vec![name.clone()]), reason });
                     break;

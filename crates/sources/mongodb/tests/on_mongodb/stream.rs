@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use bucketsync_source_api::{Error, Event, Resumed, RowScope};
-use bucketsync_testkit::MongoDb;
+use bucketsync_source_api::{Error, Event, Resumed, RowScope, WhenAwaited};
+use bucketsync_testkit::{MongoDb, wait_for};
 use mongodb::Collection;
 use mongodb::bson::{Document, doc};
 
@@ -64,6 +64,27 @@ async fn on_mongodb_a_restart_inside_a_transaction_brings_all_of_it() {
     transfer(&table, 0..10).await;
     rig.assert_holds("t").await;
     assert_balanced(&rig.log);
+}
+
+/// A copy overwrites the rows of each transaction that its snapshot is said to contain.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_resumed_transaction_has_no_write_that_a_snapshot_which_contains_it_lacks() {
+    let mut rig = Rig::start(&["t"]).await;
+    rig.table("t").insert_one(doc! {"_id": "early"}).await.unwrap();
+    rig.resume().await;
+    let begin = loop {
+        match rig.next().await.unwrap()[0] {
+            Event::Begin(begin) => break begin,
+            _ => continue,
+        }
+    };
+    (rig.stream, rig.log.open) = (None, Some(begin));
+    let contains = async || rig.snapshot(WhenAwaited::Renew).await.contents().surely_contains(&begin);
+    wait_for("a snapshot to contain it", async || contains().await.then_some(())).await.unwrap();
+    rig.table("t").insert_one(doc! {"_id": "late"}).await.unwrap();
+    rig.assert_holds("t").await;
+    assert!(!rig.log.commits[0].get("t").is_some_and(|rows| rows.contains_key("late")));
 }
 
 /// MongoDB's own lookup would give the first batch's documents as the last transfer left them.
