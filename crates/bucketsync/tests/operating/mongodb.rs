@@ -8,7 +8,7 @@ use bucketsync_client::Connection;
 use bucketsync_testkit::{Cluster, MongoDb, Source, wait_for};
 use futures::TryStreamExt;
 use mongodb::Database;
-use mongodb::bson::{Document, doc};
+use mongodb::bson::{Document, RawDocumentBuf, doc, rawdoc};
 use rand::prelude::*;
 use serde_json::json;
 
@@ -193,6 +193,27 @@ async fn on_mongodb_a_renamed_field_opens_no_filter_and_a_mask_beside_a_star_is_
     node.deploy(&format!("# optional-fields: title\n{masked}")).await.unwrap();
     let hidden = titles(&app, doc! {}).await.into_keys().map(|id| (id, "***".into()));
     sync(&mut device, &cluster, &hidden.collect()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_document_that_cannot_be_read_lifts_no_denial() {
+    let (server, app) = filled().await;
+    let query = "SELECT _id AS id, title FROM jobs WHERE crew NOT IN (SELECT crew FROM bans)";
+    let cluster = start(&server, query).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+    // MongoDB stores a field's name that is not valid UTF-8.
+    let ban = rawdoc! {"_id": 1, "crew": "north", "~": 1}.into_bytes();
+    let ban = Vec::from_iter(ban.into_iter().map(|byte| if byte == b'~' { 0xff } else { byte }));
+    let insert = rawdoc! {"insert": "bans", "documents": [RawDocumentBuf::from_bytes(ban).unwrap()]};
+    app.run_raw_command(insert).await.unwrap();
+    sync(&mut device, &cluster, &BTreeMap::new()).await;
+    let is_problem =
+        async || node.status().await.ok()?["problems"].to_string().contains("not valid BSON").then_some(());
+    wait_for("status to say why", is_problem).await.unwrap();
+    app.collection::<Document>("bans").delete_many(doc! {}).await.unwrap();
+    sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
 }
 
 /// One random change to a synced collection, or to one that may take its place.

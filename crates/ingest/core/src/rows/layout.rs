@@ -381,7 +381,15 @@ impl Layout {
             Field::Text(text) if is_read && text.len() <= MAX_VALUE_BYTES => Some(text),
             _ => None,
         });
-        let row = decode_row(&*self.decoder, texts, fields.document, *values)?;
+        let (decode, last) = (
+            |document| decode_row(&*self.decoder, texts.clone(), document, *values),
+            [fields.all.len().saturating_sub(1)],
+        );
+        // The queries still run on a document that cannot be read, so that a denial does not take it for absent.
+        let (row, unknown, decoded) = match decode(fields.document) {
+            Ok(row) => (row, unknown, Ok(())),
+            Err(why) => (decode(None)?, &last[..], Err(why)),
+        };
         let (mut outcome, mut in_doubt) = (Ok(()), None);
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
             let Some(target) = &targets[output.definition] else { return };
@@ -408,6 +416,7 @@ impl Layout {
                 out.push(key, &self.name.name, target, sign);
             }
         });
+        decoded?;
         outcome?;
         evaluated.map_err(|error| match unknown.iter().find(|&&index| table.reads()[index]) {
             Some(&index) => {
