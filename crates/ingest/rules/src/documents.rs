@@ -23,6 +23,44 @@ pub(crate) fn may_absorb_null<Leaf>(expr: &Expr<Leaf>) -> bool {
     matches!(expr, Expr::Call(function, arguments) if absorbs_null(*function) || arguments.iter().any(may_absorb_null))
 }
 
+/// Whether it is a field, or a named member of one at any depth.
+pub(crate) fn is_path(expr: &Expr<Field>) -> bool {
+    match expr {
+        Expr::Call(function, sides) => {
+            function.extraction().is_some() && sides[1].as_literal().is_some() && is_path(&sides[0])
+        }
+        _ => true,
+    }
+}
+
+/// The fields whose absence could show more of another's value. Beyond [`find_masks`], those are the ones that say
+/// which part of it shows, as in `substring(body, 1, ifnull(shown, 99))`, and switches, as in `pay * iif(private, 0, 1)`.
+pub(crate) fn masks_of(value: &Expr<Field>) -> Vec<&str> {
+    let mut masks = Vec::new();
+    find_masks(value, &mut masks);
+    find_part_masks(value, &mut masks);
+    masks
+}
+
+fn find_part_masks<'e>(value: &'e Expr<Field>, masks: &mut Vec<&'e str>) {
+    use Function as F;
+    let Expr::Call(function, arguments) = value else { return };
+    let picks_part = function.extraction().is_some() || matches!(function, F::Substring | F::Replace);
+    for (nth, argument) in arguments.iter().enumerate() {
+        find_part_masks(argument, masks);
+        let is_switch = *function == F::Multiply
+            && matches!(argument, Expr::Call(F::Case | F::Is | F::Not, _))
+            && arguments[1 - nth].any_leaf(|_| true);
+        if is_switch || picks_part && nth > 0 && may_absorb_null(argument) {
+            argument.visit_leaves(&mut |field| {
+                if let Field::Column(name) = field {
+                    masks.push(name);
+                }
+            });
+        }
+    }
+}
+
 impl Selection {
     /// Whether this is a field, or a member of one at any depth, that the config lists as optional.
     pub(crate) fn is_optional(&self, expr: &Expr<Field>) -> bool {
@@ -55,17 +93,39 @@ impl Selection {
     /// The fields and members in `expr` that are not optional, by name.
     fn required<'e>(&self, expr: &'e Expr<Field>, into: &mut Vec<(&'e str, &'e Expr<Field>)>) {
         match expr {
-            _ if self.is_optional(expr) => {}
-            Expr::Leaf(Field::Column(name)) => into.push((name, expr)),
-            Expr::Call(function, sides)
-                if function.extraction().is_some()
-                    && let Some(name) = member_name(&sides[1]) =>
-            {
-                into.push((name, expr));
+            Expr::Call(_, arguments) if !is_path(expr) => {
+                arguments.iter().for_each(|it| self.required(it, into));
+                into.extend(self.required_member(expr));
             }
-            Expr::Call(_, arguments) => arguments.iter().for_each(|it| self.required(it, into)),
-            _ => {}
+            Expr::Leaf(Field::Column(name)) if !self.is_optional(expr) => into.push((name, expr)),
+            Expr::Call(_, sides) if member_name(&sides[1]).is_none() => self.required(&sides[0], into),
+            _ => into.extend(self.required_member(expr)),
         }
+    }
+
+    fn required_member<'e>(&self, expr: &'e Expr<Field>) -> Option<(&'e str, &'e Expr<Field>)> {
+        match expr {
+            Expr::Call(function, sides) if function.extraction().is_some() && !self.is_optional(expr) => {
+                Some((member_name(&sides[1])?, expr))
+            }
+            _ => None,
+        }
+    }
+
+    /// The fields that `config` spells like `ownerId` with no quotes, by the name that is read and by that spelling.
+    fn folded_fields<'a>(&'a self, config: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.mentions.iter().filter_map(|(name, place)| {
+            let written = config.get(place.bytes.clone())?.rsplit('.').next()?;
+            let is_mixed = written.contains(char::is_lowercase) && written != name;
+            (is_mixed && written.eq_ignore_ascii_case(name)).then_some((name.as_str(), written))
+        })
+    }
+
+    /// If it sends rows and names no `id`, whether it has a `*`.
+    fn has_star_for_id(&self) -> Option<bool> {
+        let Shape::Object { members, .. } = &self.shape else { return None };
+        let names_id = members.iter().any(|it| matches!(it, Member::Named(name, _) if name == "id"));
+        (!names_id).then(|| members.iter().any(|it| !matches!(it, Member::Named(..))))
     }
 
     /// The fields without which it may give less than it would if they were NULL.
@@ -88,7 +148,7 @@ impl Selection {
             let mut masks = Vec::new();
             for member in members {
                 match member {
-                    Member::Named(name, value) if name != "id" => find_masks(value, &mut masks),
+                    Member::Named(name, value) if name != "id" => masks.extend(masks_of(value)),
                     _ => {}
                 }
             }
@@ -136,19 +196,47 @@ fn diagnostic(
     Diagnostic { severity, message, fix, place: selection.place_of(name) }
 }
 
+/// What is wrong with the selection's names. A field that no document has must not be optional: it would open its filter.
+fn check_names(selection: &Selection, config: &str) -> Vec<Diagnostic> {
+    let severity = |is_error| if is_error { Severity::Error } else { Severity::Warning };
+    let folded = selection.folded_fields(config).map(|(name, written)| Diagnostic {
+        severity: severity(selection.table.optional_fields.contains(name)),
+        message: format!("`{written}` has no quotes, so it reads the field `{name}`"),
+        fix: format!("write `\"{written}\"`; if the field's name is in lower case, write it so"),
+        place: selection.place_of(name),
+    });
+    let no_id = selection.has_star_for_id().map(|has_star| Diagnostic {
+        severity: severity(!has_star),
+        message: match has_star {
+            true => "a tablet would keep only one of the documents that have no field `id`".into(),
+            false => "a tablet would keep only one of the rows, since the query selects no `id`".into(),
+        },
+        fix: "select `_id AS id`".into(),
+        place: selection.table.place.clone(),
+    });
+    folded.chain(no_id).collect()
+}
+
 impl Plan {
     /// The errors in the queries, given that they read documents.
     pub(crate) fn document_faults(&self) -> Vec<Fault> {
         let mut faults = Vec::new();
         for (definition, selections) in self.definitions.iter().map(|it| &it.selections).enumerate() {
             for selection in selections {
-                faults.extend(selection.masks_beside_star().map(|name| {
+                let masks = selection.masks_beside_star().map(|name| {
                     let message = format!(
                         "`*` would send the field `{name}` unmasked if it were renamed in the documents"
                     );
                     let fix = "name the fields in place of `*`; if it hides nothing";
-                    let error = diagnostic(Severity::Error, selection, name, message, fix);
-                    Fault { definition, tables: vec![selection.table.clone()], error }
+                    diagnostic(Severity::Error, selection, name, message, fix)
+                });
+                let errors = masks
+                    .chain(check_names(selection, self.queries.config()))
+                    .filter(|it| it.severity == Severity::Error);
+                faults.extend(errors.map(|error| Fault {
+                    definition,
+                    tables: vec![selection.table.clone()],
+                    error,
                 }));
             }
         }
@@ -168,6 +256,8 @@ impl Plan {
                 let fix = "give every document the field; if its absence is meant";
                 diagnostic(Severity::Warning, selection, name, message, fix)
             });
+            let names = check_names(selection, self.queries.config());
+            let warnings = warnings.chain(names.into_iter().filter(|it| it.severity == Severity::Warning));
             found.extend(warnings.filter(|it| !accepted.covers(it.place.line, &it.message)));
         }
         found.sort_by_cached_key(|it| {

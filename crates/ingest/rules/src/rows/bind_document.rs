@@ -4,10 +4,9 @@ use indexmap::IndexMap;
 
 use super::bind::Binder;
 use super::{Bound, Cell, Entry, Object, OtherFields};
-use crate::documents::may_absorb_null;
+use crate::documents::{is_path, masks_of, may_absorb_null};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};
-use crate::masks::find_masks;
 use crate::selection::{Field, Member};
 
 impl Binder<'_> {
@@ -27,15 +26,24 @@ impl Binder<'_> {
         use Function as F;
         let reads_needed = expr.any_leaf(|it| !matches!(it, Field::Column(name) if !is_needed(name)));
         match expr {
-            _ if self.selection.is_optional(expr) || !reads_needed => self.expr(expr).expr,
+            _ if !reads_needed || self.selection.is_optional(expr) && is_path(expr) => self.expr(expr).expr,
             Expr::Leaf(Field::Column(name)) => {
                 let sides = [F::Field, F::HasField].map(|function| self.document_field(function, name));
                 Expr::Call(F::Present, sides.into_iter().flatten().collect())
             }
             Expr::Call(function, sides) if let Some(twin) = function.twin_extraction() => {
+                let json = if is_path(&sides[0]) {
+                    self.expr(&sides[0]).expr
+                } else {
+                    self.strict(&sides[0], is_needed)
+                };
+                let member = Expr::Call(*function, vec![json, self.strict(&sides[1], is_needed)]);
+                if self.selection.is_optional(expr) {
+                    return member;
+                }
                 // One of the two gives text for a JSON null.
                 let other = self.expr(&Expr::Call(twin, sides.clone())).expr;
-                Expr::Call(F::Present, vec![self.expr(expr).expr, other])
+                Expr::Call(F::Present, vec![member, other])
             }
             Expr::Call(function, arguments) => {
                 Expr::Call(*function, arguments.iter().map(|it| self.strict(it, is_needed)).collect())
@@ -46,8 +54,7 @@ impl Binder<'_> {
 
     /// A value is NULL if a field that masks it is absent.
     fn document_member(&mut self, name: &str, value: &Expr<Field>) -> Bound {
-        let mut masks = Vec::new();
-        find_masks(value, &mut masks);
+        let masks = masks_of(value);
         let mut bound = self.expr(value);
         if name != "id" && !masks.is_empty() {
             let strict = self.strict(value, &|field| masks.contains(&field));

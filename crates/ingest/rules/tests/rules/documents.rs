@@ -83,8 +83,10 @@ fn an_absent_field_opens_no_filter_unless_it_is_listed_as_optional() {
         (3, "meta ->> 'private' IS NULL"),
         (3, "json_extract(meta, '$.private') IS NULL"),
         (3, "iif(private, 'nobody', 'ada') = auth.user_id()"),
+        (3, r#"iif(private, '{"owner":"bo"}', '{"owner":"ada"}') ->> 'owner' = auth.user_id()"#),
+        (3, r#"'{"owner":"ada","boss":"bo"}' ->> iif(private, 'boss', 'owner') = auth.user_id()"#),
     ] {
-        let strict = config(edition, &format!("SELECT * FROM t WHERE {condition}"));
+        let strict = config(edition, &format!("SELECT id, * FROM t WHERE {condition}"));
         let lenient = format!("# optional-fields: other, private\n{strict}");
         let [closed, open] = [&strict, &lenient].map(|config| world(config, documents.clone()));
         assert_eq!(
@@ -116,7 +118,7 @@ fn a_condition_that_does_not_rest_on_an_absent_field_is_decided_quietly() {
         for (condition, ids) in
             [("a = 1", ""), ("a IS NOT NULL", ""), ("a = 1 OR b = 2", "r"), ("a AND b", "")]
         {
-            let config = config(edition, &format!("SELECT * FROM t WHERE {condition}"));
+            let config = config(edition, &format!("SELECT id, * FROM t WHERE {condition}"));
             let world = world(&config, json!({"t": [{"id": "r", "b": 2}]}));
             assert_eq!((&*world.ids(&user("ada")), world.errors.len(), review(&config)), (ids, 0, vec![]));
         }
@@ -128,7 +130,7 @@ fn a_condition_that_does_not_rest_on_an_absent_field_is_decided_quietly() {
 #[test]
 fn an_absent_field_lifts_no_denial() {
     let ids = |condition: &str, row: Json, block: Json| {
-        let config = stream(&format!("SELECT * FROM t WHERE {condition}"));
+        let config = stream(&format!("SELECT id, * FROM t WHERE {condition}"));
         world(&config, json!({"t": [row], "blocks": [block]})).ids(&user("ada"))
     };
     let unless =
@@ -166,6 +168,35 @@ fn an_absent_field_removes_no_mask() {
 }
 
 #[test]
+fn an_absent_field_removes_no_mask_that_is_inside_another_function() {
+    for (mask, shown) in [
+        ("iif(private, NULL, meta) ->> 'body'", json!("b")),
+        ("json_extract(iif(private, '{}', meta), '$.body')", json!("b")),
+        ("meta ->> iif(private, 'none', 'body')", json!("b")),
+        ("substring(body, 1, ifnull(private, 9))", json!("b")),
+        ("replace(body, ifnull(private, '?'), '')", json!("b")),
+        ("pay * iif(private, 0, 1)", json!(7)),
+    ] {
+        let strict = stream(&format!("SELECT id, {mask} AS v FROM t"));
+        let value = |config: &str, flag: &str| {
+            sent(config, json!({"id": 1, flag: null, "meta": {"body": "b"}, "body": "b", "pay": 7})).1["v"]
+                .clone()
+        };
+        let listing = |names| format!("# optional-fields: {names}\n{strict}");
+        assert_eq!(value(&strict, "private"), shown, "{mask}");
+        assert_eq!(value(&strict, "hidden"), Json::Null, "{mask}");
+        assert_eq!(value(&listing("meta, body"), "hidden"), Json::Null, "{mask}");
+        assert_eq!(value(&listing("private"), "hidden"), shown, "{mask}");
+        assert_eq!(review(&strict), [(Severity::Warning, "private".into())], "{mask}");
+    }
+    let defaults = stream("SELECT id, pay * ifnull(hours, 1) AS a, ifnull(title, '') || body AS b FROM t");
+    assert_eq!(
+        sent(&defaults, json!({"id": 1, "pay": 7, "body": "b"})).1,
+        json!({"id": 1, "a": 7, "b": "b"})
+    );
+}
+
+#[test]
 fn a_mask_beside_a_star_is_refused_and_sends_no_other_field() {
     for mask in ["'***'", "NULL", "0", "substring(ssn, 1, 2)"] {
         let config = stream(&format!("SELECT *, _id AS id, {mask} AS ssn FROM t"));
@@ -174,4 +205,26 @@ fn a_mask_beside_a_star_is_refused_and_sends_no_other_field() {
         assert_eq!(review(&format!("# optional-fields: ssn\n{config}")), []);
     }
     assert_eq!(review(&stream("SELECT *, _id AS id, base64(photo) AS photo, upper(a) AS b FROM t")), []);
+}
+
+#[test]
+fn a_field_whose_capitals_are_folded_away_is_reported_and_cannot_be_listed_as_optional() {
+    let config = |condition: &str| stream(&format!("SELECT id FROM t WHERE {condition}"));
+    assert_eq!(review(&config("t.ownerId = auth.user_id()")), [(Severity::Warning, "ownerid".into())]);
+    assert_eq!(review(&config("OWNER = auth.user_id()")), []);
+    let listed = format!("# optional-fields: deletedat\n{}", config("deletedAt IS NULL"));
+    assert_eq!(review(&listed), [(Severity::Error, "deletedat".into())]);
+    let quoted = format!("# optional-fields: deletedAt\n{}", config(r#""deletedAt" IS NULL"#));
+    assert_eq!(review(&quoted), []);
+    assert_eq!(
+        world(&quoted, json!({"t": [{"id": "kept"}, {"id": "gone", "deletedAt": 1}]})).ids(&user("ada")),
+        "kept"
+    );
+}
+
+#[test]
+fn a_query_with_no_id_is_refused_and_one_that_leaves_it_to_a_star_is_reported() {
+    assert_eq!(review(&stream("SELECT _id, title FROM t")), [(Severity::Error, "id".into())]);
+    assert_eq!(review(&stream("SELECT * FROM t")), [(Severity::Warning, "id".into())]);
+    assert_eq!(review(&stream("SELECT _id AS id, * FROM t")), []);
 }
