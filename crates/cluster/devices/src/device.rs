@@ -47,10 +47,11 @@ impl<S: AsRef<str>> Device<S> {
     /// stands only if it was open after the newer one had ended.
     #[must_use]
     pub fn merge(self, other: Self) -> Self {
-        let order = |it: &Self| (it.connected_unix_ms, it.last_contact_unix_ms, it.ended.is_some());
+        let order = |it: &Self| (it.connected_unix_ms, it.ended.is_some(), it.last_contact_unix_ms);
         let last_checkpoint = self.last_checkpoint.max(other.last_checkpoint);
         let (older, newer) = if order(&self) <= order(&other) { (self, other) } else { (other, self) };
-        let outlasts = older.ended.is_none()
+        let outlasts = older.connected_unix_ms < newer.connected_unix_ms
+            && older.ended.is_none()
             && newer.ended.is_some()
             && older.last_contact_unix_ms > newer.last_contact_unix_ms;
         Self { last_checkpoint, ..if outlasts { older } else { newer } }
@@ -73,5 +74,17 @@ impl Record<'_> {
 
     pub(crate) fn text_bytes(&self) -> usize {
         [self.user_id, self.client_id, self.sdk, self.app_metadata].iter().map(|text| text.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_that_ended_while_it_was_being_reported_as_open_has_ended() {
+        let open: Device = Device { connected_unix_ms: 1, last_contact_unix_ms: 9, ..Device::default() };
+        let ended = Device { last_contact_unix_ms: 8, ended: Some("client_left".into()), ..open.clone() };
+        assert_eq!([open.clone().merge(ended.clone()), ended.clone().merge(open)], [ended.clone(), ended]);
     }
 }

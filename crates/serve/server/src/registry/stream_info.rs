@@ -41,6 +41,8 @@ pub struct StreamInfo {
     pub origin: Origin,
     pub bytes_sent: AtomicU64,
     pub token_issued_unix_ms: u64,
+    /// Read from the clock once, since the list of devices tells connections apart by it.
+    started_unix_ms: u64,
     user_id: Box<str>,
     client_id: Box<str>,
     app_metadata: Box<[(Box<str>, Box<str>)]>,
@@ -65,6 +67,7 @@ impl StreamInfo {
         let (bytes_sent, last_checkpoint, dismissal, has_ended, waker) = Default::default();
         let (user_id, client_id) = (identity.user_id.as_str().into(), request.client_id.as_str().into());
         Self {
+            started_unix_ms: unix_now().saturating_sub(origin.arrived.elapsed()).as_millis() as u64,
             origin,
             bytes_sent,
             user_id,
@@ -190,7 +193,7 @@ impl StreamInfo {
             completed_unix_ms: self.completed_unix_ms.load(Relaxed),
             address: address.to_string(),
             transport,
-            started_unix_ms: unix_now().saturating_sub(arrived.elapsed()).as_millis() as u64,
+            started_unix_ms: self.started_unix_ms,
             duration_ms: (outcome.map_or_else(Instant::now, |outcome| outcome.at) - *arrived).as_millis()
                 as u64,
             bytes_sent: self.bytes_sent.load(Relaxed),
