@@ -207,6 +207,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Testing with the stock SDKs](testing-with-stock-sdks.md) | Current |
 | [Fills, the backlog and zones under an independent test](fills-under-an-independent-test.md) | Current |
 | [Disasters in the simulation and the checker](simulating-disasters.md) | Current |
+| [Which tests of disasters could fail](tests-of-disasters-that-could-not-fail.md) | Current |
 
 ## Words
 
@@ -368,3 +369,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A claim that was no number hid other grants](bug-a-claims-word-hid-other-grants.md)
 - [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
+- [Emptied voters started afresh beside a learner that had everything](bug-emptied-voters-ignored-a-learner.md)
+- [A revoked device got rows that were written after its revocation](bug-rows-after-a-revocation.md)
+- [The list of devices misled the support desk](bug-the-list-of-devices-misled.md)
+- [A denial beside a joined array crashed the compiler](bug-a-denial-beside-a-joined-array.md)
+- [A list of things was served as if it were one share](bug-a-list-was-served-as-one-share.md)
+- [A constant in the year 9999 changed what its neighbours matched](bug-a-neighbouring-constant-hid-infinity.md)
