@@ -326,6 +326,23 @@ fn a_mysql_source_takes_powersyncs_keys() {
 }
 
 #[test]
+fn a_mysql_uri_that_asks_for_tls_gets_it() {
+    let source = |query: &str| {
+        format!("replication:\n  connections:\n    - {{type: mysql, uri: 'mysql://app@db/shop?{query}'}}\n")
+    };
+    for (query, mode) in [
+        ("ssl-mode=REQUIRED", SslMode::Require),
+        ("sslMode=VERIFY_IDENTITY", SslMode::VerifyFull),
+        ("sslmode=verify-full", SslMode::VerifyFull),
+    ] {
+        let bucketsync_config::Source::MySql(options) = config(&source(query)).source else { panic!() };
+        assert_eq!(options.tls.mode, mode, "{query}");
+    }
+    assert!(errors(&source("ssl_mode=VERIFY_CA")).contains("needs `cacert`"));
+    assert!(errors(&source("ssl-mode=yes")).contains("must be VERIFY_IDENTITY"));
+}
+
+#[test]
 fn a_mongodb_source_takes_powersyncs_keys_and_notes_those_of_postgres() {
     let source = |keys: &str| format!("replication:\n  connections:\n    - {{type: mongodb, {keys}}}\n");
     let text =

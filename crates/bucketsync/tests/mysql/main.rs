@@ -1,6 +1,7 @@
 //! Real clusters that sync from a real MySQL. `scripts/test sources` runs these.
 
 mod commands;
+mod hidden;
 mod random;
 mod recovery;
 mod support;

@@ -54,12 +54,16 @@ pub struct Table {
     pub id: ObjectId,
     pub name: TableName,
     /// Opaque. It must change whenever a tuple's fields, or what they decode to, do. The table is then copied again.
+    /// Until then ingest may keep its first `decoder`, so it must also cover whatever a snapshot takes from that.
     pub revision: String,
     /// In the order of a tuple's fields, by copy and by stream.
     pub columns: Vec<Column>,
     pub identity: RowIdentity,
     /// Whether the last column is a whole [document](crate::Tuple::with_document), whose fields queries read as columns.
     pub has_documents: bool,
+    /// Whether its columns' [numbers](Column::number) are only their places, which shift when one is added or dropped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_shifting_numbers: bool,
     /// Other names under which queries read its rows, nearest first, such as those of the tables that it is a partition of.
     pub aliases: Vec<TableName>,
     /// If a query sees only some of the columns through an alias, those of each alias.
@@ -78,7 +82,7 @@ pub struct Table {
 pub struct Column {
     pub name: String,
     /// Beside a mask, `*` gives a column only while it keeps both its name and this. If the source has no lasting number for
-    /// a column, its place is the safe choice.
+    /// a column, give its [place](Table::has_shifting_numbers).
     pub number: i16,
     /// As the source writes it, such as `numeric(10,2)`.
     pub type_name: String,

@@ -18,6 +18,8 @@ use crate::gtid::GtidSet;
 use crate::server::{LogStatus, Server};
 use crate::wire::{Client, Row, code, identifier};
 
+pub const RECORD_TABLE: &str = "_bucketsync";
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Definition {
     pub name: TableName,
@@ -68,6 +70,11 @@ pub fn quoted(name: &TableName) -> String {
     format!("{}.{}", identifier(&name.schema), identifier(&name.name))
 }
 
+/// As [`Wanted::contains`], but no wildcard stands for a cluster's record.
+pub fn is_synced(wanted: &Wanted, name: &TableName) -> bool {
+    if name.name == RECORD_TABLE { wanted.names.contains(name) } else { wanted.contains(name) }
+}
+
 impl Definition {
     fn empty(name: TableName) -> Self {
         let (columns, key, key_index, foreign_keys) = Default::default();
@@ -82,20 +89,15 @@ impl Definition {
         hash(&self.name) as u32
     }
 
+    /// Covers all that a copy relies on, since ingest keeps a description until this changes.
     pub fn revision(&self) -> String {
-        format!("{:016x}", hash((&self.columns, &self.key)))
+        let selected = self.columns.iter().map(|it| (it.selection(), it.is_visible)).collect_vec();
+        format!("{:016x}", hash((&self.columns, selected, &self.key, &self.key_index, self.is_key_sorted)))
     }
 
     /// Covers all that the stream relies on.
     pub fn digest(&self) -> u32 {
-        hash((
-            &self.name,
-            &self.columns,
-            &self.key,
-            &self.key_index,
-            &self.foreign_keys,
-            self.problem.is_some(),
-        )) as u32
+        hash((&self.name, self.revision(), &self.foreign_keys, self.problem.is_some())) as u32
     }
 
     /// Column names ignore case.
@@ -114,14 +116,15 @@ impl Definition {
             not_null: column.not_null,
             may_be_renamed: true,
         });
-        Table::new(
+        let table = Table::new(
             self.id(),
             self.name.clone(),
             self.revision(),
             columns.collect(),
             self.key.clone(),
             self.clone(),
-        )
+        );
+        Table { has_shifting_numbers: true, ..table }
     }
 }
 
@@ -258,7 +261,7 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
     let rules = by_table(client, &rules).await?;
 
     let mut tables = BTreeMap::new();
-    for (name, kind) in kinds.iter().filter(|(name, _)| wanted.contains(name)) {
+    for (name, kind) in kinds.iter().filter(|(name, _)| is_synced(wanted, name)) {
         let (mut table, sql_name) = (Definition::empty(name.clone()), quoted(name));
         match kind[0].text(2) {
             "InnoDB" => {}

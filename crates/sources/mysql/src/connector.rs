@@ -24,6 +24,8 @@ use crate::{ConnectOptions, Error, Result, validate};
 
 /// How long a reading of the catalog serves while the binlog has no statement. Only DDL that is not logged waits for it.
 const CATALOG_LIFE: Duration = Duration::from_secs(5);
+/// How often a session that is in use asks whether its server has been demoted.
+const ROLE_LIFE: Duration = Duration::from_secs(1);
 
 pub struct MySql {
     options: Arc<ConnectOptions>,
@@ -60,7 +62,7 @@ impl Connector for MySql {
             current: self.current.clone(),
             uuid: server.uuid().into(),
             record: RecordTable::find(&mut server.client, &self.options.database).await?,
-            server: Mutex::new(server),
+            server: Mutex::new((server, Instant::now())),
             described: Mutex::default(),
             keeper: Mutex::default(),
         }))
@@ -72,7 +74,8 @@ struct Session {
     current: Current,
     uuid: String,
     record: Option<RecordTable>,
-    server: Mutex<Server>,
+    /// With the time at which its role was last checked.
+    server: Mutex<(Server, Instant)>,
     described: Mutex<Option<Described>>,
     keeper: Mutex<Option<Keeper>>,
 }
@@ -88,11 +91,17 @@ struct Described {
 impl Session {
     /// A call that was dropped has left its answer unread, so the connection is then replaced.
     async fn server(&self) -> Result<MappedMutexGuard<'_, Server>> {
-        let mut server = self.server.lock().await;
+        let mut guard = self.server.lock().await;
+        let (server, checked) = &mut *guard;
         if !server.client.is_usable() {
             *server = Server::connect_to(&self.options, &self.uuid).await?;
+        } else if checked.elapsed() > ROLE_LIFE {
+            if server.has_lost_address(&self.options).await? {
+                return Err(another_server());
+            }
+            *checked = Instant::now();
         }
-        Ok(MutexGuard::map(server, |server| server))
+        Ok(MutexGuard::map(guard, |(server, _)| server))
     }
 
     fn stream(&self) -> Result<Option<Arc<Progress>>> {
@@ -146,7 +155,11 @@ impl ControlStore for Session {
         let stream = self.stream()?.ok_or_else(not_streaming)?;
         let mut server = self.server().await?;
         let time = UNIX_EPOCH + server.clock().await?;
-        let status = server.log_status().await?;
+        let (read_to, status) = (stream.read_to(), server.log_status().await?);
+        // The server does not tell its readers, and the marker would seem to have been passed.
+        if Some(status.end) < read_to {
+            return Err(Error::Transient("MySQL's binlog has been reset".into()));
+        }
         let marker = Marker {
             at: status.end,
             executed: status.executed,

@@ -34,8 +34,8 @@ impl Default for ConnectOptions {
 }
 
 impl ConnectOptions {
-    /// Reads `mysql://user:password@host:port/database?connectTimeout=MS`, and names the parameters that have no effect.
-    /// No error repeats the URI, since it holds a password.
+    /// Reads `mysql://user:password@host:port/database?connectTimeout=MS&ssl-mode=MODE`, and names the parameters that have
+    /// no effect. No error repeats the URI, since it holds a password.
     pub fn from_uri(uri: &str) -> Result<(Self, Vec<String>), String> {
         const ESCAPE: &str =
             "write each of : / ? # @ % in the password as its percent code, such as %40 for @";
@@ -65,6 +65,9 @@ impl ConnectOptions {
         let mut ignored = Vec::new();
         for (name, value) in url.query_pairs() {
             match value.parse() {
+                _ if name.replace(['-', '_'], "").eq_ignore_ascii_case("sslmode") => {
+                    options.tls.mode = ssl_mode(&value)?
+                }
                 Ok(ms @ 1..) if name == "connectTimeout" => {
                     options.connect_timeout = Duration::from_millis(ms)
                 }
@@ -78,4 +81,17 @@ impl ConnectOptions {
     pub fn label(&self) -> String {
         format!("{}:{}/{}", self.host, self.port, self.database)
     }
+}
+
+/// By MySQL's name for it, or by that of the key.
+fn ssl_mode(name: &str) -> Result<SslMode, String> {
+    Ok(match name.to_ascii_lowercase().replace('_', "-").as_str() {
+        "disabled" => SslMode::Disable,
+        "preferred" => SslMode::Prefer,
+        "required" => SslMode::Require,
+        "verify-identity" => SslMode::VerifyFull,
+        other => other.parse().map_err(|_| {
+            "`ssl-mode` in the MySQL URI must be VERIFY_IDENTITY, VERIFY_CA, REQUIRED, PREFERRED or DISABLED"
+        })?,
+    })
 }

@@ -93,8 +93,12 @@ impl Progress {
         self.read_to.send_replace(offset);
     }
 
+    pub fn read_to(&self) -> Option<Offset> {
+        *self.read_to.borrow()
+    }
+
     pub fn is_open(&self) -> bool {
-        self.read_to.borrow().is_some()
+        self.read_to().is_some()
     }
 
     pub async fn reach(&self, offset: Offset) -> Result<()> {

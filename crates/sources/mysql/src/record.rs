@@ -4,16 +4,14 @@ use bucketsync_source_api::{ControlRecord, TableName};
 use serde_json::Value;
 
 use crate::Result;
-use crate::catalog::quoted;
+use crate::catalog::{RECORD_TABLE, quoted};
 use crate::wire::{Client, code, literal};
-
-const TABLE: &str = "_bucketsync";
 
 pub struct RecordTable(String);
 
 impl RecordTable {
     fn name(database: &str) -> String {
-        quoted(&TableName { schema: database.into(), name: TABLE.into() })
+        quoted(&TableName { schema: database.into(), name: RECORD_TABLE.into() })
     }
 
     /// The statements that make it.

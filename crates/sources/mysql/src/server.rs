@@ -49,6 +49,13 @@ impl Server {
         if server.uuid() == uuid { Ok(server) } else { Err(another_server()) }
     }
 
+    /// Whether it is read-only, and new connections reach another. A primary is demoted without closing its connections.
+    pub async fn has_lost_address(&mut self, options: &ConnectOptions) -> Result<bool> {
+        let is_read_only =
+            self.client.query_one("SELECT @@read_only OR @@innodb_read_only").await?.text(0) == "1";
+        Ok(is_read_only && Self::connect(options).await.is_ok_and(|other| other.uuid() != self.uuid()))
+    }
+
     /// Empty if this version has no such setting.
     pub fn setting(&self, name: &str) -> &str {
         self.settings.get(name).map_or("", String::as_str)

@@ -173,7 +173,7 @@ impl Dump {
                     event::PAYLOAD => {
                         self.start_inflating(body).err().map(|why| Item::Event(Event::unreadable(why)))
                     }
-                    _ => Some(Item::Event(Event::parse(kind, body))),
+                    _ => packet[1..].first_chunk().map(|header| Item::Event(Event::parse(header, body))),
                 })
             }
         }
@@ -220,7 +220,7 @@ impl Dump {
             let length = size.checked_sub(HEADER).filter(|&it| it <= MAX_EVENT);
             let mut body = vec![0; length.ok_or(io::ErrorKind::InvalidData)?];
             io::Read::read_exact(input, &mut body)?;
-            Ok(Some(Event::parse(header[4], body.into())))
+            Ok(Some(Event::parse(&header, body.into())))
         };
         let outcome = next();
         if !matches!(outcome, Ok(Some(_))) {

@@ -37,6 +37,8 @@ pub const TAGGED_GTID: u8 = 42;
 /// What the statement that follows will need: an id, a seed or a variable.
 const CONTEXTS: [u8; 3] = [5, 13, 14];
 
+/// In an event's header: its statement has used a temporary table, or something else that only its session has.
+const THREAD_SPECIFIC: u16 = 1 << 2;
 const NO_BACKSLASH_ESCAPES: u64 = 1 << 20;
 
 /// What names a transaction, on every server that has it.
@@ -78,9 +80,16 @@ pub enum Event {
 }
 
 impl Event {
-    pub(super) fn parse(kind: u8, body: Bytes) -> Self {
+    pub(super) fn parse(header: &[u8; HEADER], body: Bytes) -> Self {
+        let (kind, flags) = (header[4], u16::from_le_bytes([header[17], header[18]]));
         let event = match kind {
-            QUERY => statement(&body).map(Self::Statement),
+            QUERY => statement(&body).map(|statement| match statement {
+                // The name may be that of a temporary table, which hides the real one from its session.
+                Statement::Truncate(name) if flags & THREAD_SPECIFIC != 0 => {
+                    Self::Statement(Statement::Changes(vec![name]))
+                }
+                other => Self::Statement(other),
+            }),
             TABLE_MAP => TableMap::parse(body).map(Self::TableMap),
             XA_PREPARE => Ok(Self::XaPrepare { commits: body.first() == Some(&1) }),
             XID | ROWS_QUERY | VIEW_CHANGE => Ok(Self::Note),

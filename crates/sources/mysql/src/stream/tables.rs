@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bucketsync_source_api::{TableName, Wanted};
 
 use crate::binlog::{Name, Offset};
-use crate::catalog::{Definition, ForeignKey, Reading};
+use crate::catalog::{Definition, ForeignKey, Reading, is_synced};
 use crate::gtid::Gtid;
 
 pub struct Tables {
@@ -84,7 +84,7 @@ impl Tables {
     }
 
     pub fn is_followed(&self, name: &TableName) -> bool {
-        self.wanted.contains(name)
+        is_synced(&self.wanted, name)
             || self.reading.tables.contains_key(name)
             || self.children.contains_key(name)
     }

@@ -20,10 +20,12 @@ const COM_QUERY: u8 = 3;
 
 /// Results come in each column's own character set, as the binlog has them. A reader that is behind may leave the server
 /// waiting to write. The rest undoes whatever the server's defaults could do to a query.
-const SESSION: &str = "SET character_set_results = NULL, time_zone = '+00:00', sql_mode = '', autocommit = 1, \
+const SESSION: &str = "SET NAMES utf8mb4, character_set_results = NULL, time_zone = '+00:00', \
+                       sql_mode = 'ALLOW_INVALID_DATES', autocommit = 1, \
                        transaction_isolation = 'REPEATABLE-READ', sql_select_limit = 18446744073709551615, \
                        sql_big_selects = 1, sql_auto_is_null = 0, max_execution_time = 0, lock_wait_timeout = 2, \
-                       innodb_lock_wait_timeout = 2, net_write_timeout = 3600, wait_timeout = 604800";
+                       innodb_lock_wait_timeout = 2, net_write_timeout = 3600, wait_timeout = 604800 \
+                       /*!80030 , show_gipk_in_create_table_and_information_schema = ON */";
 
 pub struct Client {
     packets: Packets,

@@ -1,6 +1,7 @@
 //! The connector against real servers. `scripts/test sources` runs these.
 
 mod connect;
+mod operations;
 mod stream;
 mod support;
 mod values;

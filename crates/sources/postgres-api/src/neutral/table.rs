@@ -36,6 +36,7 @@ impl Table {
             columns: self.columns.iter().map(column).collect(),
             identity: self.identity.clone(),
             has_documents: false,
+            has_shifting_numbers: false,
             aliases: self.partition_of.clone(),
             alias_columns: self.inherited_columns.clone(),
             unstreamed: unstreamed.map(|(name, number)| (name.into(), number)).collect(),

@@ -2,11 +2,13 @@
 //!
 //! In a table that has been seen, a column must still have both its name and its number. Any other table, such as one that
 //! is swapped in, has only names to go by. So a name no longer counts there once it has been seen off its column.
+//!
+//! Where numbers are only places, columns may shift while the masked one stays among them, and none comes back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_rules::{MaskId, StarLimit};
-use bucketsync_source_api::{ObjectId, Table};
+use bucketsync_source_api::{Column, ObjectId, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::DatabaseId;
@@ -70,7 +72,8 @@ impl Pin {
         seen.retain(|oid, _| is_here && exists(oid));
         self.parts.retain(|oid| is_here && exists(oid));
         for (table, numbers) in tables.iter().filter_map(|it| Some((it, seen.get(&it.id)?))) {
-            self.names.retain(|name| table.number_of(name) == numbers.get(name).copied());
+            self.names =
+                self.names.iter().filter(|it| self.is_same_column(it, numbers, table)).cloned().collect();
         }
         for table in tables {
             let named = table.numbered_columns().filter(|(name, _)| self.names.contains(*name));
@@ -90,11 +93,35 @@ impl Pin {
 
     pub(super) fn columns_in(&self, table: &Table, database: DatabaseId) -> BTreeSet<String> {
         let numbers = self.numbers_of(table.id).filter(|_| database == self.database);
-        let pinned = table.numbered_columns().filter(|(name, number)| match numbers {
-            Some(numbers) => numbers.get(*name) == Some(number),
+        let pinned = table.numbered_columns().filter(|(name, _)| match numbers {
+            Some(_) if table.has_shifting_numbers && !self.names.contains(*name) => false,
+            Some(numbers) => self.is_same_column(name, numbers, table),
             None => self.names.contains(*name),
         });
         pinned.map(|(name, _)| name.into()).collect()
+    }
+
+    /// Whether a name is on the column that it was on when the table was first seen, or on none both then and now.
+    fn is_same_column(&self, name: &str, then: &Numbers, table: &Table) -> bool {
+        let has_its_number = table.number_of(name) == then.get(name).copied();
+        let place =
+            table.columns.iter().position(|it| it.name == name).filter(|_| table.has_shifting_numbers);
+        let Some((place, number)) = place.zip(then.get(name)) else { return has_its_number };
+        let number_then = |column: &Column| then.get(&column.name);
+        let (before, after) = (&table.columns[..place], &table.columns[place + 1..]);
+        let is_in_order = before.iter().filter_map(number_then).all(|it| it < number)
+            && after.iter().filter_map(number_then).all(|it| it > number);
+        let mask = &self.mask.name;
+        match then.get(mask) {
+            None => has_its_number,
+            Some(_) if self.names.contains(mask) && table.number_of(mask).is_some() => is_in_order,
+            // The column before the masked one may have been dropped to give it its name, unless another follows in its stead.
+            Some(masked) => {
+                let is_last_before =
+                    after.first().is_none_or(|it| number_then(it).is_some_and(|it| it > masked));
+                has_its_number && is_in_order && !(number < masked && is_last_before)
+            }
+        }
     }
 
     /// Whether a new `mask` of this table has to keep within the pin.

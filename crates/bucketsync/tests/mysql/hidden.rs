@@ -1,0 +1,65 @@
+//! What tablets must not be given.
+
+use bucketsync_testkit::{Cluster, MySql};
+use itertools::Itertools;
+
+use crate::support::{BINARY, Device};
+
+fn rules(query: &str) -> String {
+    format!("config: {{ edition: 3 }}\nstreams:\n  jobs:\n    auto_subscribe: true\n    query: {query}\n")
+}
+
+/// Reads until the row with this id is there.
+async fn row(device: &mut Device, cluster: &Cluster, id: &str) -> String {
+    while !device.rows().contains_key(id) {
+        device.next_checkpoint(cluster).await;
+    }
+    device.rows()[id]
+        .iter()
+        .filter(|it| it.0 != "id")
+        .map(|(name, value)| format!("{name}={value}"))
+        .join(" ")
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn columns_beside_a_mask_may_shift_but_not_take_its_values_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(
+            "CREATE TABLE jobs (id int PRIMARY KEY, a int, b int, c int, d int, secret int, e int, f int);
+             INSERT INTO jobs VALUES (0, 1, 2, 3, 4, 999, 5, 6)",
+        )
+        .unwrap();
+    let rules = rules("SELECT *, NULL AS secret FROM jobs");
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    assert_eq!(row(&mut device, &cluster, "0").await, "a=1 b=2 c=3 d=4 e=5 f=6");
+    let changes = [
+        ("ADD new int DEFAULT 7 AFTER id", "a=1 b=2 c=3 d=4 e=5 f=6"),
+        ("DROP new, DROP a", "b=2 c=3 d=4 e=5 f=6"),
+        // The masked values get the very name and place that `d` had at first.
+        ("ADD a int AFTER id, DROP d, RENAME COLUMN secret TO d", "b=2 c=3"),
+        ("ADD secret int AFTER d", "b=2 c=3"),
+        ("RENAME COLUMN d TO b, RENAME COLUMN b TO d", ""),
+    ];
+    for ((change, expected), id) in changes.into_iter().zip(1..) {
+        mysql.sql(&format!("ALTER TABLE jobs {change}; UPDATE jobs SET id = {id}")).unwrap();
+        assert_eq!(row(&mut device, &cluster, &id.to_string()).await, expected, "{change}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn no_wildcard_stands_for_the_record_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (7)").unwrap();
+    mysql.add_record_table().unwrap();
+    let rules = rules(r#"SELECT * FROM "%" AS jobs"#);
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    row(&mut device, &cluster, "7").await;
+    mysql.sql("INSERT INTO _bucketsync VALUES (2, 0, ''); INSERT INTO jobs VALUES (8)").unwrap();
+    row(&mut device, &cluster, "8").await;
+    assert_eq!(device.rows().keys().join(" "), "7 8");
+}
