@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_source_api::{ControlRecord, Result};
-use mongodb::bson::{Document, RawDocumentBuf, doc};
+use mongodb::bson::{Document, RawDocumentBuf, Timestamp, doc};
 use serde_json::Value;
 
 use crate::client::{Client, Failure, Time, malformed};
@@ -43,10 +43,14 @@ impl Control {
         Ok(if theirs.1 && !own.1 { theirs.0 } else { own.0 })
     }
 
-    pub async fn get(&self, filter: Document, level: &str) -> Result<Option<RawDocumentBuf>> {
+    pub async fn get(&self, filter: Document) -> Result<Option<RawDocumentBuf>> {
+        self.read(filter, doc! {"level": "majority"}).await
+    }
+
+    async fn read(&self, filter: Document, concern: Document) -> Result<Option<RawDocumentBuf>> {
         let command = doc! {
             "find": self.collection, "filter": filter, "limit": 1, "singleBatch": true,
-            "readConcern": {"level": level}, "maxTimeMS": 9000,
+            "readConcern": concern, "maxTimeMS": 9000,
         };
         let reply = self.client.run(&self.client.options.database, command).await?;
         let found =
@@ -69,9 +73,11 @@ impl Control {
         Ok(())
     }
 
-    /// A primary that has been deposed, and does not know yet, fails this read.
+    /// A primary that has been deposed, and does not know yet, fails the barrier. A linearizable read proves the same, but
+    /// waits up to 100 ms for the journal's next flush.
     pub async fn record(&self) -> Result<ControlRecord> {
-        let Some(found) = self.get(doc! {"_id": RECORD}, "linearizable").await? else {
+        let concern = doc! {"level": "majority", "afterClusterTime": Timestamp::from(self.barrier().await?)};
+        let Some(found) = self.read(doc! {"_id": RECORD}, concern).await? else {
             return Ok(ControlRecord::default());
         };
         let revision = found.get_i64("revision").map_err(ControlRecord::unreadable)? as u64;
@@ -99,7 +105,7 @@ impl Control {
     }
 
     pub async fn identity(&self) -> Result<Option<String>> {
-        let found = self.get(doc! {"_id": IDENTITY}, "majority").await?;
+        let found = self.get(doc! {"_id": IDENTITY}).await?;
         Ok(found.and_then(|it| Some(it.get_str("id").ok()?.to_owned())))
     }
 

@@ -42,7 +42,7 @@ impl Lease {
         let filter = doc! {"_id": LEASE, "holder": holder};
         loop {
             control.update(doc! {"q": {"_id": LEASE}, "u": &update[..], "upsert": true}).await?;
-            match control.get(doc! {"_id": LEASE}, "majority").await? {
+            match control.get(doc! {"_id": LEASE}).await? {
                 Some(found) if found.get_i64("holder").ok() == Some(holder) => break,
                 Some(found) if found.get_str("cluster").ok() == Some(&cluster) => {
                     return Ok(Err(ReaderLock::Busy));
@@ -84,7 +84,7 @@ pub async fn live_holder(control: &Control) -> Result<Option<String>> {
     let (live, mut first) = (doc! {"_id": LEASE, "$expr": {"$not": is_silent()}}, None);
     // The last renewal may lie ahead of a clock that has been set back.
     let deadline = Instant::now() + SILENCE;
-    while let Some(found) = control.get(live.clone(), "majority").await? {
+    while let Some(found) = control.get(live.clone()).await? {
         let renewed = found.get_datetime("renewed").ok();
         if *first.get_or_insert(renewed) != renewed {
             return Ok(Some(format!("bucketsync cluster {}", found.get_str("cluster").unwrap_or_default())));
