@@ -72,3 +72,16 @@ of id in plain, collated and clustered collections.
 The random migrations found that MongoDB 7 has no snapshot of a capped collection. It answers with the code of a snapshot that is
 not ready yet, so the copy was tried for ever, under a message that blamed the history's length, and a lookup would have stopped
 the whole stream. Such a collection is now refused by name there, and a lookup that fails twice holds only its own readers.
+
+## Speed
+
+A backlog is bound by the server's one core for a stream: 3.6 to 4.2 CPU seconds of `mongod` in 3.7 to 4.0 s. So the next batch is asked for
+before the last is parsed, and the node reads as fast as a reader that does nothing (25,300 against 24,200 changes a second). The filter, the
+projection and the splitting stage cost nothing that could be told from noise on a busy machine.
+
+We expected lookups to be the slow way. They are about a quarter faster (31,400), since they run beside the stream on another core, and the
+stream no longer rebuilds each document. Post-images are still used where they exist: with them, a backlog of any age publishes as it goes.
+
+The first copy took 1.3 s where MySQL's took 0.7 s. The server's profiler showed why: each read of the record took 50 to 100 ms, and a start
+makes about nine. A linearizable read writes a no-op and then waits for the journal's periodic flush, which a majority write would have
+asked for at once. The record is now read after a barrier, at that barrier's time, which proves the same.
