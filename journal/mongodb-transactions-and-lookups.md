@@ -85,3 +85,4 @@ stream no longer rebuilds each document. Post-images are still used where they e
 The first copy took 1.3 s where MySQL's took 0.7 s. The server's profiler showed why: each read of the record took 50 to 100 ms, and a start
 makes about nine. A linearizable read writes a no-op and then waits for the journal's periodic flush, which a majority write would have
 asked for at once. The record is now read after a barrier, at that barrier's time, which proves the same.
+A start on a busy machine then took 0.39 s in one run, against 0.66 and 0.76 s. The copy has not been timed again.
