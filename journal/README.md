@@ -379,3 +379,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Documents: names that fold, and rows with no id](documents-folded-names-and-missing-ids.md)
 - [A resumed MongoDB transaction outran its id](mongodb-resumed-transaction-outran-its-id.md)
 - [A document that could not be read lifted its denial](unreadable-document-lifted-a-denial.md)
+- [Masks on MySQL: a place is not a number](mysql-masks-and-places.md)
+- [MySQL: what operators do to a server that is followed](mysql-under-operators.md)
