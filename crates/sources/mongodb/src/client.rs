@@ -63,6 +63,7 @@ pub struct Failure {
 
 impl Failure {
     pub const UNAUTHORIZED: i32 = 13;
+    const CURSOR_NOT_FOUND: i32 = 43;
     pub const SNAPSHOT_TOO_OLD: i32 = 239;
     const SNAPSHOT_UNAVAILABLE: i32 = 246;
     pub const DUPLICATE_KEY: i32 = 11_000;
@@ -76,6 +77,11 @@ impl Failure {
             _ => Error::Transient(said),
         };
         Self { code: Some(code), error }
+    }
+
+    /// Whether a scan can go on from its last id, under a later snapshot. A server closes a cursor that is left idle.
+    pub fn ends_only_cursor(&self) -> bool {
+        self.is_of_snapshot() || self.code == Some(Self::CURSOR_NOT_FOUND)
     }
 
     pub fn is_of_snapshot(&self) -> bool {

@@ -141,7 +141,7 @@ impl Scan {
             };
             match batches.next().await {
                 Ok(batch) => return batch.map(|batch| self.take(&batch)).transpose(),
-                Err(failure) if !failure.is_of_snapshot() => return Err(failure.into()),
+                Err(failure) if !failure.ends_only_cursor() => return Err(failure.into()),
                 Err(failure) if self.snapshot.when_awaited != WhenAwaited::Renew || self.is_fruitless => {
                     return Err(match failure.code {
                         Some(Failure::SNAPSHOT_TOO_OLD) => Error::Lasting(TOO_OLD.into()),

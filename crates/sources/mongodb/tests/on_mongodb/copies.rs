@@ -78,3 +78,30 @@ async fn on_mongodb_a_snapshot_shows_no_later_write_and_finds_rows_by_their_keys
     }
     assert!(rig.copy("absent", RowScope::Whole).await.is_empty());
 }
+
+/// A server does that after half an hour, and comparing a large spool takes longer.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_copy_goes_on_after_its_idle_cursor_was_closed() {
+    let rig = Rig::start(&[]).await;
+    rig.table("t").insert_many((0..30_000).map(|id| doc! {"_id": id})).await.unwrap();
+    let snapshot = rig.snapshot(WhenAwaited::Renew).await;
+    let mut chunks = rig.read(&*snapshot, "t", RowScope::Whole).await;
+    let mut rows = chunks.next().await.unwrap().unwrap();
+    let admin = rig.app.client().database("admin");
+    // It is idle for good once the reader holds two more batches.
+    let idle = [
+        doc! {"$currentOp": {"allUsers": true, "idleCursors": true}},
+        doc! {"$match": {"type": "idleCursor", "cursor.originatingCommand.find": "t", "cursor.nBatchesReturned": 3}},
+    ];
+    let cursor = loop {
+        if let Some(found) = admin.aggregate(idle.clone()).await.unwrap().try_next().await.unwrap() {
+            break found.get_document("cursor").unwrap().get_i64("cursorId").unwrap();
+        }
+    };
+    let killed = rig.app.run_command(doc! {"killCursors": "t", "cursors": [cursor]}).await.unwrap();
+    assert_eq!(killed.get_array("cursorsKilled").unwrap().len(), 1);
+    rows.extend(chunks.try_concat().await.unwrap());
+    assert_eq!(std::collections::BTreeSet::from_iter(rows.iter().map(key)).len(), 30_000);
+    assert!(rows.len() <= 30_001);
+}
