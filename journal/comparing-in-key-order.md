@@ -21,7 +21,7 @@ A part is 8 MB of the index, which is fetched while the one before it is compare
 For a row of 300 bytes the disk then writes about 100 bytes and reads about 300, in place of a read of 4 to 8 kB. By arithmetic a default cloud volume allows 300,000 rows a second.
 
 A spool holds rows that may have been deleted since the snapshot. So a reader says that it may spool *before* it takes its snapshot, and `erase` waits from then on. Saying so at the first
-write would have let an erasure end in between.
+write would have let an erasure end in between. It [takes that back](bug-a-verification-kept-erased-ids.md) once no table that is left will be spooled.
 
 Tables with integer keys are not spooled, since their rows mostly come in order. Nor are the kept values and drafts of a row fetched ahead.
 

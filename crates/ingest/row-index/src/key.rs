@@ -53,6 +53,11 @@ impl TableId {
         Key(first)..=Key(first | ROW_MASK)
     }
 
+    /// Those that are keyed by an integer.
+    pub fn integer_records(self) -> RangeInclusive<Key> {
+        *self.records().start()..=Key(self.hashed_records().start().0 - 1)
+    }
+
     /// Those that are not keyed by an integer.
     pub fn hashed_records(self) -> RangeInclusive<Key> {
         Key(self.records().start().0 | HASHED)..=*self.records().end()

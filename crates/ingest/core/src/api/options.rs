@@ -42,6 +42,8 @@ pub struct CopyMemory {
     pub filter_bytes: usize,
     /// If a table's records take more of the row index than this, a copy spools its rows, and compares them in key order.
     pub records_bytes: u64,
+    /// How many of a table's keys are sorted in memory, before they go to a scratch file.
+    pub seen_keys: usize,
 }
 
 /// A chunk of rows, and the most that rules may make of it.
@@ -74,7 +76,8 @@ impl Default for Options {
             largest_entry_bytes: 64 << 20,
             table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
-            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX },
+            // 32 MB of keys. A billion rows make 500 files.
+            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 2 << 20 },
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),
             catalog_interval: Duration::from_secs(1),

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::arrivals::Arrivals;
 use super::by_key::{Plan, Spool};
 use super::host::{Host, blocking, blocking_chunks};
-use super::seen::{RUN_KEYS, Seen, Sorted};
+use super::seen::{Seen, Sorted};
 use super::unchanged;
 use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
@@ -30,6 +30,8 @@ use crate::stop::{Result, Stop};
 use crate::{CopyMemory, Deposed};
 
 const KEYS_PER_STEP: usize = 2048;
+/// What a record takes of the row index is surely more.
+const LEAST_RECORD_BYTES: u64 = 8;
 /// How often unchanged rows are reported.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -50,7 +52,8 @@ struct Reading<'a> {
     passed: Option<Position>,
     /// Of all the tables that are read whole.
     estimated_rows: u64,
-    may_spool: bool,
+    /// As the last [`Step::Scratch`] said.
+    uses_scratch: bool,
 }
 
 impl Task {
@@ -78,9 +81,11 @@ impl Task {
             Some(snapshotter) => snapshotter,
             None => connection.snapshotter().await?,
         };
-        let may_spool = self.preparer.index.disk_bytes() > self.memory.records_bytes;
-        if may_spool {
-            self.send(Step::MaySpool).await?;
+        let index = &self.preparer.index;
+        let many_keys_bytes = self.memory.seen_keys as u64 * LEAST_RECORD_BYTES;
+        let uses_scratch = index.disk_bytes() > self.memory.records_bytes.min(many_keys_bytes);
+        if uses_scratch {
+            self.send(Step::Scratch(true)).await?;
         }
         self.ask(Step::Connected).await?;
         let snapshot = snapshotter.snapshot(self.when_awaited).await?;
@@ -89,13 +94,27 @@ impl Task {
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
-        let mut reading = Reading { snapshot: &*snapshot, passed: None, estimated_rows: 0, may_spool };
+        let mut reading = Reading { snapshot: &*snapshot, passed: None, estimated_rows: 0, uses_scratch };
         if !whole.is_empty() {
             reading.estimated_rows = snapshot.estimated_rows(&whole).await?;
             self.send(Step::Estimated { rows: reading.estimated_rows }).await?;
         }
-        for job in &jobs {
-            if let Some(outcome) = job.withdrawn.run_until_cancelled(self.read(&mut reading, job)).await {
+        let may_use_scratch =
+            |job: &Job| uses_scratch && job.readable.as_ref().is_some_and(|it| it.extent == RowScope::Whole);
+        let plan = |job: &Job| {
+            may_use_scratch(job).then(|| Plan::of(index, job.table, self.memory.records_bytes))?
+        };
+        let plans = jobs.iter().map(plan).collect_vec();
+        // An integer key is the row's id, so an erasure must not end before those go to files either.
+        let has_many_ids = |job: &Job| {
+            may_use_scratch(job) && index.bytes_in(&job.table.integer_records()) > many_keys_bytes
+        };
+        let last_with_files =
+            jobs.iter().zip(&plans).rposition(|(job, plan)| plan.is_some() || has_many_ids(job));
+        for (nth, (job, plan)) in jobs.iter().zip(plans).enumerate() {
+            self.report_scratch(&mut reading, Some(nth) <= last_with_files).await?;
+            let read = self.read(&mut reading, job, plan);
+            if let Some(outcome) = job.withdrawn.run_until_cancelled(read).await {
                 self.send(Step::Table(
                     job.table,
                     outcome.map_or_else(TableStep::Failed, |()| TableStep::Read),
@@ -106,7 +125,16 @@ impl Task {
         Ok(snapshot)
     }
 
-    async fn read(&self, reading: &mut Reading<'_>, job: &Job) -> Result {
+    /// An erasure waits while this is true.
+    async fn report_scratch(&self, reading: &mut Reading<'_>, uses_scratch: bool) -> Result {
+        if reading.uses_scratch != uses_scratch {
+            self.send(Step::Scratch(uses_scratch)).await?;
+            reading.uses_scratch = uses_scratch;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, reading: &mut Reading<'_>, job: &Job, plan: Option<Plan>) -> Result {
         let (id, index) = (job.table, self.preparer.index.clone());
         let extent = job.readable.as_ref().map_or(&RowScope::Whole, |readable| &readable.extent);
         let is_whole = *extent == RowScope::Whole;
@@ -114,17 +142,16 @@ impl Task {
             !is_whole || blocking(&*self.host, move || Ok(index.records(id).next().is_some())).await?;
         // A first copy has nothing to remove, and nor has a copy of some partitions.
         let mut seen = (is_whole && has_records || job.is_counted)
-            .then(|| Seen::new(self.preparer.index.directory(), RUN_KEYS));
+            .then(|| Seen::new(self.preparer.index.directory(), self.memory.seen_keys));
         if let Some(Readable { description, layout, extent }) = &job.readable {
             let selection = Selection { table: description, needed: layout.needed_columns(), extent };
             let mut copy = reading.snapshot.read(&selection, self.connections).await?.err_into().boxed();
-            let plan = || Plan::of(&self.preparer.index, id, self.memory.records_bytes);
             if let RowScope::Keys(_) = extent {
                 while let Some(tuples) = copy.try_next().await? {
                     self.pass_renewal(reading).await?;
                     self.send(Step::Table(id, TableStep::Fetched(tuples))).await?;
                 }
-            } else if let Some(plan) = (reading.may_spool && is_whole && has_records).then(plan).flatten() {
+            } else if let Some(plan) = plan.filter(|_| has_records) {
                 self.compare_by_key(reading, copy, (job, layout), plan.into(), &mut seen).await?;
             } else {
                 self.compare(reading, copy, (job, layout), !has_records && !job.is_counted, &mut seen)
@@ -222,6 +249,8 @@ impl Task {
                 are_new.store(!arrivals.is_full(), Ordering::Relaxed);
             }
             if let Some(mut full) = seen.take_if(|seen| !seen.has_room_for(keys.len())) {
+                // The table may have far more rows than records.
+                self.report_scratch(reading, true).await?;
                 let extend = move || full.extend(keys.into_iter()).map(|()| full).map_err(Stop::scratch);
                 *seen = Some(blocking(&*self.host, extend).await?);
             } else if let Some(seen) = seen {

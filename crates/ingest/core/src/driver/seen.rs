@@ -11,8 +11,6 @@ use itertools::{Either, Itertools};
 
 use bucketsync_row_index::Key;
 
-/// 32 MB of keys. A billion rows make 500 runs.
-pub const RUN_KEYS: usize = 2 << 20;
 /// 16 kB, which are read at once.
 const BLOCK_KEYS: usize = if cfg!(test) { 3 } else { 1024 };
 

@@ -173,7 +173,7 @@ impl Copies {
     /// As [`State::leftovers`](crate::state::State::leftovers): scratch files may name rows that have been deleted.
     pub fn leftovers(&self) -> Option<&'static str> {
         let has_files = self.reconciliations.values().any(|it| {
-            it.may_spool && !it.is_refetch()
+            it.uses_scratch && !it.is_refetch()
                 || it.touched.has_files()
                 || matches!(&it.purpose, Purpose::Verify(it) if it.has_scratch_files())
         });

@@ -66,7 +66,7 @@ pub struct Reconciliation {
     pub reason: String,
     pub rows_copied: u64,
     pub rows_estimated: u64,
-    pub may_spool: bool,
+    pub uses_scratch: bool,
 }
 
 /// Dropping it makes the task go on to the next table.

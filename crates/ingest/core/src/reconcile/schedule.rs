@@ -221,7 +221,7 @@ impl Copies {
             heard_at: writer.now.instant,
             rows_copied: 0,
             rows_estimated: 0,
-            may_spool: false,
+            uses_scratch: false,
         };
         self.last_reconciliation += 1;
         let connections = self.connections.div_ceil(1 + self.reconciliations.len());

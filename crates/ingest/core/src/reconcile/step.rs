@@ -24,8 +24,8 @@ pub struct Start {
 
 /// What a reader sends, in this order. The reader ends if a sender in a step is dropped.
 pub enum Step {
-    /// The reader may keep the snapshot's rows in scratch files.
-    MaySpool,
+    /// Whether the reader has, or is going to have, the snapshot's rows or keys in scratch files. It may come at any time.
+    Scratch(bool),
     /// The reader is ready to take its snapshot. Answer once the stream waits.
     Connected(oneshot::Sender<()>),
     /// The snapshot is taken. Answer once the row index holds every commit in it.

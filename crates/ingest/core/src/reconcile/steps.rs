@@ -52,7 +52,7 @@ impl Copies {
                     );
                 }
             }
-            Step::MaySpool => reconciliation.may_spool = true,
+            Step::Scratch(uses_scratch) => reconciliation.uses_scratch = uses_scratch,
             Step::Estimated { rows } => reconciliation.rows_estimated = rows,
             Step::Renewed { end, arrival } => self.renew(writer, id, end, arrival),
             Step::Table(table, _) if !reconciliation.tables.contains_key(&table) => {}

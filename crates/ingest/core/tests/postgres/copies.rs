@@ -1,6 +1,7 @@
 //! Copies beside open transactions, locks and each other, and rows that are fetched in place of a copy.
 
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items, large};
+use bucketsync_ingest::CopyMemory;
 
 const NOTES: &str = "  notes:\n    data: [SELECT * FROM notes]\n";
 const ALL_NOTES: &str = "SELECT DISTINCT '[]'::jsonb, to_jsonb(n) FROM notes n";
@@ -312,4 +313,52 @@ async fn a_table_whose_records_outgrow_memory_is_verified_repaired_and_deployed_
     lock.batch_execute("SELECT").await.unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     rig.assert_serves("all", "SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM items").await;
+}
+
+const FEW: &str = "bucket_definitions: {few: {data: [SELECT * FROM items WHERE id < 10]}}";
+
+/// Whether an erasure would wait halfway through a verification of 90,000 integer keys. `limit` gets the row index's size.
+async fn holds_erasure_midway(config: &str, limit: impl FnOnce(&mut CopyMemory, u64)) -> bool {
+    let mut rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 90_000)), config).await;
+    rig.catch_up().await;
+    rig.disks.index.flush().unwrap();
+    let index_bytes = rig.disks.index.disk_bytes();
+    limit(&mut rig.options.copy_memory, index_bytes);
+    rig.change_leader().await;
+    rig.catch_up().await;
+    let verify = async {
+        loop {
+            assert_eq!(rig.verify(false).await.differences, []);
+        }
+    };
+    let midway = rig.status_until("a verification to be half done", |status| {
+        status.copy.as_ref().is_some_and(|copy| (10_000..60_000).contains(&copy.rows_copied))
+    });
+    tokio::select! {
+        never = verify => never,
+        status = midway => status.leftovers.is_some(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_waits_for_the_files_of_keys_that_a_verification_has_seen() {
+    assert!(holds_erasure_midway(FEW, |memory, _| memory.seen_keys = 5000).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_waits_for_a_verification_that_has_yet_to_write_its_files_of_keys() {
+    assert!(holds_erasure_midway(BY_LIST, |memory, _| memory.seen_keys = 85_000).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: ids may be written after an erasure")]
+async fn known_issue_a_verification_writes_ids_after_an_erasure() {
+    let waits = holds_erasure_midway(FEW, |memory, _| memory.seen_keys = 85_000).await;
+    assert!(waits, "known issue: ids may be written after an erasure");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_does_not_wait_for_a_verification_that_has_no_files_though_the_index_is_large() {
+    let limit = |memory: &mut CopyMemory, index_bytes| memory.records_bytes = index_bytes / 4 * 3;
+    assert!(!holds_erasure_midway(BY_LIST, limit).await);
 }
