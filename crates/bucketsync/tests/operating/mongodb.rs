@@ -200,6 +200,7 @@ async fn on_mongodb_a_renamed_field_opens_no_filter_and_a_mask_beside_a_star_is_
 async fn on_mongodb_a_document_that_cannot_be_read_lifts_no_denial() {
     let (server, app) = filled().await;
     let query = "SELECT _id AS id, title FROM jobs WHERE crew NOT IN (SELECT crew FROM bans)";
+    app.create_collection("bans").await.unwrap();
     let cluster = start(&server, query).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
@@ -214,6 +215,37 @@ async fn on_mongodb_a_document_that_cannot_be_read_lifts_no_denial() {
     wait_for("status to say why", is_problem).await.unwrap();
     app.collection::<Document>("bans").delete_many(doc! {}).await.unwrap();
     sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_denial_whose_collection_is_gone_holds_its_readers() {
+    let (server, app) = filled().await;
+    let unless =
+        |bans| format!("SELECT _id AS id, title FROM jobs WHERE crew NOT IN (SELECT crew FROM {bans})");
+    app.collection("bans").insert_one(doc! {"crew": "north"}).await.unwrap();
+    let cluster = start(&server, &unless("bans")).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let allowed = async || titles(&app, doc! {"crew": "south"}).await;
+    let mut connection = sync(&mut device, &cluster, &allowed().await).await;
+    let refusal = node.deploy(&config(&unless("misspelt"))).await.unwrap_err();
+    assert_has(&format!("{refusal:#}"), "a denial reads app.misspelt");
+
+    let rename = async |from: &str, to: &str| {
+        server.admin(doc! {"renameCollection": from, "to": to}).await.unwrap();
+    };
+    rename("app.bans", "app.old").await;
+    let is_held = async || {
+        node.status().await.ok()?["problems"].to_string().contains("a denial reads app.bans").then_some(())
+    };
+    wait_for("the hold", is_held).await.unwrap();
+    app.collection("jobs").insert_one(job(401)).await.unwrap();
+    rename("app.old", "app.bans").await;
+    let expected = allowed().await;
+    while device.titles("jobs") != expected && device.complete(&mut connection).await.is_some() {
+        assert!(!device.titles("jobs").contains_key("2"));
+    }
+    sync(&mut device, &cluster, &expected).await;
 }
 
 /// One random change to a synced collection, or to one that may take its place.

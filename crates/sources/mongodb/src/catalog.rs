@@ -137,7 +137,7 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
                 "upgrade to MongoDB 8, or use a TTL index",
             ),
             "collection" => {
-                catalog.tables.push(table(name));
+                catalog.tables.push(Table { is_absent: !listed.contains_key(name), ..table(name) });
                 continue;
             }
             "view" => ("is a view, which has no change stream", "query the collection under it"),

@@ -34,12 +34,12 @@ pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
     let readers = ReaderIndex::new(plan);
     let columns = schema.tables().flat_map(|table| missing_columns(plan, &readers, schema, table));
     let mut found = columns.collect_vec();
-    for table in schema.tables.iter().filter(|it| it.is_filtered()) {
+    for table in schema.tables.iter().filter(|it| it.is_filtered() || it.is_absent) {
         let denials = readers.of(table.names()).into_iter().filter(|&it| plan.definitions()[it].denies());
         found.extend(denials.map(|definition| Unresolved {
             definition,
             subject: Subject::Unpublished(Vec::new()),
-            finding: filtered_denial(table, &plan.definitions()[definition].tables[0]),
+            finding: blind_denial(table, &plan.definitions()[definition].tables[0]),
         }));
     }
 
@@ -125,12 +125,22 @@ fn unpublished(relation: &Excluded, pattern: &TablePattern, schema: &SourceSchem
     missing_table(pattern, format!("{subject} {problem}, so its rows cannot be synced"), fix.clone())
 }
 
-fn filtered_denial(table: &Table, pattern: &TablePattern) -> Finding {
+fn blind_denial(table: &Table, pattern: &TablePattern) -> Finding {
+    let (problem, fix) = match table.is_absent {
+        true => (
+            format!("a denial reads {}, which does not exist", table.name),
+            "check its spelling, or create it",
+        ),
+        false => (
+            format!("a denial cannot see the rows of {} that its row filter leaves out", table.name),
+            "publish the table with no filter, and put that condition in the query",
+        ),
+    };
     Finding {
         severity: Severity::Error,
         place: Some(pattern.place.clone()),
-        problem: format!("a denial cannot see the rows of {} that its row filter leaves out", table.name),
-        fix: "publish the table with no filter, and put that condition in the query".into(),
+        problem,
+        fix: fix.into(),
         is_missing_table: false,
     }
 }

@@ -37,6 +37,7 @@ impl Table {
             identity: self.identity.clone(),
             has_documents: false,
             has_shifting_numbers: false,
+            is_absent: false,
             aliases: self.partition_of.clone(),
             alias_columns: self.inherited_columns.clone(),
             unstreamed: unstreamed.map(|(name, number)| (name.into(), number)).collect(),
