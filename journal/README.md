@@ -381,3 +381,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A document that could not be read lifted its denial](unreadable-document-lifted-a-denial.md)
 - [Masks on MySQL: a place is not a number](mysql-masks-and-places.md)
 - [MySQL: what operators do to a server that is followed](mysql-under-operators.md)
+- [A collection that was gone lifted its denial](absent-collection-lifted-a-denial.md)
+- [Bug: a spool outlasted MongoDB's cursor](bug-a-spool-outlasted-mongodbs-cursor.md)
+- [Bug: a verification kept erased ids](bug-a-verification-kept-erased-ids.md)
