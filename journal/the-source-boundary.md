@@ -66,7 +66,63 @@ copied a million rows of about 270 bytes, and then drained 100,000 transactions 
 The medians are 17% and 4% higher, but the old build's own runs differ by 44% and 30%, so these settle nothing. Profiles of four runs at
 once, which shared the same noise, had 5,501 and 5,022 samples in ingest, the rules and Postgres's crates before, and 5,492 and 5,454 after.
 The functions of the boundary itself had about 240 of a run's 26,000, some of which is decoding that used to be inlined. So the cost is
-probably about 1%. It has not been timed on a quiet machine, nor since the move to a crate.
+probably about 1%. The boundary by itself has not been timed on a quiet machine.
+
+### Speed against the release
+
+Did Postgres's ingest get slower since 0.3.0? Release builds of fd7b372 and of "Let a connection's end stand over its own open report" ran
+alternately, three times each with no warm-up, on a 32-core AMD EPYC virtual machine that ran nothing else, with Postgres 15. This compares
+whole versions, so it also counts joins at ingest, the leader's packing of rows and all other changes between them.
+
+- **One table.** One node copies a million rows of about 270 bytes into 1,000 buckets, timed from its start until its readiness probe passes.
+  It is then paused while Postgres commits 100,000 transactions of up to five updates, to the keys `random()^3` from a fixed seed. The backlog
+  is timed from its waking until a write checkpoint is answered. CPU is read from `/proc`, and again a little later for work that was put off.
+  No rows were compared with the source's.
+- **Fieldline.** `bucketsync-fleet bench --bucketsync BUILD --only ingest`, with `--launch 3` and with `--launch 1 --tablets 2000`. The newer
+  simulator drove both builds through 500,000 changes, and found no wrong answer.
+
+The machine's host became short of CPU from the fourth run on. The columns are in the order of the runs.
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds that the virtual CPUs waited for the host's | 0.3 | 0.2 | 0.7 | **77** | **92** | **90** |
+| One table: the copy, s | 2.02 | 1.33 | 2.13 | 1.75 | 3.34 | 1.99 |
+| Its CPU s | 5.31 | 6.69 | 5.47 | 8.25 | 8.08 | 9.39 |
+| The same, 4 s later | 6.16 | 7.16 | 6.36 | 8.83 | 9.32 | 10.05 |
+| The backlog, s | 2.52 | 2.52 | 2.44 | 2.54 | 3.39 | 3.45 |
+| Its CPU s | 5.28 | 4.65 | 5.29 | 5.14 | 6.14 | 6.93 |
+| The same, 2 s later | 5.34 | 4.68 | 5.32 | 5.18 | 6.69 | 7.16 |
+| Fieldline on three voters: first copy, s | 1.17 | 1.14 | 1.20 | 1.47 | 1.59 | 1.74 |
+| Ingest, 1,000 changes/s | 159 | 161 | 149 | 102 | 98 | 94 |
+| Its CPU s | 12.21 | 12.24 | 16.44 | 14.44 | 14.98 | 15.42 |
+| Catching up after the last write, s | 0.03 | 0.04 | 0.04 | 0.05 | 0.04 | 0.04 |
+| Memory in ingest, MB | 671 | 735 | 626 | 672 | 538 | 653 |
+| Fieldline on one node: first copy, s | 0.82 | 0.93 | 0.82 | 1.35 | 1.09 | 1.18 |
+| Ingest, 1,000 changes/s | 168 | 169 | 156 | 106 | 106 | 119 |
+| Its CPU s | 5.66 | 5.58 | 6.69 | 8.08 | 8.32 | 7.66 |
+| Catching up after the last write, s | 0.21 | 0.26 | 0.41 | 0.04 | 0.04 | 0.03 |
+| Memory in ingest, MB | 219 | 236 | 209 | 207 | 171 | 214 |
+
+The medians mostly set an undisturbed old run against a disturbed new one: by them Fieldline's rate falls by 31% on three voters, although
+the old build is as slow in its own disturbed run. Only the first and third pairs ran under like conditions. That choice was made after
+seeing the runs, so the medians stand beside them.
+
+| New over old | First pair | Third pair | Medians |
+| --- | --- | --- | --- |
+| One table: the copy's time | 0.66 | 0.60 | 0.82 |
+| Its CPU, 4 s later | 1.16 | 1.08 | 1.39 |
+| The backlog's time | 1.00 | 1.02 | 1.01 |
+| Its CPU, 2 s later | 0.88 | 1.07 | 0.97 |
+| Fieldline's ingest on three voters, CPU | 1.00 | 1.03 | 0.96 |
+| On one node | 0.98 | 0.92 | 1.15 |
+
+- The large copy is faster: every new run beat every old one. It takes more CPU in every pair. No profile was taken, so the cause is unknown.
+- The backlog takes the same time, and its CPU shows no direction.
+- Fieldline's small first copy on one node is 0.1 s slower in both like pairs, and on three voters 0.15 s slower in one. The three voters hold
+  7 to 21% more memory in every pair.
+- Fieldline's ingest is within the 5% that it may cost more in both like pairs, but that proves little: the old build's two undisturbed runs on
+  three voters differ by 35%. Sixteen pairs of an earlier build, on a busy machine, had given 7% more (1 to 14%). To settle it takes
+  about ten undisturbed pairs or more, with a backlog that lasts longer than three seconds.
 
 ## The contract
 
