@@ -265,8 +265,11 @@ test('it follows the cluster, explains a row, and shows data as text', async () 
   await source.grant('ada', list);
   await source.addTodos(list, 250);
   await text('#biggest').toMatch(/<img src=x onerror=alert\(1\)>"]\s+250\s/);
-  await text('figure:has-text("Ingest") b.first').toMatch(/^[1-9]/);
-  await expect.poll(() => source.rewriteTodos(list).then(() => page.innerText('#busiest'))).toContain(list);
+  // Rates are of the last second, and the ranking above may have taken five.
+  const underWrites = (selector: string) =>
+    expect.poll(() => source.rewriteTodos(list).then(() => page.innerText(selector)));
+  await underWrites('figure:has-text("Ingest") b.first').toMatch(/^[1-9]/);
+  await underWrites('#busiest').toContain(list);
 
   const [todo] = await testbed.sql<{ id: string }>('SELECT id FROM todos LIMIT 1');
   await page.getByLabel('Table').fill('todos');
