@@ -27,3 +27,9 @@ fails and its lines are withheld, which costs that one client its retry delay. T
 
 **Tests.** `a_revoked_user_is_sent_nothing_that_comes_after_the_revocation_in_the_log`, and "a revocation holds when the
 leader dies" in `testing/sdk/devices.test.ts`. Both failed before.
+
+## A needless reconnect
+
+The scan for changed streams also judged those that were still at the read barrier, and so not yet marked as revoked. It took such a stream for one whose standing
+had changed. After a restart, the log's replay counts as a change, so a revoked device that connected in the first quarter second was asked to connect again. A test met
+that once in a full run. A stream is now judged only once it has been checked. No test forces the race.

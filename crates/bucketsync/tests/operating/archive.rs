@@ -757,9 +757,13 @@ async fn emptied_voters_restore_unasked_beside_a_learner_and_keep_it() {
     voters.iter().for_each(Node::kill);
     voters.iter().try_for_each(Node::wipe).unwrap();
     voters.iter().try_for_each(Node::start).unwrap();
-    for node in cluster.nodes() {
+    for node in voters {
         node.wait_ready().await.unwrap();
     }
+    // The learner says that it is ready until it hears of the cold start. This command passes a read barrier.
+    let barrier = async || learner.admin(&["devices", "revoked"]).await.ok();
+    bucketsync_testkit::wait_for("the learner to rejoin", barrier).await.unwrap();
+    learner.wait_ready().await.unwrap();
     postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 2").unwrap();
     assert_eq!(rows_sent(&mut device, learner, &postgres).await, before + 1);
     assert_eq!(learner.status().await.unwrap()["cluster"]["role"], "learner");

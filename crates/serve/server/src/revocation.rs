@@ -58,10 +58,10 @@ pub fn dismiss_changed(store: &Store, registry: &Registry) {
     }
 }
 
-/// Returns whether it has changed.
+/// Returns whether it has changed. A stream that is still at the read barrier has yet to be [checked](check).
 fn dismiss_if_changed(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> bool {
-    let has_changed =
-        judge(revocations, record.client(), record.token_issued_unix_ms) != Ok(record.is_revoked());
+    let has_changed = record.has_standing()
+        && judge(revocations, record.client(), record.token_issued_unix_ms) != Ok(record.is_revoked());
     if has_changed {
         record.dismiss(End::RevocationChanged);
     }
