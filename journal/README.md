@@ -384,3 +384,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A collection that was gone lifted its denial](absent-collection-lifted-a-denial.md)
 - [Bug: a spool outlasted MongoDB's cursor](bug-a-spool-outlasted-mongodbs-cursor.md)
 - [Bug: a verification kept erased ids](bug-a-verification-kept-erased-ids.md)
+- [On MongoDB, a leader that stepped down could die](bug-a-former-leader-died-with-its-runtime.md)
