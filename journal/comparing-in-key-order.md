@@ -48,3 +48,10 @@ have given [2 million](copying-with-select.md) at most, so that floor is under t
 
 `xmin` is the better lever: a row older than a snapshot that the stream had passed needs only its key sent, and no lookup. It has to prove that the database kept its history, that
 no DDL ran and that ids did not wrap, and we did not attempt that.
+
+## Open: the deploy in its test is slow
+
+The test of a table that outgrows memory took 34 to 68 s in four full runs, and in a fifth passed its limit of 90 s for the deploy. The copy had 72,000 of 90,000 rows, the stream was
+86 s behind, and `status` blamed the log, which had taken 330 entries. I guessed that the unpaced writer starved the copy, but with 2 ms between writes it was unfinished after 69 s.
+With no limit, alone on an idle machine, it was unfinished after 97 s. It is not known whether the test's own log or ingest is slow. If it is ingest, such a deploy delays other tablets.
+The test is unchanged, and ignored until this is understood.
