@@ -89,12 +89,12 @@ impl Audit {
         let Some((incarnation, since)) = judge.last_at_work() else { return };
         let may_be_skipped = self.troubled_at >= since && before.is_some_and(|it| !it.may_be_copy);
         let archived = self.heads.iter().rfind(|it| it.at < since);
-        if let Some(Restored { head, last, .. }) = archived.filter(|_| !may_be_skipped)
+        if let Some(Restored { at, head, last }) = archived.filter(|_| !may_be_skipped)
             && head.lineage.incarnation() == Some(incarnation)
             && head.lineage.history() == Some(record.history)
             && !judge.has_led(record.incarnation)
         {
-            judge.demand(record.incarnation, *last);
+            judge.demand(record.incarnation, *last, *at);
         }
     }
 

@@ -43,8 +43,8 @@ pub struct Judge {
     /// What new incarnations have shown in this tick, with the node and the sighting that it lacks.
     losses: Vec<(usize, Link, Sighting)>,
     has_seen_disaster: bool,
-    /// The entry that each cold start had to keep, since the archive held it.
-    demands: BTreeMap<u64, u64>,
+    /// The entry that each cold start had to keep, and when the archive was found to hold it.
+    demands: BTreeMap<u64, (u64, u64)>,
 }
 
 impl Judge {
@@ -66,8 +66,8 @@ impl Judge {
     }
 
     /// No excuse covers the loss of the entry `id` in that incarnation.
-    pub fn demand(&mut self, incarnation: u64, id: u64) {
-        self.demands.insert(incarnation, id);
+    pub fn demand(&mut self, incarnation: u64, id: u64, archived_at: u64) {
+        self.demands.insert(incarnation, (id, archived_at));
     }
 
     /// The latest incarnation, and a time after which a majority of it was seen at work.
@@ -143,14 +143,19 @@ impl Judge {
     pub fn sight(&mut self, node: usize, start: Start, incarnation: u64, link: Link) {
         // Until an incarnation has had a leader, its place among the others is not known.
         let Some(epoch) = self.incarnations.iter().position(|&each| each == incarnation) else { return };
-        if let Some(&archived) = self.demands.get(&incarnation) {
-            if !self.descends(link.id, archived) {
+        if let Some(&(archived, archived_at)) = self.demands.get(&incarnation) {
+            // A barrier may outlast a cold start, and owes only what was seen before it began. The demand then stands.
+            let is_earlier = start.at < archived_at
+                && self.descends(archived, link.id)
+                && start.newest.is_none_or(|before| self.descends(link.id, before.link.id));
+            if self.descends(link.id, archived) {
+                self.demands.remove(&incarnation);
+                self.count("cold starts held to the archive");
+            } else if !is_earlier {
                 self.condemn(format!(
                     "node {node} showed {link:?}, which lacks the archive's entry {archived}"
                 ));
             }
-            self.demands.remove(&incarnation);
-            self.count("cold starts held to the archive");
         }
         if let Some(before) = start.newest {
             let lacks = !self.descends(link.id, before.link.id);
@@ -211,6 +216,26 @@ mod tests {
         assert!(!sight(&mut same, 10, 1));
         assert!(sight(&mut new, 20, 3));
         assert!(!sight(&mut new, 10, 2));
+    }
+
+    #[test]
+    fn only_a_barrier_from_before_an_entry_was_archived_may_lack_it() {
+        let after = |began, shown| {
+            let mut judge = judge();
+            let (archived, fork) = (judge.offer(2), judge.offer(2));
+            assert_eq!((archived, fork), (4, 5));
+            judge.excuse_loss(20, Some(vec![]));
+            judge.demand(20, archived, 100);
+            judge.sight(0, Start { at: began, ..judge.start() }, 20, Link { id: shown, ..Link::default() });
+            judge
+        };
+        assert!(sight(&mut after(99, 2), 20, 4));
+        for (began, shown) in [(100, 2), (99, 1), (99, 5)] {
+            assert!(after(began, shown).breach.is_some(), "{began} {shown}");
+        }
+        let mut lost = after(99, 2);
+        lost.now = 200;
+        assert!(!sight(&mut lost, 20, 2));
     }
 
     #[test]

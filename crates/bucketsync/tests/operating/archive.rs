@@ -499,6 +499,19 @@ async fn a_damaged_node_with_no_peer_repairs_itself() {
     node.admin(&["verify"]).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MinIO"]
+async fn no_voter_asks_for_an_operator_while_another_restores_on_s3() {
+    let bucket = Bucket::s3().await;
+    let (Bucket::S3(s3), (cluster, _postgres)) = (&bucket, bucket.start(3).await) else { unreachable!() };
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+    s3.link.distance(std::time::Duration::from_millis(700));
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    cluster.wait_ready().await.unwrap();
+    assert!(cluster.nodes().iter().all(|it| !it.log().contains("waiting for an operator")));
+}
+
 /// With 30 MB of rows that are not Ada's, which are fetched on demand.
 async fn start_large(bucket: &Bucket, voters: usize) -> (Cluster, Postgres) {
     let postgres = postgres();

@@ -75,20 +75,16 @@ pub enum Choice {
 /// `address` is that of the voter's source.
 pub fn choose(head: &Header, own: &Report, record: Option<&Owner>, address: &str) -> Choice {
     let history = head.lineage.history();
-    let is_recorded = record.map(|record| Some(record.history) == history);
     if !own.can_lead() {
-        let is_wanted = is_recorded == Some(true) && !own.is_foreign_to(&head.lineage);
+        let is_recorded = record.is_some_and(|record| Some(record.history) == history);
+        let is_wanted = is_recorded && !own.is_foreign_to(&head.lineage);
         return if is_wanted { Choice::Archive } else { Choice::Disk };
     }
     // An operator may have given the archive to a deployment that was cloned from this one.
     let is_ours = head.source.address == address
         || [own.lineage.incarnation(), record.map(|it| it.incarnation)].contains(&head.lineage.incarnation());
     let archived = Report { lineage: head.lineage.clone(), last: head.last, ..own.clone() };
-    if is_recorded == Some(false)
-        || own.lineage.history() != history
-        || !is_ours
-        || archived.rank() <= own.rank()
-    {
+    if own.lineage.history() != history || !is_ours || archived.rank() <= own.rank() {
         return Choice::Disk;
     }
     let names_own = |record: &&Owner| {

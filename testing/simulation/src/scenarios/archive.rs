@@ -128,3 +128,52 @@ fn disks_from_a_dead_branch_give_way_to_the_archive() {
         assert_eq!(world.counted("cold starts held to the archive"), held + 1);
     }
 }
+
+/// Old disks start beside the record of a cluster that was founded in between. The archive is away for that many milliseconds.
+fn restore_beside_another_record(away: u64) {
+    for mut world in archived(3, 0) {
+        let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
+        let later = world.now + 3000;
+        time_until(&mut world, |world| world.now > later);
+
+        backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        let record = world.around.witness.record.record().unwrap();
+        world.replace_record(Some(Owner { history: 1, incarnation: 1, may_be_copy: true, ..record }));
+        world.around.archive.trouble.lock().cut_off.extend(0..3);
+        let (back, held) = (world.now + away, world.counted("cold starts held to the archive"));
+        time_until(&mut world, |world| world.now >= back);
+        world.around.archive.trouble.lock().cut_off.clear();
+        world.await_recovery();
+        assert_eq!(world.around.judge.lock().breach, None);
+        assert_eq!(world.counted("cold starts held to the archive"), held + 1);
+    }
+}
+
+#[test]
+fn old_disks_catch_up_from_their_archive_although_the_record_names_another_cluster() {
+    restore_beside_another_record(0);
+}
+
+#[test]
+fn old_disks_wait_for_their_archive_if_the_record_names_another_cluster() {
+    restore_beside_another_record(5000);
+}
+
+#[test]
+fn the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive() {
+    for mut world in archived(3, 0) {
+        world.around.archive.trouble.lock().hangs = true;
+        let backup = [1, 2].map(|at| (at, world.nodes[at].disks.copy()));
+        let later = world.now + 2000;
+        time_until(&mut world, |world| world.now > later);
+
+        world.cut_power(0);
+        backup.into_iter().for_each(|(at, disks)| world.replace_disks(at, disks));
+        world.around.witness.restart(world.around.witness.record.record());
+        let back = world.now + 8000;
+        time_until(&mut world, |world| world.now > back);
+        world.around.archive.trouble.lock().hangs = false;
+        world.await_recovery();
+        assert_eq!(world.around.judge.lock().breach, None);
+    }
+}

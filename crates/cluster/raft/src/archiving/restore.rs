@@ -76,9 +76,7 @@ impl Restorer {
         let Archiving { archive, source_address, .. } = &self.archiving;
         let has_log = own.can_lead() && !self.is_unfinished.load(SeqCst);
         // Otherwise the source may have been restored along with the disks, and only the archive knows of a later deploy.
-        let can_do_without =
-            |record: &Owner| record.vouches_for(own) || own.lineage.history() != Some(record.history);
-        let head = if has_log && record.is_some_and(can_do_without) {
+        let head = if has_log && record.is_some_and(|record| record.vouches_for(own)) {
             let late = |_| Err(Error::Unavailable("it does not answer".into()));
             let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
             head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))

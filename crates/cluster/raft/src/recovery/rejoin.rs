@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::{Admission, Candidacy, GRACE, Invitation, Obstacle, Step, next_step};
+use bucketsync_recovery::{Admission, Candidacy, GRACE, Invitation, Obstacle, State, Step, next_step};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::consensus::phase::{Lifecycle, Phase};
@@ -94,6 +94,8 @@ impl Rejoiner {
                     return Ok(Outcome::Follow { leader, answers });
                 }
                 Step::Coordinate(start) => {
+                    // The archive may take long to answer, and a voter with less must not start meanwhile.
+                    self.lifecycle.enter(Phase::Recovering { nonce, is_candidate: true });
                     match self.coordinator.open(&start, &observations.answers, is_forced).await? {
                         Ok(invitation) => {
                             let (name, admission) = (start.coordinator, invitation.admission.clone());
@@ -123,7 +125,12 @@ impl Rejoiner {
                     is_candidate,
                 } => {
                     let salvaged = self.coordinator.salvage(&view, obstacle.holder()).await?;
-                    (Some(salvaged.err().unwrap_or(obstacle).to_string()), is_candidate)
+                    // A holder that is restoring from the archive needs no operator.
+                    let is_busy = |holder: &&String| {
+                        view.survey.reports.get(*holder).is_some_and(|it| it.state == State::Preparing(None))
+                    };
+                    let busy = obstacle.holder().filter(is_busy).cloned().map(Obstacle::Coordinator);
+                    (Some(salvaged.err().or(busy).unwrap_or(obstacle).to_string()), is_candidate)
                 }
                 Step::Wait { obstacle, is_candidate } => (Some(obstacle.to_string()), is_candidate),
             };
