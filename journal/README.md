@@ -416,3 +416,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restore over a slow link never ended](bug-a-restore-over-a-slow-link-never-ended.md)
 - [A wildcard's dropped match lifted its denials](bug-a-wildcards-match-lifted-a-denial.md)
 - [The checker copied a node that was still running](bug-the-checker-copied-a-running-node.md)
+- [A revoked tablet was made to drop its token before it was told](bug-a-connected-thief-was-never-told.md)
+- [A stream outlived its key's withdrawal from a JWKS](bug-a-stream-outlived-its-published-key.md)
+- [`issuer` had no effect, and short secrets only drew a warning](bug-defaults-that-let-others-in.md)
+- [Older SDKs never deleted a snapshot's rows](bug-older-sdks-kept-a-snapshots-rows.md)
+- [A revocation spared the thief's token, and refused the honest ones](bug-refused-tokens-and-the-issuers-clock.md)

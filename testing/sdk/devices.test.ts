@@ -42,7 +42,7 @@ describe.each(CLIENTS)('$name', (client) => {
     await device.expectSynced();
 
     const id = await clientId(device);
-    await revoke(user, '--client', id);
+    await revoke(user, '--client', id, '--keep-tokens');
     await expectEmptied(device);
     await device.addTodo(`${list}-during`, list, ' during ');
     await expect.poll(() => device.app.queuedWrites()).toBe(0);
@@ -74,15 +74,15 @@ describe.each(CLIENTS)('$name', (client) => {
     const { user, list } = await source.user(30);
     const device = await subscribe(await newDevice(client, user), list);
     const before = await device.app.tables();
-    await revoke(user, '--client', 'stolen', '--refuse-tokens');
+    await revoke(user, '--client', 'stolen');
     const refusedAt = Date.now();
     await source.churn(list, 5);
     await expect.poll(async () => (await listed(user)).map((it) => it.ended)).toEqual(['token_revoked']);
     expect(await device.app.tables()).toEqual(before);
 
-    // `iat` counts whole seconds.
+    // `iat` counts whole seconds. An issuer that is 30 s ahead spares this test the rest of the wait.
     await expect.poll(() => Date.now()).toBeGreaterThan(refusedAt + 1000);
-    device.token = await testbed.token(user);
+    device.token = await testbed.token(user, 3600, 30);
     await device.addTodo(`${list}-after`, list, ' after ');
     await device.expectSynced();
   });

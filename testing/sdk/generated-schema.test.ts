@@ -18,7 +18,7 @@ test.each([
 ])('the Node SDK syncs with the schema for %s', async (sdk, extension, name) => {
   const endpoint = `http://${testbed.nodes[1]}`;
   const args = ['generate', 'schema', '--output', sdk, '--package', name, '--url', endpoint];
-  const code = execFileSync(BUCKETSYNC, args, { env: { BUCKETSYNC_ADMIN_TOKEN: 'read-only' } });
+  const code = execFileSync(BUCKETSYNC, args, { env: { BUCKETSYNC_ADMIN_TOKEN: 'a-read-only-token' } });
   // It must be somewhere from which the SDK can be imported.
   await mkdir(join(import.meta.dirname, 'dist'), { recursive: true });
   const folder = await mkdtemp(join(import.meta.dirname, 'dist/schema-'));

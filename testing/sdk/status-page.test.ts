@@ -43,7 +43,7 @@ test('nothing is shown until the right token is given', async () => {
 });
 
 test('behind a proxy, a read-only token is refused an explanation and stays signed in', async () => {
-  const { page, text, surprises } = await open('#token=read-only', await testbed.nginx(testbed.nodes[1]));
+  const { page, text, surprises } = await open('#token=a-read-only-token', await testbed.nginx(testbed.nodes[1]));
   await text('#health').toBe('Healthy');
   await page.getByLabel('User', { exact: true }).fill('ada');
   await page.getByRole('button', { name: 'Explain' }).click();
@@ -176,7 +176,7 @@ test("the support desk finds a user's devices, and their text stays text, also o
   await Promise.all([here.expectSynced(), away.expectSynced()]);
   await away.app.disconnect();
 
-  const { page, surprises } = await open('#token=support', testbed.nodes[2]);
+  const { page, surprises } = await open('#token=the-support-token', testbed.nodes[2]);
   const list = async () => {
     await page.getByRole('button', { name: 'List' }).click();
     await page.locator('#device-list :is(table, .bad)').waitFor();
@@ -223,7 +223,7 @@ test('a long list of devices comes in pages, and not to a read-only token', asyn
   const listed = () => testbed.admin(0, 'devices', 'list', '--user', user);
   await expect.poll(async () => (await listed()).match(/tablet-/g)?.length).toBe(101);
 
-  const { page, text } = await open('#token=support');
+  const { page, text } = await open('#token=the-support-token');
   await page.getByLabel('Of user').fill(user);
   await page.getByRole('button', { name: 'List' }).click();
   await text('#device-list').toMatch(/tablet-100[^]*tablet-199/);
@@ -231,7 +231,7 @@ test('a long list of devices comes in pages, and not to a read-only token', asyn
   await text('#device-list').toContain('tablet-200');
   expect(await page.locator('#device-list :is(tr, button)').count()).toBe(2);
 
-  const reader = await open('#token=read-only');
+  const reader = await open('#token=a-read-only-token');
   await reader.page.getByRole('button', { name: 'List' }).click();
   await reader.text('#device-list').toContain('this token is read-only');
 });
@@ -288,13 +288,13 @@ test('it follows the cluster, explains a row, and shows data as text', async () 
   const leader = await testbed.leader();
   const survivor = leader === 0 ? 1 : 0;
   const history = async () => {
-    const headers = { Authorization: 'Bearer read-only' };
+    const headers = { Authorization: 'Bearer a-read-only-token' };
     const response = await fetch(`http://${testbed.nodes[survivor]}/admin/status?detail=true`, { headers });
     return ((await response.json()) as { history: Sample[] }).history;
   };
   await expect.poll(async () => (await history()).some(({ changes }) => changes)).toBe(true);
   const before = await history();
-  const other = await open('#token=read-only', testbed.nodes[survivor]);
+  const other = await open('#token=a-read-only-token', testbed.nodes[survivor]);
   await testbed.kill(leader);
   await other.text('#problems').toContain('does not answer');
   await other.text('#nodes').toContain('down');

@@ -6,24 +6,35 @@ use std::{env, panic, process, thread};
 
 use bucketsync_config::{LogFormat, Logging};
 use bucketsync_server::STREAM_LOG;
+use tracing::{Level, Metadata};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 /// `EX_SOFTWARE` of sysexits.h.
 const EXIT_ON_PANIC: i32 = 70;
 
 /// Logs to standard error. `BUCKETSYNC_LOG` replaces the configured level.
-///
-/// The configured level applies only to our own crates: at `debug`, libraries log queries and headers.
 pub fn start(settings: &Logging) {
     let standard = || format!("warn,openraft=off,bucketsync={}", settings.level);
     let mut filter = env::var("BUCKETSYNC_LOG").unwrap_or_else(|_| standard());
     filter += &format!(",{STREAM_LOG}={}", if settings.streams { "info" } else { "off" });
     let filter = EnvFilter::new(filter);
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let secrecy = filter_fn(keeps_secrets);
     match settings.format {
-        LogFormat::Json => log.json().flatten_event(true).init(),
-        LogFormat::Text => log.with_ansi(stderr().is_terminal() && env::var_os("NO_COLOR").is_none()).init(),
+        LogFormat::Json => log.json().flatten_event(true).finish().with(secrecy).init(),
+        LogFormat::Text => log
+            .with_ansi(stderr().is_terminal() && env::var_os("NO_COLOR").is_none())
+            .finish()
+            .with(secrecy)
+            .init(),
     }
+}
+
+/// At `debug`, libraries log queries, rows and headers.
+fn keeps_secrets(line: &Metadata) -> bool {
+    *line.level() <= Level::INFO || line.target().starts_with("bucketsync")
 }
 
 /// Makes a panic on any thread end the process. A node that had lost one of its threads could pass its

@@ -69,6 +69,7 @@ sections! {
     ClientAuth {
         audience: OneOrMany,
         additional_audiences: OneOrMany,
+        issuer: OneOrMany,
         jwks: Jwks,
         jwks_uri: OneOrMany,
         jwks_reject_ip_ranges: OneOrMany,
@@ -77,7 +78,6 @@ sections! {
         supabase_jwt_secret: Scalar,
     } + unused {
         "allow_local_jwks" => "a `jwks_uri` may be a local address, unless `block_local_jwks` is true",
-        "issuer" => "a token's `iss` is not checked, only its key and its `aud`",
         "allow_temporary_tokens" => "use `bucketsync token` for a development token",
     }
 

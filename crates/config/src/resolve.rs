@@ -80,6 +80,7 @@ impl Reader<'_> {
             audience: [&keys.audience, &keys.additional_audiences]
                 .map(|list| self.one_or_many(list))
                 .concat(),
+            issuers: self.one_or_many(&keys.issuer),
             keys: inline.iter().filter_map(|key| self.jwk(key)).collect(),
             jwks_uris: self.one_or_many(&keys.jwks_uri),
             jwks_reject_ip_ranges,

@@ -91,6 +91,8 @@ pub struct SyncConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientAuth {
     pub audience: Vec<String>,
+    /// If there are none, a token's `iss` is not checked.
+    pub issuers: Vec<String>,
     /// The keys in `jwks.keys`, each as the JSON of one JWK.
     pub keys: Vec<Secret>,
     pub jwks_uris: Vec<String>,

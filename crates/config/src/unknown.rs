@@ -13,6 +13,7 @@ const GUARDS: &[&str] = &[
     "client_auth",
     "audience",
     "additional_audiences",
+    "issuer",
     "jwks",
     "jwks_uri",
     "jwks_reject_ip_ranges",
@@ -38,6 +39,7 @@ const GUARDS: &[&str] = &[
 
 /// Guards whose absence nothing else would reveal, with their sections. A wrong indent puts them in another.
 const HOMES: &[(&str, &str)] = &[
+    ("issuer", "`client_auth`"),
     ("block_local_jwks", "`client_auth`"),
     ("jwks_reject_ip_ranges", "`client_auth`"),
     ("publication", "the entry of `replication.connections`"),

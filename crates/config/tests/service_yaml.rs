@@ -104,7 +104,7 @@ fn both_configs_can_come_from_the_environment() {
 #[test]
 fn an_unknown_key_gets_a_notice_and_changes_nothing() {
     let extras = "_type: self-hosted\nlog_level: info\napi:\n  token: x\n  colour: [1]\n\
-                  client_auth:\n  allow_local_jwks: true\n  issuer: x\n  supabase_url: x\n";
+                  client_auth:\n  allow_local_jwks: true\n  supabase_url: x\n";
     assert_eq!(config(&format!("{SOURCE}{extras}")), config(SOURCE));
     let found = notices(&format!("{SOURCE}{extras}"));
     let expected = [
@@ -112,8 +112,7 @@ fn an_unknown_key_gets_a_notice_and_changes_nothing() {
         "f:7:3: unknown key `token` has no effect; did you mean `tokens`?",
         "f:8:3: unknown key `colour` has no effect; the keys here are tokens, support_tokens, read_only_tokens, parameters",
         "f:10:3: `allow_local_jwks` has no effect",
-        "f:11:3: `issuer` has no effect",
-        "f:12:3: unknown key `supabase_url` has no effect",
+        "f:11:3: unknown key `supabase_url` has no effect",
     ];
     assert_eq!(found.len(), expected.len(), "{found:#?}");
     assert!(found.iter().zip(expected).all(|(found, expected)| found.starts_with(expected)), "{found:#?}");
@@ -122,6 +121,8 @@ fn an_unknown_key_gets_a_notice_and_changes_nothing() {
 #[test]
 fn a_slip_in_a_key_that_guards_access_is_an_error() {
     for (extra, expected) in [
+        ("client_auth: {issuers: [x]}", "did you mean `issuer`?"),
+        ("issuer: x", "`issuer` belongs in `client_auth`"),
         ("      ssl_mode: disable", "f:4:7: unknown key `ssl_mode`; did you mean `sslmode`?"),
         ("      publicaton: p", "did you mean `publication`?"),
         ("TLS: {}", "did you mean `tls`?"),

@@ -52,7 +52,7 @@ export class Testbed {
   mysql = (sql: string) => this.ask<string>('mysql', { sql });
   /** The same for a command and a MongoDB. */
   mongodb = (command: object) => this.ask<object>('mongodb', { command });
-  token = (user: string, seconds = 3600) => this.ask<string>('token', { user, seconds });
+  token = (user: string, seconds = 3600, lead = 0) => this.ask<string>('token', { user, seconds, lead });
   deploy = (node: number, syncConfig: string) => this.ask('deploy', { node, syncConfig });
   /** Runs a command, and returns what it printed. */
   admin = (node: number, ...args: string[]) => this.ask<string>('admin', { node, args });

@@ -3,6 +3,8 @@
 //! The log, the archive and the source's record each keep a copy, and any of them may be restored to an earlier state.
 //! Copies therefore merge: the later order about a user or device stands, and an undone revocation is kept as an order too.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// The latest order about one user, or one device.
@@ -20,6 +22,10 @@ pub struct Revocation {
 }
 
 impl Revocation {
+    /// How far a token's `iat` may be ahead of our clock. So an order refuses tokens until this long after it, and the user's
+    /// other tablets wait as long.
+    pub const MAX_ISSUER_LEAD: Duration = Duration::from_secs(30);
+
     fn subject(&self) -> (&str, Option<&str>) {
         (&self.user_id, self.client_id.as_deref())
     }

@@ -58,6 +58,28 @@ pub struct Listed {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub user_id: String,
+    pub client_id: Option<String>,
+    /// By default they are refused with one device, whose thief would otherwise need only another client id.
+    pub refuse_tokens: Option<bool>,
+    #[serde(default)]
+    pub undo: bool,
+}
+
+impl From<Order> for RevokeRequest {
+    fn from(Order { user_id, client_id, refuse_tokens, undo }: Order) -> Self {
+        Self {
+            refuse_tokens: refuse_tokens.unwrap_or(client_id.is_some() && !undo),
+            user_id,
+            client_id,
+            undo,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct Revoked {
     pub order: Revocation,
     /// Whether the order concerns a device that is listed. If not, an id may be mistyped.
@@ -118,8 +140,8 @@ pub async fn in_force(State(node): Shared) -> Answer<Vec<Revocation>> {
     Ok(Json(revocations(&node).in_force().cloned().collect()))
 }
 
-pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Answer<Revoked> {
-    let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(request)).await? else {
+pub async fn revoke(State(node): Shared, Json(order): Json<Order>) -> Answer<Revoked> {
+    let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(order.into())).await? else {
         return Err(Refused::unexpected_reply());
     };
     let (user, client) = (&order.user_id, order.client_id.as_deref());

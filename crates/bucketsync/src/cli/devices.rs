@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::client::Remote;
 use super::output::{known, table, time};
-use crate::admin::devices::{ListRequest, Listed, Listing, MAX_PAGE, Revoked};
+use crate::admin::devices::{ListRequest, Listed, Listing, MAX_PAGE, Order, Revoked};
 
 #[derive(Subcommand)]
 pub enum Devices {
@@ -45,9 +45,12 @@ pub struct Revoke {
     /// Only the device with this client id, as `devices list` shows it [default: all of the user's]
     #[arg(long, value_name = "ID")]
     client: Option<String>,
-    /// Also refuse the user's tokens from before now, on any device. Use it for a stolen device, which could change its id
+    /// Refuse the tokens that the user has been issued so far, on any device [default with --client]
     #[arg(long)]
     refuse_tokens: bool,
+    /// Leave the user's tokens and other devices alone. Whoever has the device can then connect under another client id
+    #[arg(long, requires = "client", conflicts_with_all = ["refuse_tokens", "undo"])]
+    keep_tokens: bool,
     /// Lift the revocation that was made with the same --user and --client
     #[arg(long, conflicts_with = "refuse_tokens")]
     undo: bool,
@@ -59,8 +62,10 @@ impl Devices {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::List(list) => list.run().await,
-            Self::Revoke(Revoke { user, client, refuse_tokens, undo, remote }) => {
-                let request = RevokeRequest { user_id: user, client_id: client, refuse_tokens, undo };
+            Self::Revoke(Revoke { user, client, refuse_tokens, keep_tokens, undo, remote }) => {
+                let refuse_tokens = (refuse_tokens || keep_tokens).then_some(refuse_tokens);
+                let request =
+                    RevokeRequest::from(Order { user_id: user, client_id: client, refuse_tokens, undo });
                 remote.print(&remote.connect()?.post("devices/revoke", &request).await?, describe_order)
             }
             Self::Revoked(remote) => {
@@ -143,10 +148,11 @@ fn describe_order(revoked: &Revoked) -> String {
     let mut lines =
         vec![format!("{subject} is {}revoked.", if order.is_in_force { "" } else { "no longer " })];
     if let Some(until) = order.tokens_until_unix_ms {
-        lines.push(format!("The user's tokens that were issued until {} are refused.", time(until)));
+        lines.push(format!("The user's tokens that were issued until {} are refused. Their other devices go on with a later one.", time(until)));
     } else if order.is_in_force && order.client_id.is_some() {
-        lines
-            .push("Its token still works under another client id. To stop that, add --refuse-tokens.".into());
+        lines.push(
+            "Its token still works under another client id. To stop that, leave out --keep-tokens.".into(),
+        );
     }
     if order.is_in_force && *is_listed == Some(false) {
         lines.push("No such device is listed. Check the ids with `bucketsync devices list`.".into());

@@ -176,8 +176,8 @@ impl Validate {
                 error.0.lines().for_each(|line| findings.plain(Severity::Error, AUTH, line.into(), None));
             }
             for weakness in settings::weak_secrets(config) {
-                let fix = "`openssl rand -base64 48` makes one that will do";
-                findings.plain(Severity::Warning, "secrets", weakness, Some(fix.into()));
+                let fix = settings::HOW_TO_MAKE_A_SECRET;
+                findings.plain(Severity::Error, "secrets", weakness, Some(fix.into()));
             }
             if let Some(Err(error)) = settings::tls(config).map(|tls| tls.check()) {
                 findings.plain(Severity::Error, TLS, error.0, None);

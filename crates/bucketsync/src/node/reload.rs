@@ -59,9 +59,9 @@ async fn apply(node: &Node) -> Result<Reloaded> {
     let turn = node.reloader.load.lock().await;
     let load = turn.clone();
     let Loaded { config, notices } = blocking(move || load()).await?;
+    settings::refuse_weak_secrets(&config)?;
     node.server.reload(settings::auth(&config), settings::tls(&config).as_ref())?;
     notices.iter().for_each(|notice| info!("{notice}"));
-    settings::weak_secrets(&config).iter().for_each(|weakness| warn!("{weakness}"));
     let needs_restart = fixed_parts_that_differ(&node.config, &config);
     *node.reloader.admin_tokens.write() = Arc::new(config.admin_tokens);
     *node.reloader.client_auth.write() = Arc::new(config.client_auth);

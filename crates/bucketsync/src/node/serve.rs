@@ -58,9 +58,9 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let Loaded { mut config, notices } = loaded;
     check_sync_config(&mut config)?;
     settings::auth(&config).check()?;
+    settings::refuse_weak_secrets(&config)?;
     logging::exit_on_panic();
     notices.iter().for_each(|notice| info!("{notice}"));
-    settings::weak_secrets(&config).iter().for_each(|weakness| warn!("{weakness}"));
     if let Err(error) = open_files::make_room() {
         warn!("cannot raise the limit on open files: {error}");
     }

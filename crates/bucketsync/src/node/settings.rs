@@ -11,6 +11,7 @@ use crate::sources;
 
 /// Random text of this length has about 96 bits, which nobody can guess over a network.
 const LEAST_ADMIN_TOKEN_CHARS: usize = 16;
+pub const HOW_TO_MAKE_A_SECRET: &str = "`openssl rand -base64 48` makes one that will do";
 
 fn reveal(secret: &Secret) -> String {
     secret.0.clone()
@@ -28,6 +29,7 @@ pub fn auth(config: &Config) -> AuthOptions {
     let (auth, database) = (&config.client_auth, config.source.postgres().map(|it| &it.connection));
     AuthOptions {
         audience: auth.audience.clone(),
+        issuers: auth.issuers.clone(),
         keys: auth.keys.iter().map(reveal).collect(),
         jwks_uris: auth.jwks_uris.clone(),
         jwks_reject_ip_ranges: auth.jwks_reject_ip_ranges.clone(),
@@ -38,7 +40,13 @@ pub fn auth(config: &Config) -> AuthOptions {
     }
 }
 
-/// A warning for each secret that is short enough to be guessed.
+pub fn refuse_weak_secrets(config: &Config) -> anyhow::Result<()> {
+    let weak = weak_secrets(config);
+    anyhow::ensure!(weak.is_empty(), "{}\n{HOW_TO_MAKE_A_SECRET}", weak.join("\n"));
+    Ok(())
+}
+
+/// Names each secret that is short enough to be guessed.
 pub fn weak_secrets(config: &Config) -> Vec<String> {
     let tokens = &config.admin_tokens;
     let lists = [

@@ -9,8 +9,8 @@ use crate::support::*;
 #[tokio::test]
 async fn every_admin_route_needs_the_whole_token_and_a_read_only_one_changes_nothing() {
     let postgres = postgres();
-    let cluster =
-        builder(&postgres, 1).configure(|config| config["api"]["read_only_tokens"] = json!(["reader"]));
+    let cluster = builder(&postgres, 1)
+        .configure(|config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]));
     let cluster = cluster.start().await.unwrap();
     let (url, token) = (cluster.node(0).url(), cluster.admin_token());
     let (rules, mut device) = (cluster.sync_config_path(), Device::new(&cluster));
@@ -18,7 +18,7 @@ async fn every_admin_route_needs_the_whole_token_and_a_read_only_one_changes_not
     let (bucket, _) = device.tablet.buckets().next().unwrap();
     for args in [&["status"][..], &["config"], &["checksum", bucket]] {
         assert_has(&failure(command(&url, &token[1..], args)), "the admin token is missing or wrong");
-        assert!(command(&url, "reader", args).status.success(), "{args:?}");
+        assert!(command(&url, "a-read-only-token", args).status.success(), "{args:?}");
     }
     for args in [
         &["deploy", rules.to_str().unwrap()][..],
@@ -33,14 +33,14 @@ async fn every_admin_route_needs_the_whole_token_and_a_read_only_one_changes_not
         &["teardown", "--yes"],
     ] {
         assert_has(&failure(command(&url, &token[1..], args)), "the admin token is missing or wrong");
-        assert_has(&failure(command(&url, "reader", args)), "this token is read-only");
+        assert_has(&failure(command(&url, "a-read-only-token", args)), "this token is read-only");
     }
     let endpoint: Endpoint = url.parse().unwrap();
     for wrong in ["", &token[..token.len() - 1], &format!("{token}x"), &cluster.token("ada")] {
         assert_has(&get(&endpoint, "/metrics", wrong).await.unwrap_err().to_string(), "401");
     }
     get(&endpoint, "/metrics", token).await.unwrap();
-    get(&endpoint, "/metrics", "reader").await.unwrap();
+    get(&endpoint, "/metrics", "a-read-only-token").await.unwrap();
 }
 
 #[tokio::test]

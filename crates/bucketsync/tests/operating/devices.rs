@@ -36,6 +36,16 @@ async fn assert_ends_without_a_checkpoint(device: &mut Device, mut connection: C
     assert_eq!(outcome, Ok(None));
 }
 
+/// It is emptied, unless the revocation came in the middle of a step, which ends the stream.
+async fn assert_gets_no_more_rows(device: &mut Device, mut connection: Connection) {
+    let puts = device.tablet.counters().puts;
+    let read = async {
+        while !device.titles("jobs").is_empty() && device.complete(&mut connection).await.is_some() {}
+    };
+    tokio::time::timeout(Duration::from_secs(60), read).await.unwrap();
+    assert_eq!(device.tablet.counters().puts, puts);
+}
+
 #[tokio::test]
 async fn the_list_outlives_the_node_that_served_a_device_and_each_voter_that_kept_it() {
     let postgres = postgres();
@@ -97,9 +107,12 @@ async fn a_revoked_device_is_cut_off_and_emptied_on_every_node_until_that_is_und
     let (open, mut others) =
         (stolen.sync(cluster.node(3), &postgres).await, other.sync(cluster.node(3), &postgres).await);
     let revoke = ["devices", "revoke", "--user", "ada", "--client", "stolen"];
-    assert_has(&cluster.node(1).admin(&revoke).await.unwrap(), "add --refuse-tokens");
+    assert_has(
+        &cluster.node(1).admin(&[&revoke[..], &["--keep-tokens"]].concat()).await.unwrap(),
+        "still works under another",
+    );
     postgres.sql("UPDATE jobs SET title = 'after' WHERE id = 2").unwrap();
-    assert_ends_without_a_checkpoint(&mut stolen, open).await;
+    assert_gets_no_more_rows(&mut stolen, open).await;
     other.complete(&mut others).await.unwrap();
     assert_eq!(other.titles("jobs")["2"], "after");
 
@@ -118,25 +131,30 @@ async fn a_revoked_device_is_cut_off_and_emptied_on_every_node_until_that_is_und
     let (_, open) = jobs_after_contact(&mut stolen, node).await;
     node.admin(&[&revoke[..], &["--undo"]].concat()).await.unwrap();
     assert_ends_without_a_checkpoint(&mut stolen, open).await;
+    assert_ne!(json(node, &["explain", "--user", "ada"]).await["buckets"].as_array().unwrap().len(), 0);
     stolen.sync(cluster.node(2), &postgres).await;
 }
 
 #[tokio::test]
 async fn a_stolen_token_is_refused_under_any_id_and_a_new_one_is_not() {
     let (cluster, postgres) = start(1).await;
-    let (node, old) = (cluster.node(0), cluster.token("ada"));
+    // The issuer's clock is as far ahead as it may be.
+    let issue = || {
+        let mut claims = TokenSigner::claims("ada", Duration::from_secs(600));
+        claims["iat"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 30).into();
+        cluster.signer().sign(&claims)
+    };
+    let (node, old) = (cluster.node(0), issue());
     let (mut stolen, mut renamed) = (tablet(old.clone(), "stolen"), tablet(old, "renamed"));
     stolen.sync(node, &postgres).await;
     let open = renamed.sync(node, &postgres).await;
-    let order =
-        json(node, &["devices", "revoke", "--user", "ada", "--client", "stolen", "--refuse-tokens"]).await;
+    json(node, &["devices", "revoke", "--user", "ada", "--client", "stolen"]).await;
     assert_ends_without_a_checkpoint(&mut renamed, open).await;
     assert!(renamed.connect(&node.url()).await.is_none());
     assert_eq!(jobs_after_contact(&mut stolen, node).await.0, 0);
 
-    let mut claims = TokenSigner::claims("ada", Duration::from_secs(600));
-    claims["iat"] = (order["order"]["tokens_until_unix_ms"].as_u64().unwrap() / 1000 + 1).into();
-    tablet(cluster.signer().sign(&claims), "renamed").sync(node, &postgres).await;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    tablet(issue(), "renamed").sync(node, &postgres).await;
 }
 
 #[tokio::test]
@@ -149,7 +167,7 @@ async fn a_user_can_be_revoked_while_the_source_is_away() {
         &cluster.node(0).admin(&["devices", "revoke", "--user", "ada"]).await.unwrap(),
         "not the source",
     );
-    assert_ends_without_a_checkpoint(&mut device, open).await;
+    assert_gets_no_more_rows(&mut device, open).await;
     assert_eq!(jobs_after_contact(&mut device, cluster.node(1)).await.0, 0);
     assert_eq!(jobs_after_contact(&mut tablet(cluster.token("bo"), "b"), cluster.node(1)).await.0, 200);
 }
@@ -183,16 +201,16 @@ async fn a_support_token_explains_and_lists_but_changes_nothing_and_a_read_only_
     let postgres = postgres();
     let tokens = |config: &mut Value| {
         (config["api"]["support_tokens"], config["api"]["read_only_tokens"]) =
-            (json!(["desk"]), json!(["reader"]));
+            (json!(["the-support-token"]), json!(["a-read-only-token"]));
     };
     let cluster = builder(&postgres, 1).configure(tokens).start().await.unwrap();
     let (url, rules) = (cluster.node(0).url(), cluster.sync_config_path());
     listed(cluster.node(0), &[], |_| true).await;
     for args in [&["explain", "--user", "ada"][..], &["devices", "list"], &["devices", "revoked"]] {
-        assert!(command(&url, "desk", args).status.success(), "{args:?}");
-        assert_has(&failure(command(&url, "reader", args)), "this token is read-only");
+        assert!(command(&url, "the-support-token", args).status.success(), "{args:?}");
+        assert_has(&failure(command(&url, "a-read-only-token", args)), "this token is read-only");
     }
-    assert!(command(&url, "desk", &["status"]).status.success());
+    assert!(command(&url, "the-support-token", &["status"]).status.success());
     for args in [
         &["devices", "revoke", "--user", "ada"][..],
         &["deploy", rules.to_str().unwrap()],
@@ -202,7 +220,7 @@ async fn a_support_token_explains_and_lists_but_changes_nothing_and_a_read_only_
         &["drain"],
         &["teardown", "--yes"],
     ] {
-        assert_has(&failure(command(&url, "desk", args)), "this is a support token");
+        assert_has(&failure(command(&url, "the-support-token", args)), "this is a support token");
     }
 }
 

@@ -176,7 +176,9 @@ async fn write_the_folder_of_a_release() {
     node.admin(&["compact"]).await.unwrap();
     if site.archive.is_some() {
         site.await_listed_device().await;
-        node.admin(&["devices", "revoke", "--user", "ada", "--client", "stolen"]).await.unwrap();
+        node.admin(&["devices", "revoke", "--user", "ada", "--client", "stolen", "--keep-tokens"])
+            .await
+            .unwrap();
         // So that its image has rows.
         node.admin(&["archive", "reset", "--yes"]).await.unwrap();
     }

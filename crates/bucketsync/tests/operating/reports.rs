@@ -28,14 +28,14 @@ async fn status_names_the_build_and_an_unreachable_jwks_once_for_all_nodes() {
 }
 
 #[test]
-fn validate_warns_of_short_secrets_without_showing_them() {
+fn validate_and_serve_refuse_short_secrets_without_showing_them() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let config = json!({
         "replication": {"connections": [{"type": "postgresql", "uri": "postgresql://sync@127.0.0.1/app"}]},
         "api": {"tokens": ["0123456789abcdef", "hunter2"], "read_only_tokens": ["hunter3"]},
         "client_auth": {"audience": ["app"], "supabase_jwt_secret": "hunter4", "jwks": {"keys": [
             {"kty": "oct", "k": "A".repeat(43)},
-            {"kty": "oct", "k": "A".repeat(43), "alg": "HS512"},
+            {"kty": "oct", "k": "A".repeat(42), "alg": "HS512"},
             {"kty": "oct", "k": "c2VjcmV0"},
         ]}},
     });
@@ -43,11 +43,21 @@ fn validate_warns_of_short_secrets_without_showing_them() {
     let output =
         Command::new(BINARY).args(["validate", "--offline", "--config"]).arg(file.path()).output().unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
-    let named = said.lines().filter_map(|line| line.strip_prefix("warning: secrets: ")?.split(' ').next());
+    let named = said.lines().filter_map(|line| line.strip_prefix("error: secrets: ")?.split(' ').next());
     let expected = "client_auth.jwks.keys[1] client_auth.jwks.keys[2] client_auth.supabase_jwt_secret \
                     api.tokens[1] api.read_only_tokens[0]";
     assert_eq!(named.collect::<Vec<_>>().join(" "), expected);
-    assert!(output.status.success() && !said.contains("hunter"), "{said}");
+    assert!(!output.status.success() && !said.contains("hunter"), "{said}");
+
+    // No node could start with a file for its data directory, so this ends either way.
+    let mut serve = Command::new(BINARY);
+    serve
+        .args(["serve", "--listen", "127.0.0.1:0", "--config"])
+        .arg(file.path())
+        .arg("--data-dir")
+        .arg(file.path());
+    let said = String::from_utf8(serve.output().unwrap().stderr).unwrap();
+    assert!(expected.split(' ').all(|name| said.contains(name)) && !said.contains("hunter"), "{said}");
 }
 
 #[tokio::test]
@@ -97,4 +107,19 @@ async fn a_node_that_starts_during_a_stall_reports_that_it_is_behind() {
     let is_behind = async || node.admin(&["status"]).await.ok()?.contains(&own).then_some(());
     wait_for("the lag to be listed", is_behind).await.unwrap();
     assert!(node.metric("bucketsync_staleness_seconds").await.unwrap() > 0.0);
+}
+
+#[tokio::test]
+async fn no_filter_turns_on_the_debug_lines_of_libraries() {
+    let postgres = postgres();
+    let as_json = |config: &mut serde_json::Value| config["system"] = json!({"logging": {"format": "json"}});
+    let cluster =
+        builder(&postgres, 1).env("BUCKETSYNC_LOG", "debug").configure(as_json).start().await.unwrap();
+    let log = cluster.node(0).log();
+    let lines =
+        Vec::from_iter(log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok()));
+    assert!(!lines.is_empty());
+    for line in lines.iter().filter(|line| line["level"] == "DEBUG") {
+        assert!(line["target"].as_str().unwrap().starts_with("bucketsync"), "{line}");
+    }
 }

@@ -19,12 +19,15 @@ async fn sighup_rotates_an_admin_token() {
     let (cluster, _postgres) = start(1).await;
     let (node, old) = (cluster.node(0), cluster.admin_token());
     let works = |token| command(&node.url(), token, &["status"]).status.success();
-    for (tokens, expected) in [(vec![old, "new"], (true, true)), (vec!["new"], (false, true))] {
+    edit(&cluster, |config| config["api"]["tokens"] = json!([old, "short"]));
+    assert_has(&refused(node, &["reload"]).await, "api.tokens[1] is a short admin token");
+    assert!(!works("short"));
+
+    let new = "the-new-admin-token";
+    for (tokens, expected) in [(vec![old, new], (true, true)), (vec![new], (false, true))] {
         edit(&cluster, |config| config["api"]["tokens"] = json!(tokens));
         node.hang_up().unwrap();
-        wait_for("the reload", async || ((works(old), works("new")) == expected).then_some(()))
-            .await
-            .unwrap();
+        wait_for("the reload", async || ((works(old), works(new)) == expected).then_some(())).await.unwrap();
     }
 }
 
@@ -97,15 +100,15 @@ async fn a_certificate_is_rotated_on_both_ports_and_a_bad_one_changes_nothing() 
 
     // Half of a renewal: the certificate is new, and its key is not.
     fs::copy(new.join("certificate.pem"), live.join("certificate.pem")).unwrap();
-    edit(&cluster, |config| config["api"]["read_only_tokens"] = json!(["reader"]));
+    edit(&cluster, |config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]));
     assert_has(&failure(reload()), "nothing was reloaded: TLS certificate and key");
     assert_eq!(shows(&old), [true; 2]);
-    assert_has(&failure(run(admin.address(), "reader", "status", &old)), "missing or wrong");
+    assert_has(&failure(run(admin.address(), "a-read-only-token", "status", &old)), "missing or wrong");
 
     fs::copy(new.join("key.pem"), live.join("key.pem")).unwrap();
     assert!(reload().status.success());
     assert_eq!((shows(&new), shows(&old)), ([true; 2], [false; 2]));
-    assert!(run(admin.address(), "reader", "status", &new).status.success());
+    assert!(run(admin.address(), "a-read-only-token", "status", &new).status.success());
 }
 
 #[tokio::test]

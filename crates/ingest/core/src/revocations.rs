@@ -81,7 +81,7 @@ fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result
     let unix_ms = earlier.map_or(now_ms, |earlier| now_ms.max(earlier.unix_ms + 1));
     let tokens_until_unix_ms = match (undo, refuse_tokens) {
         (true, _) => None,
-        (_, true) => Some(unix_ms),
+        (_, true) => Some(unix_ms + Revocation::MAX_ISSUER_LEAD.as_millis() as u64),
         _ => earlier.and_then(|earlier| earlier.tokens_until_unix_ms),
     };
     let is_new = !undo && !earlier.is_some_and(|earlier| earlier.is_in_force);
@@ -108,7 +108,7 @@ mod tests {
         let first = RevokeRequest { refuse_tokens: true, ..request("ann") };
         let list = vec![next_order(&Revocations::default(), first, 500).unwrap()].into();
         let again = next_order(&list, request("ann"), 100).unwrap();
-        assert_eq!((again.unix_ms, again.tokens_until_unix_ms), (501, Some(500)));
+        assert_eq!((again.unix_ms, again.tokens_until_unix_ms), (501, Some(30_500)));
         let undone = next_order(&list, RevokeRequest { undo: true, ..request("ann") }, 100).unwrap();
         assert_eq!((undone.unix_ms, undone.is_in_force, undone.tokens_until_unix_ms), (501, false, None));
         assert!(next_order(&list, RevokeRequest { undo: true, ..request("bo") }, 900).is_err());

@@ -1,12 +1,13 @@
 //! The keys that verify clients, and the certificate that identifies the node. Both can be replaced while it serves.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 
-use crate::auth::{Authenticator, Principal};
+use crate::auth::{Authenticator, Fingerprint, Principal};
 use crate::refusal::Refusal;
 use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, tls};
 
@@ -16,6 +17,8 @@ const REFUSAL_LOG_GAP: Duration = Duration::from_secs(5);
 pub struct Credentials {
     current: RwLock<Current>,
     cluster_secret: String,
+    /// The keys that have verified a token, and so may have streams.
+    used_keys: Mutex<HashSet<Fingerprint>>,
     refusal_logged: Mutex<Option<Instant>>,
 }
 
@@ -47,11 +50,20 @@ impl Credentials {
         timeouts: &Timeouts,
     ) -> Result<Self, InvalidOptions> {
         let current = Current::new(auth, tls, &cluster_secret, timeouts)?.into();
-        Ok(Self { current, cluster_secret, refusal_logged: Mutex::default() })
+        Ok(Self { current, cluster_secret, used_keys: Mutex::default(), refusal_logged: Mutex::default() })
     }
 
     pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Principal, Refusal> {
-        self.authenticator().authenticate(authorization).await
+        let identity = self.authenticator().authenticate(authorization).await?;
+        self.used_keys.lock().insert(identity.key);
+        Ok(identity)
+    }
+
+    /// The keys that have verified a token, and have ceased to be trusted since the last call.
+    pub fn take_withdrawn_keys(&self) -> HashSet<Fingerprint> {
+        let mut used = self.used_keys.lock();
+        let authenticator = self.authenticator();
+        used.extract_if(|&key| !authenticator.trusts(key)).collect()
     }
 
     /// Logs why a token was refused, unless one was a moment ago.
@@ -119,6 +131,7 @@ impl AuthOptions {
     fn accepts_all_of(&self, old: &Self) -> bool {
         let includes = |all: &[String], some: &[String]| some.iter().all(|item| all.contains(item));
         includes(&self.audience, &old.audience)
+            && (self.issuers.is_empty() || !old.issuers.is_empty() && includes(&self.issuers, &old.issuers))
             && includes(&self.keys, &old.keys)
             && includes(&self.jwks_uris, &old.jwks_uris)
             && includes(&old.jwks_reject_ip_ranges, &self.jwks_reject_ip_ranges)

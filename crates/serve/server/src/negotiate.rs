@@ -50,6 +50,12 @@ fn quality(headers: &HeaderMap, header: &HeaderName, wanted: &str) -> f32 {
     given.unwrap_or(0.0)
 }
 
+/// Version 1 of the JavaScript SDKs' common code sends the same token for ever after a 401 on an HTTP stream. Only a referral
+/// makes it fetch another.
+pub fn keeps_refused_token(origin: &crate::registry::Origin) -> bool {
+    origin.transport == "http" && origin.user_agent.contains("powersync-js/1.")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use crate::auth::Principal;
+use crate::auth::{Fingerprint, Principal};
 use crate::budget::{Charge, Turn};
 use crate::charged::{ChargedSession, STREAM_BYTES};
 use crate::http::MAX_HEAD_BYTES;
@@ -56,7 +56,7 @@ pub struct Asked {
 enum Start<'a> {
     Now(Begun),
     Queued(Queued<'a>),
-    /// It is first asked to try another node.
+    /// It is first asked to connect again with a new token, which may take it to another node.
     Referred(Box<Applicant>),
 }
 
@@ -107,9 +107,10 @@ pub async fn admit(shared: &Shared) -> Result<StreamPermit, Refusal> {
 }
 
 impl StreamPermit {
-    /// Whether a key has been withdrawn since, so that the token may no longer be good.
-    pub fn is_revoked(&self, shared: &Shared) -> bool {
+    /// Whether trust has been withdrawn since, so that a token that `key` verified may no longer be good.
+    pub fn is_revoked(&self, shared: &Shared, key: Fingerprint) -> bool {
         self.revocations != shared.credentials.revocations()
+            || !shared.credentials.authenticator().trusts(key)
     }
 }
 
@@ -127,7 +128,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
     let token_expires = identity.expires;
     let mut registration = shared.registry.register(origin, &identity, &request);
-    if admission.is_revoked(shared) {
+    if admission.is_revoked(shared, identity.key) {
         registration.record.dismiss(End::KeysChanged);
     }
     let waiting =
@@ -162,6 +163,11 @@ impl Applicant {
                         Err(_) => Ok(Start::Queued(queued)),
                     };
                 }
+                Err(refusal)
+                    if refusal.reason == Reason::TokenRevoked
+                        && negotiate::keeps_refused_token(&record.origin)
+                        && revocation::takes_new_token(shared.hub.store(), record)
+                        && has_quota() => {}
                 Err(refusal) if refusal.reason != Reason::NotReady => return Err(refusal),
                 Err(refusal) if !(shared.backend.has_ready_peer().await && has_quota()) => {
                     return Err(refusal);
@@ -197,9 +203,10 @@ impl Applicant {
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
         let stage = shared.overload.stage_of_opening(&request);
-        let revocations = revocation::Watch::new(hub.store().clone(), record.clone());
+        let watched = record.clone();
         let open = move || {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
+            let revocations = revocation::Watch::new(hub.store().clone(), watched, &charged.session);
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;
             SessionOutput::begin(charged, body, revocations, stage)
@@ -212,7 +219,10 @@ impl Applicant {
             shared.catch_ups.charge(output.unsent());
             shared.metrics.streams_started.fetch_add(1, Relaxed);
             shared.registry.note_served(&record);
-            record.note_asker(output.session().asker());
+            // A revoked device's session says nothing of what it asks for.
+            if !record.is_revoked() {
+                record.note_asker(output.session().asker());
+            }
             let lacks_record = !output.session().has_write_record();
             let enrollment = lacks_record.then(|| enrollment::enroll_later(shared, record, is_new));
             Ok(Begun { output, first_step, enrollment })

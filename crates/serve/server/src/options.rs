@@ -20,6 +20,8 @@ pub struct Options {
 pub struct AuthOptions {
     /// A token's `aud` must contain one of these.
     pub audience: Vec<String>,
+    /// A token's `iss` must be one of these, if there are any.
+    pub issuers: Vec<String>,
     /// Each is the JSON of one JWK.
     pub keys: Vec<String>,
     pub jwks_uris: Vec<String>,

@@ -67,7 +67,7 @@ pub struct Connection {
     pub user_agent: String,
     /// The start of what the app said of itself.
     pub app_metadata: BTreeMap<String, String>,
-    /// Whether it was served as a revoked device, with no buckets.
+    /// Whether its last checkpoint was a revoked device's, with no buckets.
     pub is_revoked: bool,
     pub address: String,
     /// `http` or `websocket`.

@@ -1,19 +1,23 @@
 //! Keeps revoked users and devices from their rows.
 //!
-//! A revoked device gets an ordinary stream with no buckets, since only a checkpoint makes a client delete rows. A stream
-//! whose standing changes is asked to connect again.
+//! A revoked device gets an ordinary stream with no buckets, since only a checkpoint makes a client delete rows. An open
+//! stream becomes such a one, as its client may never get a token for another. After any other change of its standing, a stream
+//! is asked to connect again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{Revocations, Standing};
 use bucketsync_store::Store;
+use bucketsync_stream::Session;
 use bucketsync_wire::StreamRequest;
 use tokio::time::sleep;
 
+use crate::auth::unix_now;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::{End, Registry, StreamInfo};
 
+const CHANGED: &str = "This device's access has changed, so connect again";
 const POLL: Duration = Duration::from_millis(250);
 
 /// Whether the device is revoked. It fails if the token is refused.
@@ -36,9 +40,14 @@ pub fn is_revoked(store: &Store, client: (&str, &str), issued_unix_ms: u64) -> R
     judge(store.snapshot().revocations(), client, issued_unix_ms)
 }
 
+/// Whether a token that was issued now, with `iat` in whole seconds, would be let in.
+pub fn takes_new_token(store: &Store, record: &StreamInfo) -> bool {
+    is_revoked(store, record.client(), unix_now().as_secs() * 1000).is_ok()
+}
+
 /// Notes the standing of a registered stream that has passed the read barrier.
 pub fn check(store: &Store, record: &StreamInfo) -> Result<(), Refusal> {
-    // It keeps the next entry out until the stream is marked, so that `dismiss_changed` then sees the mark.
+    // It keeps the next entry out until the stream is marked, so that `apply_changes` then sees the mark.
     let snapshot = store.snapshot();
     record.set_revoked(judge(snapshot.revocations(), record.client(), record.token_issued_unix_ms)?);
     Ok(())
@@ -50,23 +59,32 @@ pub fn strip(request: &mut StreamRequest) {
     request.streams.subscriptions.clear();
 }
 
-/// Ends each stream that would be answered otherwise if it were opened now.
-pub fn dismiss_changed(store: &Store, registry: &Registry) {
+/// Acts on each stream that would be answered otherwise if it were opened now.
+pub fn apply_changes(store: &Store, registry: &Registry) {
     let revocations = store.snapshot().revocations().cloned();
     for record in registry.open() {
-        dismiss_if_changed(revocations.as_ref(), &record);
+        match change(revocations.as_ref(), &record) {
+            Some(Change::Revoked) => record.wake_session(),
+            Some(Change::Other) => record.dismiss(End::RevocationChanged),
+            None => {}
+        }
     }
 }
 
-/// Returns whether it has changed. A stream that is still at the read barrier has yet to be [checked](check).
-fn dismiss_if_changed(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> bool {
-    let has_changed = record.served_as_revoked().is_some_and(|is_revoked| {
-        judge(revocations, record.client(), record.token_issued_unix_ms) != Ok(is_revoked)
-    });
-    if has_changed {
-        record.dismiss(End::RevocationChanged);
+enum Change {
+    Revoked,
+    /// It is no longer revoked, or its token is refused.
+    Other,
+}
+
+/// A stream that is still at the read barrier has none, since it has yet to be [checked](check).
+fn change(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> Option<Change> {
+    let was_revoked = record.served_as_revoked()?;
+    match judge(revocations, record.client(), record.token_issued_unix_ms) {
+        Ok(is_revoked) if is_revoked == was_revoked => None,
+        Ok(true) => Some(Change::Revoked),
+        _ => Some(Change::Other),
     }
-    has_changed
 }
 
 /// Keeps a session from what follows its revocation in the log. A node that is behind applies both at once, before
@@ -79,27 +97,49 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// For a stream that has been [checked](check).
-    pub fn new(store: Arc<Store>, record: Arc<StreamInfo>) -> Self {
+    /// For a stream that has been [checked](check), before its session's first step.
+    pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
+        record.note_follower(session.follower());
         Self { store, record, seen: 0 }
     }
 
-    /// Whether the stream's standing has changed. It is then dismissed.
-    pub fn has_changed(&mut self) -> bool {
-        let changes = self.store.revocation_changes();
-        if changes != self.seen {
-            let revocations = self.store.snapshot().revocations().cloned();
-            if dismiss_if_changed(revocations.as_ref(), &self.record) {
-                return true;
+    /// Brings the session into line with its standing. Returns false if the stream is dismissed instead.
+    pub fn before_step(&mut self, session: &mut Session) -> bool {
+        match self.change() {
+            Some(Change::Revoked) => {
+                session.unsubscribe_all();
+                self.record.set_revoked(true);
             }
+            Some(Change::Other) => {
+                self.record.dismiss(End::RevocationChanged);
+                return false;
+            }
+            None => {}
+        }
+        true
+    }
+
+    /// Fails if the step may have read past a change. The client keeps its token, which it needs to be told of a revocation.
+    pub fn after_step(&mut self) -> Result<(), Refusal> {
+        self.change().map_or(Ok(()), |_| Err(Reason::Revoked.because(CHANGED)))
+    }
+
+    fn change(&mut self) -> Option<Change> {
+        let changes = self.store.revocation_changes();
+        if changes == self.seen {
+            return None;
+        }
+        let revocations = self.store.snapshot().revocations().cloned();
+        let change = change(revocations.as_ref(), &self.record);
+        if change.is_none() {
             self.seen = changes;
         }
-        false
+        change
     }
 }
 
 pub fn refusal_of_change() -> Refusal {
-    Reason::TokenRevoked.because("This device's access has changed, so connect again")
+    Reason::TokenRevoked.because(CHANGED)
 }
 
 /// Never returns.
@@ -109,7 +149,7 @@ pub async fn enforce(store: &Store, registry: &Registry) {
         let changes = store.revocation_changes();
         if changes != enforced {
             enforced = changes;
-            dismiss_changed(store, registry);
+            apply_changes(store, registry);
         }
         sleep(POLL).await;
     }

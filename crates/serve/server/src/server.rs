@@ -33,6 +33,8 @@ use crate::{
 /// The longest time over which streams are asked to show a new token, once a key is no longer trusted.
 const REAUTHENTICATION: Duration = Duration::from_secs(20);
 
+const KEY_CHECK_PERIOD: Duration = Duration::from_millis(250);
+
 /// How often the process is measured, and the heaviest user loses streams while memory is nearly full.
 const SHED_PERIOD: Duration = Duration::from_millis(250);
 
@@ -137,6 +139,7 @@ impl Server {
                 shared.descriptors.watch(&shared.metrics, &shared.registry),
                 sweep_lines(&shared.hub),
                 revocation::enforce(shared.hub.store(), &shared.registry),
+                dismiss_withdrawn_keys(&shared.credentials, &shared.registry),
                 shared.credentials.keep_keys_fresh(&shared.timeouts)
             );
         });
@@ -223,9 +226,9 @@ impl Server {
         self.0.registry.tablets(count)
     }
 
-    /// Ends now, and not in a moment, the streams that the store's revocations concern.
+    /// Empties or ends now, and not in a moment, the streams that the store's revocations concern.
     pub fn enforce_revocations(&self) {
-        revocation::dismiss_changed(self.0.hub.store(), &self.0.registry);
+        revocation::apply_changes(self.0.hub.store(), &self.0.registry);
     }
 
     /// The streams that have opened, had their first checkpoint or ended since they were last returned, and those that
@@ -257,6 +260,20 @@ impl Shared {
         self.metrics.refused.count(refusal.reason.name());
         if refusal.reason.is_about_token() {
             self.credentials.log_refusal(refusal);
+        }
+    }
+}
+
+/// Ends the streams of each key that has left its JWKS, or has expired with it. Issuers rotate keys as a matter of routine, so
+/// other streams are left alone.
+async fn dismiss_withdrawn_keys(credentials: &Credentials, registry: &Registry) {
+    loop {
+        sleep(KEY_CHECK_PERIOD).await;
+        let withdrawn = credentials.take_withdrawn_keys();
+        if !withdrawn.is_empty() {
+            let mut streams = registry.open();
+            streams.retain(|stream| withdrawn.contains(&stream.token_key));
+            tokio::spawn(referral::dismiss_evenly(streams, End::KeysChanged, REAUTHENTICATION));
         }
     }
 }

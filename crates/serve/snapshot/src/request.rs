@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_wire::StreamRequest;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 #[derive(Deserialize)]
@@ -41,12 +42,20 @@ struct Given {
 struct Table {
     name: String,
     local_only: Option<bool>,
+    /// Every SDK writes this, and a schema that was written by hand need not.
+    view_name: Option<IgnoredAny>,
 }
 
 impl TryFrom<Given> for ClientSchema {
     type Error = &'static str;
 
     fn try_from(Given { tables, raw_tables }: Given) -> Result<Self, Self::Error> {
+        // Those SDKs cannot open the file, or spell a row's key in another way and so never delete one of its rows.
+        if raw_tables.is_none() && tables.iter().any(|table| table.view_name.is_some()) {
+            return Err(
+                "this schema has no `raw_tables`, so its SDK is too old to read a snapshot; upgrade it, or let it sync as usual",
+            );
+        }
         let synced = tables.into_iter().filter(|table| table.local_only != Some(true));
         let synced: BTreeSet<_> = synced.map(|table| table.name).collect();
         if synced.iter().map(|name| name.to_ascii_lowercase()).collect::<BTreeSet<_>>().len() < synced.len() {
@@ -82,5 +91,22 @@ impl TableKind {
             Some(schema) if schema.raw.contains(table) => Self::Raw,
             Some(_) => Self::Untyped,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn an_sdk_from_before_raw_tables_is_refused() {
+        let is_taken = |schema| serde_json::from_value::<SnapshotRequest>(json!({"schema": schema})).is_ok();
+        let tables =
+            json!([{"name": "t", "view_name": "t", "local_only": false, "columns": [], "indexes": []}]);
+        assert!(!is_taken(json!({"tables": tables})));
+        assert!(is_taken(json!({"tables": tables, "raw_tables": []})));
+        assert!(is_taken(json!({"tables": [{"name": "t"}]})));
     }
 }

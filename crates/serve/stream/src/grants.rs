@@ -44,6 +44,13 @@ impl Grants {
         Self { rules, querier, asker: json.into(), lookups: LookupSet::default(), is_stale: true, timer }
     }
 
+    pub fn unsubscribe_all(&mut self) {
+        let (claims, parameters, subscriptions) = Default::default();
+        let asker = Asker { claims, parameters, defaults: false, subscriptions };
+        let Self { querier, asker, .. } = Self::new(self.rules.clone(), &asker);
+        (self.querier, self.asker, self.is_stale) = (querier, asker, true);
+    }
+
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.rules.catalog
     }

@@ -208,6 +208,13 @@ impl Session {
         self.write_record.carried().is_some()
     }
 
+    /// Takes all of the tablet's streams away, so that its next checkpoint has no bucket. Until then it has completed none.
+    pub fn unsubscribe_all(&mut self) {
+        self.give_up_round();
+        self.grants.unsubscribe_all();
+        (self.news, self.is_aimed, self.completed) = (News::Everything, false, None);
+    }
+
     /// Tells the session that its tablet has stopped reading. Compaction no longer waits for it, and it
     /// goes on from its positions to the newest checkpoint if it reads again.
     pub fn stalled(&mut self) {

@@ -35,6 +35,9 @@ enum Request {
     Token {
         user: String,
         seconds: u64,
+        /// By how many seconds its issuer's clock is ahead.
+        #[serde(default)]
+        lead: u64,
     },
     Admin {
         node: usize,
@@ -135,8 +138,8 @@ impl Testbed {
                     _ => Cluster::builder(&self.binary, &self.postgres, &sync_config),
                 };
                 let cluster = builder
-                    .configure(|config| config["api"]["read_only_tokens"] = json!(["read-only"]))
-                    .configure(|config| config["api"]["support_tokens"] = json!(["support"]))
+                    .configure(|config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]))
+                    .configure(|config| config["api"]["support_tokens"] = json!(["the-support-token"]))
                     .start()
                     .await?;
                 self.cluster.insert(cluster).nodes().iter().map(|node| node.address().to_string()).collect()
@@ -146,10 +149,10 @@ impl Testbed {
                 let Certificates { authority, certificate, key } = Certificates::generate()?;
                 json!({ "authority": authority, "certificate": certificate, "key": key })
             }
-            Request::Token { user, seconds } => {
-                json!(
-                    self.cluster()?.signer().sign(&TokenSigner::claims(&user, Duration::from_secs(seconds)))
-                )
+            Request::Token { user, seconds, lead } => {
+                let mut claims = TokenSigner::claims(&user, Duration::from_secs(seconds));
+                claims["iat"] = json!(claims["iat"].as_u64().map(|now| now + lead));
+                json!(self.cluster()?.signer().sign(&claims))
             }
             Request::Admin { node, args } => {
                 json!(self.node(node)?.admin(&args.iter().map(String::as_str).collect::<Vec<_>>()).await?)

@@ -1,8 +1,8 @@
 //! One key that can verify signatures, read from a JWK. A key is bound to the algorithms of its own type, so
 //! a token cannot have a public key used as a shared secret.
 
-use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{self, ParsedPublicKey, RsaPublicKeyComponents};
+use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl Algorithm {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Jwk {
     kty: String,
     kid: Option<String>,
@@ -60,7 +60,18 @@ pub struct Jwk {
     y: Option<String>,
 }
 
+/// Tells one key from another, also where they have the same `kid`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    fn of(bytes: &[u8]) -> Self {
+        Self(*digest::digest(&digest::SHA256, bytes).as_ref().first_chunk().expect("it has 32 bytes"))
+    }
+}
+
 pub struct Key {
+    pub fingerprint: Fingerprint,
     pub id: Option<String>,
     /// Without one, any algorithm of the key's type will do.
     pub algorithm: Option<Algorithm>,
@@ -77,7 +88,12 @@ enum Material {
 
 impl Key {
     pub fn hs256(secret: &[u8]) -> Self {
-        Self { id: None, algorithm: Some(Algorithm::HS256), material: Material::Secret(secret.to_vec()) }
+        Self {
+            fingerprint: Fingerprint::of(secret),
+            id: None,
+            algorithm: Some(Algorithm::HS256),
+            material: Material::Secret(secret.to_vec()),
+        }
     }
 
     pub fn from_jwk(jwk: Jwk) -> Result<Self, String> {
@@ -85,7 +101,8 @@ impl Key {
         if !verifies || jwk.r#use.as_ref().is_some_and(|purpose| purpose != "sig") {
             return Err("its `use` or `key_ops` says that it is not for verifying signatures".into());
         }
-        let key = Self { material: Material::from_jwk(&jwk)?, id: jwk.kid, algorithm: jwk.alg };
+        let fingerprint = Fingerprint::of(&serde_json::to_vec(&jwk).expect("it is plain data"));
+        let key = Self { fingerprint, material: Material::from_jwk(&jwk)?, id: jwk.kid, algorithm: jwk.alg };
         match key.algorithm {
             Some(algorithm) if !key.suits(algorithm) => Err(format!("it is not a key for {algorithm:?}")),
             _ => Ok(key),

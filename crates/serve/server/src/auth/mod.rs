@@ -16,7 +16,8 @@ use serde_json::{Map, Value};
 
 use self::jwks::Jwks;
 pub use self::jwks::KeyHealth;
-use self::key::{Algorithm, Key};
+pub use self::key::Fingerprint;
+use self::key::Key;
 use self::ranges::RejectedRanges;
 use self::token::{Policy, Token};
 pub use self::token::{Principal, unix_now};
@@ -28,6 +29,8 @@ const BASE64_URL: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::URL_SAFE,
     general_purpose::NO_PAD.with_decode_padding_mode(DecodePaddingMode::Indifferent),
 );
+/// What RFC 7518 demands for HS256. One token is enough to try guesses of a shorter secret against.
+const LEAST_SECRET_BYTES: usize = 32;
 const MAX_LIFETIME: Duration = Duration::from_hours(24);
 const SUPABASE_MAX_LIFETIME: Duration = Duration::from_mins(7 * 24 * 60 + 20);
 
@@ -38,7 +41,11 @@ pub struct Authenticator {
 
 impl Authenticator {
     pub fn new(options: &AuthOptions, timeouts: &Timeouts) -> Result<Self, InvalidOptions> {
-        let own = Policy { audience: options.audience.clone(), max_lifetime: MAX_LIFETIME };
+        let own = Policy {
+            audience: options.audience.clone(),
+            issuers: options.issuers.clone(),
+            max_lifetime: MAX_LIFETIME,
+        };
         let mut supabase = Policy { max_lifetime: SUPABASE_MAX_LIFETIME, ..own.clone() };
         supabase.audience.push("authenticated".into());
 
@@ -111,6 +118,13 @@ impl Authenticator {
         self.configured.is_empty() && !self.published.is_empty() && !self.published.iter().any(has_keys)
     }
 
+    /// Whether the key still verifies tokens.
+    pub fn trusts(&self, key: Fingerprint) -> bool {
+        let is_it = |other: &Key| other.fingerprint == key;
+        self.configured.iter().any(|(other, _)| is_it(other))
+            || self.published.iter().filter_map(|jwks| jwks.keys()).any(|set| set.keys.iter().any(is_it))
+    }
+
     pub fn health(&self) -> KeyHealth {
         let mut health = KeyHealth::default();
         self.published.iter().for_each(|jwks| jwks.report(&mut health));
@@ -139,8 +153,8 @@ impl Authenticator {
 
         let named = kid.is_some() && all.clone().any(|(key, _)| key.id == *kid);
         let candidates = all.filter(|(key, _)| if named { key.id == *kid } else { key.id.is_none() });
-        if let Some((_, policy)) = candidates.clone().find(|(key, _)| token.is_signed_by(key)) {
-            return token.identity(policy);
+        if let Some((key, policy)) = candidates.clone().find(|(key, _)| token.is_signed_by(key)) {
+            return token.identity(key, policy);
         }
 
         let tried = candidates.clone().any(|(key, _)| key.suits(algorithm));
@@ -174,24 +188,23 @@ impl AuthOptions {
         Authenticator::new(self, &Timeouts::default()).map(drop)
     }
 
-    /// A warning for each shared secret that is shorter than RFC 7518 allows. One token is enough to try guesses against.
+    /// Names each shared secret that is short enough to be guessed.
     pub fn short_secrets(&self) -> Vec<String> {
         let keys = self.keys.iter().enumerate().filter_map(|(index, json)| {
             Some((format!("jwks.keys[{index}]"), Key::from_jwk(serde_json::from_str(json).ok()?).ok()?))
         });
         let supabase = self.supabase_jwt_secret.iter().filter(|secret| !secret.is_empty());
         let supabase = supabase.map(|secret| ("supabase_jwt_secret".into(), Key::hs256(secret.as_bytes())));
-        let warning = |(name, key): (String, Key)| {
-            let (bytes, algorithm) = (key.secret()?.len(), key.algorithm.unwrap_or(Algorithm::HS256));
-            let least = algorithm.hmac()?.digest_algorithm().output_len();
-            (bytes < least).then(|| {
+        let fault = |(name, key): (String, Key)| {
+            let bytes = key.secret()?.len();
+            (bytes < LEAST_SECRET_BYTES).then(|| {
                 format!(
                     "client_auth.{name} is a short secret of {bytes} bytes, which anyone with a token could guess and \
-                     then sign as any user; {algorithm:?} needs {least} or more random bytes"
+                     then sign as any user; use {LEAST_SECRET_BYTES} or more random bytes"
                 )
             })
         };
-        keys.chain(supabase).filter_map(warning).collect()
+        keys.chain(supabase).filter_map(fault).collect()
     }
 }
 
@@ -213,6 +226,9 @@ pub fn development_token(
     let now = unix_now().as_secs();
     claims.insert("sub".into(), user_id.into());
     claims.entry("aud").or_insert(audience.as_str().into());
+    if let Some(issuer) = policy.issuers.first() {
+        claims.entry("iss").or_insert(issuer.as_str().into());
+    }
     claims.entry("iat").or_insert(now.into());
     claims.entry("exp").or_insert((now + lifetime.as_secs()).into());
     token::sign(key, &claims).ok_or_else(no_secret)

@@ -4,12 +4,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use aws_lc_rs::hmac;
 use base64::Engine;
+use bucketsync_model::Revocation;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::BASE64_URL;
-use super::key::{Algorithm, Key};
+use super::key::{Algorithm, Fingerprint, Key};
 use crate::refusal::{Reason, Refusal, excerpt};
 
 /// How far the issuer's clock may differ from ours, in seconds.
@@ -36,6 +37,8 @@ pub struct Token<'a> {
 #[derive(Clone)]
 pub struct Policy {
     pub audience: Vec<String>,
+    /// Any will do if it is empty.
+    pub issuers: Vec<String>,
     pub max_lifetime: Duration,
 }
 
@@ -44,6 +47,8 @@ pub struct Principal {
     pub user_id: String,
     pub claims: Map<String, Value>,
     pub issued_unix_ms: u64,
+    /// Of the key that verified it.
+    pub key: Fingerprint,
     /// No row is sent from then on. It has passed already if only the allowance for clock skew lets the token in.
     pub expires: Instant,
 }
@@ -69,7 +74,7 @@ impl<'a> Token<'a> {
     }
 
     /// Judges the claims of a token whose signature is good.
-    pub fn identity(&self, policy: &Policy) -> Result<Principal, Refusal> {
+    pub fn identity(&self, key: &Key, policy: &Policy) -> Result<Principal, Refusal> {
         let claims: Map<String, Value> = decode("payload", self.claims)?;
         let invalid =
             |name, kind| Reason::ClaimInvalid.because(format!("The token's `{name}` must be {kind}"));
@@ -95,13 +100,24 @@ impl<'a> Token<'a> {
                 format!("The token lasts {lifetime:.0} s from `iat` to `exp`, and the limit is {limit} s");
             return Err(Reason::LifetimeTooLong.because(why));
         }
-        // Otherwise an `iat` in the future, or in milliseconds, would make a token last for ever.
         if expires - now > limit + CLOCK_SKEW {
             let why = format!(
                 "The token expires in {:.0} s, and the limit is {limit} s; `iat` and `exp` must be in seconds",
                 expires - now
             );
             return Err(Reason::LifetimeTooLong.because(why));
+        }
+        // A revocation could not tell such a token from one that was issued after it.
+        let (lead, most) = (issued - now, Revocation::MAX_ISSUER_LEAD.as_secs_f64());
+        if lead > most {
+            return Err(Reason::ClaimInvalid.because(format!(
+                "The token's `iat` is {lead:.0} s ahead, and the limit is {most} s; it must be in seconds, by a clock that is right"
+            )));
+        }
+        let issuer = claims.get("iss").unwrap_or(&Value::Null);
+        if !policy.issuers.is_empty() && !policy.issuers.iter().any(|accepted| issuer == accepted) {
+            let why = format!("The token's `iss` is {}, which is not accepted", excerpt(&issuer.to_string()));
+            return Err(Reason::ClaimInvalid.because(why));
         }
         let audience = claims.get("aud").unwrap_or(&Value::Null);
         let named = audience.as_array().map_or(std::slice::from_ref(audience), Vec::as_slice);
@@ -115,7 +131,13 @@ impl<'a> Token<'a> {
             return Err(invalid("parameters", "an object"));
         }
         let expires = Instant::now() + Duration::from_secs_f64((expires - now).clamp(0.0, limit));
-        Ok(Principal { user_id, claims, issued_unix_ms: (issued * 1e3) as u64, expires })
+        Ok(Principal {
+            user_id,
+            claims,
+            key: key.fingerprint,
+            issued_unix_ms: (issued * 1e3) as u64,
+            expires,
+        })
     }
 }
 

@@ -180,7 +180,7 @@ impl Pump {
         match self.failure.insert(failure).reason {
             Reason::TooManyBuckets | Reason::TooLarge => End::TooManyBuckets,
             Reason::OverQuota | Reason::Overloaded => End::OverQuota,
-            Reason::TokenRevoked => End::RevocationChanged,
+            Reason::Revoked => End::RevocationChanged,
             _ => End::Failed,
         }
     }

@@ -7,7 +7,7 @@ use crate::budget::Reservation;
 use crate::charged::ChargedSession;
 use crate::overload::Stage;
 use crate::refusal::Refusal;
-use crate::revocation::{self, Watch};
+use crate::revocation::Watch;
 
 const STEP_BYTES: usize = 256 << 10;
 /// For an opening that [starts short](Stage::starts_short), and the most that the last update of a tablet in [`Stage::Update`] may have had.
@@ -73,7 +73,7 @@ impl SessionOutput {
 
     /// Afterwards the reservation covers just the body.
     pub(super) fn step(&mut self, reservation: &mut Reservation, step: Step) -> Result<Progress, Refusal> {
-        if self.revocations.has_changed() {
+        if !self.revocations.before_step(&mut self.charged.session) {
             return Ok(Progress::Idle);
         }
         let Step { bytes, may_block, long_line_bytes, may_make_long_line } = step;
@@ -81,9 +81,7 @@ impl SessionOutput {
         let allowance = Allowance { bytes, long_line_bytes, may_make_long_line, may_block, reserve };
         let progress = self.charged.session.advance(&mut self.body, allowance);
         // A step that fails has its lines withheld.
-        if self.revocations.has_changed() {
-            return Err(revocation::refusal_of_change());
-        }
+        self.revocations.after_step()?;
         self.body.compress_pending();
         self.body.effort = Effort::Quick;
         reservation.shrink_to(self.body.len());

@@ -3,18 +3,19 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bucketsync_model::OpId;
+use bucketsync_store::{BucketKey, Follower};
 use bucketsync_wire::StreamRequest;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 
 use super::End;
 use crate::Connection;
-use crate::auth::{Principal, unix_now};
+use crate::auth::{Fingerprint, Principal, unix_now};
 use crate::refusal::excerpt;
 
 /// An ended stream's request is forgotten if it is larger, so 32,768 of them take at most 128 MiB. Most are 300 bytes.
@@ -41,6 +42,7 @@ pub struct StreamInfo {
     pub origin: Origin,
     pub bytes_sent: AtomicU64,
     pub token_issued_unix_ms: u64,
+    pub token_key: Fingerprint,
     /// Read from the clock once, since the list of devices tells connections apart by it.
     started_unix_ms: u64,
     user_id: Box<str>,
@@ -48,10 +50,13 @@ pub struct StreamInfo {
     app_metadata: Box<[(Box<str>, Box<str>)]>,
     /// Whether it is served as a revoked device, once that has been decided.
     served_as_revoked: Mutex<Option<bool>>,
+    /// Whether the last checkpoint that was completed was a revoked device's.
+    is_emptied: AtomicBool,
+    follower: Mutex<Weak<Follower>>,
     /// When the last checkpoint was completed.
     completed_unix_ms: AtomicU64,
-    /// When it last [had news](StreamInfo::take_news), and whether it had a checkpoint then.
-    told: Mutex<Option<(Instant, bool)>>,
+    /// When it last [had news](StreamInfo::take_news), whether it had a checkpoint then, and whether it was emptied.
+    told: Mutex<Option<(Instant, [bool; 2])>>,
     /// Zero before the first.
     last_checkpoint: AtomicU64,
     last_config: AtomicU64,
@@ -73,8 +78,11 @@ impl StreamInfo {
             user_id,
             client_id,
             token_issued_unix_ms: identity.issued_unix_ms,
+            token_key: identity.key,
             app_metadata: kept_metadata(request),
             served_as_revoked: Mutex::default(),
+            is_emptied: false.into(),
+            follower: Mutex::default(),
             completed_unix_ms: 0.into(),
             told: Mutex::default(),
             last_checkpoint,
@@ -113,12 +121,23 @@ impl StreamInfo {
         *self.served_as_revoked.lock()
     }
 
-    /// True once when it opens, once at its first checkpoint, and then once in each `refresh`.
+    pub fn note_follower(&self, follower: &Arc<Follower>) {
+        *self.follower.lock() = Arc::downgrade(follower);
+    }
+
+    /// Has its session, if it has one, take a step.
+    pub fn wake_session(&self) {
+        let follower = self.follower.lock().upgrade();
+        follower.inspect(|follower| follower.notify(&BucketKey::new("")));
+    }
+
+    /// True once when it opens, once at its first checkpoint, once when it is emptied, and then once in each `refresh`.
     pub(super) fn take_news(&self, refresh: Duration) -> bool {
-        let (mut told, has_checkpoint) = (self.told.lock(), self.last_checkpoint().is_some());
-        let is_news = told.is_none_or(|(at, had)| had != has_checkpoint || at.elapsed() >= refresh);
+        let (mut told, state) =
+            (self.told.lock(), [self.last_checkpoint().is_some(), self.is_emptied.load(Relaxed)]);
+        let is_news = told.is_none_or(|(at, had)| had != state || at.elapsed() >= refresh);
         if is_news {
-            *told = Some((Instant::now(), has_checkpoint));
+            *told = Some((Instant::now(), state));
         }
         is_news
     }
@@ -139,8 +158,10 @@ impl StreamInfo {
     /// Returns the checkpoint that was completed before.
     pub fn complete(&self, checkpoint: OpId, config_version: u64) -> Option<OpId> {
         self.last_config.store(config_version, Relaxed);
-        if self.last_checkpoint() != Some(checkpoint) {
+        let is_empty = self.is_revoked();
+        if self.last_checkpoint() != Some(checkpoint) || self.is_emptied.load(Relaxed) != is_empty {
             self.completed_unix_ms.store(unix_now().as_millis() as u64, Relaxed);
+            self.is_emptied.store(is_empty, Relaxed);
         }
         Some(OpId(self.last_checkpoint.swap(checkpoint.0, Relaxed))).filter(|&id| id != OpId::ZERO)
     }
@@ -153,6 +174,7 @@ impl StreamInfo {
     pub(super) fn finish(&self, reason: &'static str, detail: Option<String>) -> Outcome {
         // A waker would keep the task's memory for as long as the record is remembered.
         self.waker.take();
+        *self.follower.lock() = Weak::new();
         self.has_ended.store(true, Relaxed);
         self.asker.lock().take_if(|asker| asker.len() > REMEMBERED_ASKER_BYTES);
         let outcome = Outcome { at: Instant::now(), reason, detail };
@@ -193,7 +215,7 @@ impl StreamInfo {
                 .iter()
                 .map(|(key, value)| (key.to_string(), value.to_string()))
                 .collect(),
-            is_revoked: self.is_revoked(),
+            is_revoked: self.is_emptied.load(Relaxed),
             completed_unix_ms: self.completed_unix_ms.load(Relaxed),
             address: address.to_string(),
             transport,

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio::time::sleep_until;
 
 use super::cache::Cache;
+use crate::auth::Fingerprint;
 use crate::opening::StreamPermit;
 use crate::refusal::{Reason, Refusal};
 use crate::revocation;
@@ -29,6 +30,7 @@ pub struct Lease {
     /// Its user id and client id.
     pub client: (String, String),
     pub token_issued_unix_ms: u64,
+    pub token_key: Fingerprint,
     pub token_expires: Instant,
     pub tenure: Tenure,
 }
@@ -57,7 +59,7 @@ impl Lease {
             self.token_issued_unix_ms,
         )? {
             Err(Reason::Revoked.because("This user or device is revoked"))
-        } else if self.admission.is_revoked(shared) {
+        } else if self.admission.is_revoked(shared, self.token_key) {
             Err(Reason::NotReady.because("This node's keys have changed"))
         } else if *self.tenure.is_over.borrow() {
             Err(Reason::NotReady.because("This node is erasing deleted data"))

@@ -72,7 +72,7 @@ struct Job {
 pub async fn build(
     shared: &Shared,
     admission: StreamPermit,
-    Principal { user_id, claims, issued_unix_ms, expires }: Principal,
+    Principal { user_id, claims, issued_unix_ms, key, expires }: Principal,
     (SnapshotRequest { stream, schema, packed, resume }, charge): (SnapshotRequest, Charge),
     encoding: Encoding,
 ) -> Result<Snapshot, Refusal> {
@@ -81,6 +81,7 @@ pub async fn build(
         admission,
         client: (user_id.clone(), stream.client_id.clone()),
         token_issued_unix_ms: issued_unix_ms,
+        token_key: key,
         token_expires: expires,
         tenure: snapshots.epoch.enter(),
     };

@@ -60,7 +60,7 @@ async fn a_refusal_names_the_check_that_failed() {
             assert!(reply.head.contains("access-control-allow-origin: *"));
         }
     }
-    for unusual in [json!({"aud": ["web", "app"]}), json!({"sub": 7}), json!({"iat": now() + 300.0})] {
+    for unusual in [json!({"aud": ["web", "app"]}), json!({"sub": 7}), json!({"iat": now() + 29.0})] {
         assert_eq!(node.try_stream(&with(unusual.clone())).await.status, 200, "{unusual}");
     }
     assert_eq!(node.server.connections("7").len(), 1);
@@ -159,4 +159,34 @@ async fn a_secret_may_be_in_standard_base64() {
     let (signer, mut options) = (Signer::secret("HS256", b"\xfb\xff\xfe\xfb"), options());
     options.auth.keys = vec![json!({"kty": "oct", "k": "+//++w=="}).to_string()];
     assert_eq!(Node::start(options).await.try_stream(&signer.token()).await.status, 200);
+}
+
+#[tokio::test]
+async fn only_the_issuers_that_are_named_are_let_in_and_naming_them_ends_the_streams_of_others() {
+    let (node, mut auth) = (Node::start(options()).await, options().auth);
+    let _device = node.connect("bob", Default::default()).await;
+    auth.issuers = vec!["https://ours".into(), "also ours".into()];
+    node.server.reload(auth.clone(), None).unwrap();
+    assert_eq!(node.end_of("bob").await, "keys_changed");
+
+    for (issuer, status) in
+        [(json!("also ours"), 200), (json!("https://ours/2"), 401), (json!(["also ours"]), 401)]
+    {
+        let token = Signer::usual().sign(&claims(json!({"iss": issuer})));
+        assert_eq!(node.try_stream(&token).await.status, status, "{issuer}");
+    }
+    assert_eq!(node.try_stream(&token("ann")).await.status, 401);
+    let lifetime = std::time::Duration::from_secs(600);
+    let own = bucketsync_server::development_token(&auth, "ann", lifetime, Default::default()).unwrap();
+    assert_eq!(node.try_stream(&own).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_token_is_refused_if_its_iat_is_further_ahead_than_a_revocation_reaches() {
+    let node = Node::start(options()).await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (issued, status) in [(now + 30, 200), (now + 200, 401), (now * 1000, 401)] {
+        let token = Signer::usual().sign(&claims(json!({"iat": issued, "exp": now + 3600})));
+        assert_eq!(node.try_stream(&token).await.status, status, "{issued}");
+    }
 }

@@ -252,3 +252,20 @@ async fn a_url_that_is_refused_is_named_without_its_secrets() {
         assert!(error.contains("jwks_uri") && !error.contains("hunter2"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_key_that_leaves_the_jwks_takes_its_streams_with_it_and_no_others() {
+    let [leaked, successor, other] =
+        ["main", "main", "other"].map(|kid| Signer::generate("ES256").named(kid));
+    let (issuer, mut options) = Issuer::start(&[&leaked.jwk, &other.jwk], "127.0.0.1").await;
+    (options.timeouts.jwks_retry, options.timeouts.jwks_refresh) = (Duration::ZERO, Duration::ZERO);
+    let node = Node::start(options).await;
+    let open = async |signer: &Signer, user: &str| {
+        node.open(&signer.sign(&claims(json!({"sub": user}))), b"{}", Default::default()).await.unwrap()
+    };
+    let _streams = (open(&other, "bob").await, open(&leaked, "ann").await);
+
+    issuer.publish(&[&successor.jwk, &other.jwk]);
+    assert_eq!(node.end_of("ann").await, "keys_changed");
+    assert_eq!(node.server.connections("bob")[0].ended, None);
+}

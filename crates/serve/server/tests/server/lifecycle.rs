@@ -285,12 +285,33 @@ async fn a_revoked_user_is_sent_nothing_that_comes_after_the_revocation_in_the_l
         node.assert_catches_up(&mut device, &user).await;
         node.cluster.revoke(&user);
         node.write(&user, 3..6, 100);
-        while let Ok(Some(line)) = device.connection.next_line().await {
-            if let Event::TokenExpiresIn(..=20) = device.tablet.receive(transport.format(), line).unwrap() {
-                break;
-            }
+        while device.tablet.rows().count() > 0
+            && let Ok(Some(line)) = device.connection.next_line().await
+        {
+            device.tablet.receive(transport.format(), line).unwrap();
         }
         assert_eq!(device.tablet.counters().puts, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_device_is_emptied_on_the_stream_that_it_has_open() {
+    let node = Node::start(options()).await;
+    for (number, transport) in every_transport().enumerate() {
+        let user = number.to_string();
+        node.write(&user, 0..3, 100);
+        let mut device = node.connect(&user, transport).await;
+        node.assert_catches_up(&mut device, &user).await;
+        let is_told = || {
+            let news = node.server.take_news(100, Duration::MAX);
+            news.iter().any(|stream| stream.user_id == user && stream.is_revoked)
+        };
+        assert!(!is_told());
+        node.cluster.revoke(&user);
+        while device.tablet.rows().count() > 0 {
+            device.next_completion().await;
+        }
+        eventually("it is reported as told", is_told).await;
     }
 }
 
@@ -324,4 +345,29 @@ async fn only_the_latest_connections_are_remembered() {
         assert_eq!(node.end_of(user).await, "client_left");
     }
     assert_eq!(["ann", "bob", "cy"].map(|user| node.server.connections(user).len()), [0, 1, 1]);
+}
+
+#[tokio::test]
+async fn an_sdk_that_would_keep_a_refused_token_is_asked_for_another_once_that_would_help() {
+    let node = Node::start(options()).await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (user, agent, until, is_asked) in [
+        ("ann", "powersync-js/1.54.0 powersync-node", now - 5, true),
+        ("bob", "powersync-js/1.54.0 powersync-node", now + 600, false),
+        ("cy", "powersync-js/2.3.1 powersync-node", now - 5, false),
+    ] {
+        node.cluster.order(user, Some("stolen"), Some(until * 1000));
+        let old = Signer::usual().sign(&claims(json!({"sub": user, "iat": now - 10})));
+        let whole = request("POST /sync/stream", &old, "{}").replacen(
+            "\r\n",
+            &format!("\r\nx-user-agent: {agent}\r\n"),
+            1,
+        );
+        let reply = read_through(&mut node.send(whole).await, "}").await;
+        assert_eq!(
+            (reply.contains("token_expires_in"), reply.contains(" 401 ")),
+            (is_asked, !is_asked),
+            "{reply}"
+        );
+    }
 }

@@ -207,13 +207,17 @@ impl Cluster {
     }
 
     pub fn revoke(&self, user: &str) {
+        self.order(user, None, None);
+    }
+
+    pub fn order(&self, user: &str, client: Option<&str>, tokens_until_unix_ms: Option<u64>) {
         let (user_id, mut batch) = (user.into(), BatchBuilder::new(self.store.published()));
         let order = bucketsync_model::Revocation {
             user_id,
-            client_id: None,
+            client_id: client.map(Into::into),
             unix_ms: 1,
             is_in_force: true,
-            tokens_until_unix_ms: None,
+            tokens_until_unix_ms,
         };
         batch.event(Event::Revoke(vec![order].into()));
         self.publish(batch);
